@@ -24,13 +24,13 @@ std::string hindrance_of(const ReplicaHealth& records) {
 }  // namespace
 
 Condition assess_condition(const ReplicaHealth& records, const std::string& missing_coverage, bool draining,
-                           bool peer_serves) {
+                           bool peer_serves, const std::string& lag) {
   std::string reason = why_it_cannot_drive(records, missing_coverage);
   const bool can_drive = reason.empty();
   if (draining) reason = "this coordinator is draining";
   const std::string hindrance = hindrance_of(records);
   if (reason.empty()) reason = hindrance;
-  return {.health = {reason.empty(), reason},
+  return {.health = reason.empty() ? Health{true, lag, !lag.empty()} : Health{false, reason},
           .has_majority = records.has_majority,
           .can_drive = can_drive,
           .broken = !records.store_error.empty() || records.clock_far_off,

@@ -19,9 +19,11 @@ struct Condition {
 
   // The cause lies with other nodes and may pass in a moment, so a new request is worth holding.
   bool in_outage() const { return !can_drive && !broken && !draining; }
+  // Its streams are better off with a peer.
+  bool hands_over() const { return draining || health.lags; }
 };
 
 Condition assess_condition(const ReplicaHealth& records, const std::string& missing_coverage, bool draining,
-                           bool peer_serves = false);
+                           bool peer_serves = false, const std::string& lag = {});
 
 }  // namespace moehub

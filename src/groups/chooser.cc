@@ -7,6 +7,8 @@
 
 #include <xxhash.h>
 
+#include "protocol/steady_delay.h"
+
 namespace moehub {
 namespace {
 
@@ -20,6 +22,16 @@ constexpr double kPlacedFade = 0.6;
 // With fewer streams a group's rate shows the demand, not what it can do.
 constexpr uint32_t kBusyStreamsPerWorker = 16;
 constexpr double kLargestSpeedError = 1.5;
+// A stream that is passed on has all its tokens delayed alike, and keeps its pace.
+constexpr Micros kUnfeltDistance = 5 * kMillisecond;
+
+bool is_distant(Micros round_trip, Micros nearest) {
+  return is_far_slower(round_trip, nearest, false, kUnfeltDistance);
+}
+
+Micros least_known(Micros one, Micros other) {
+  return one == 0 || other == 0 ? one + other : std::min(one, other);
+}
 
 uint64_t scramble(uint64_t value) {
   for (int round = 0; round < 2; ++round) value = (value ^ value >> 32) * 0x9e3779b97f4a7c15;
@@ -124,21 +136,49 @@ double Chooser::streams_of(const GroupNews& group) const {
   return streams;
 }
 
+Micros Chooser::round_trip_to(NodeId coordinator) const {
+  const auto found = std::ranges::lower_bound(table_.distances, coordinator, {}, &Distance::node);
+  return found != table_.distances.end() && found->node == coordinator ? found->round_trip_us : 0;
+}
+
+Micros Chooser::round_trip_to(const GroupNews& group) const {
+  Micros nearest = 0;
+  for (const CoordinatorLoad& one : group.coordinators) {
+    if (one.serving) nearest = least_known(nearest, round_trip_to(one.node));
+  }
+  return nearest;
+}
+
+void Chooser::keep_nearest(std::vector<const GroupNews*>& groups) const {
+  Micros nearest = 0;
+  for (const GroupNews* group : groups) nearest = least_known(nearest, round_trip_to(*group));
+  const auto is_own = [this](const GroupNews* group) {
+    return !table_.gateway && group->group == table_.home;
+  };
+  // A group's only coordinator has no peer by which to measure its site.
+  if (const auto own = std::ranges::find_if(groups, is_own);
+      own != groups.end() && (*own)->coordinators.size() == 1)
+    nearest = 0;
+  std::erase_if(groups, [&](const GroupNews* group) {
+    return !is_own(group) && is_distant(round_trip_to(*group), nearest);
+  });
+}
+
 // Fixed for this lane. Its square is exponentially distributed, so over many lanes a group has the most room
-// for its distance with a chance in proportion to the square of its room.
-double Chooser::distance_to(GroupId group) const {
+// for its aversion with a chance in proportion to the square of its room.
+double Chooser::aversion_to(GroupId group) const {
   return std::sqrt(-std::log(std::ldexp(static_cast<double>(scramble(seed_ + group) >> 12) + 0.5, -52)));
 }
 
 std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& tried) const {
   std::vector<const GroupNews*> open;
-  double streams = 1;  // the new one, which leaves some group below its share
   for (const GroupNews& group : table_.groups) {
-    if (!is_open(group) || std::ranges::count(tried, group.group) > 0) continue;
-    open.push_back(&group);
-    streams += streams_of(group);
+    if (is_open(group) && std::ranges::count(tried, group.group) == 0) open.push_back(&group);
   }
   if (open.empty()) return std::nullopt;
+  keep_nearest(open);
+  double streams = 1;  // the new one, which leaves some group below its share
+  for (const GroupNews* group : open) streams += streams_of(*group);
   const std::vector<double> speeds = real_speeds(open);
   const double total_speed = std::reduce(speeds.begin(), speeds.end());
   std::vector<double> appeal;
@@ -149,7 +189,7 @@ std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& trie
         streams_of(group) < share * kHomeAllowance + group.workers) {
       return table_.home;
     }
-    appeal.push_back((share - streams_of(group)) / distance_to(group.group));
+    appeal.push_back((share - streams_of(group)) / aversion_to(group.group));
   }
   return open[std::ranges::max_element(appeal) - appeal.begin()]->group;
 }
@@ -159,10 +199,12 @@ NodeId Chooser::coordinator_in(GroupId group, const std::vector<NodeId>& tried,
   const GroupNews* row = find(group);
   if (!row || row->coordinators.empty()) return 0;
   const CoordinatorLoad& usual = row->coordinators[scramble(self_.bits + group) % row->coordinators.size()];
+  const Micros nearest = round_trip_to(*row);
   const auto rank = [&](const CoordinatorLoad& one) {
     const double streams = streams_of(one);
     return std::tuple(
         std::ranges::count(tried, one.node) > 0, doubted(one.node), row->fresh() && !one.serving,
+        row->fresh() && one.lags, is_distant(round_trip_to(one.node), nearest),
         table_.gateway || &one == &usual ? streams
                                          : streams * kUsualCoordinatorAllowance + kUsualCoordinatorSlack);
   };

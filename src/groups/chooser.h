@@ -35,18 +35,23 @@ class Chooser {
   std::vector<GroupId> groups_to_search(const StreamId& id, uint32_t epoch) const;
   // Home while it is about as busy as the others. Otherwise a group below its share. Each lane favours a few
   // of those: lanes with the same old news must not all pick the emptiest, and each group that a lane uses
-  // costs a link. Nothing if no group outside `tried` has room.
+  // costs a link. Distant groups are used only when no near one has room. Nothing if no group outside `tried`
+  // has room.
   std::optional<GroupId> group_with_room(const std::vector<GroupId>& tried) const;
   // The least busy for a gateway. Any other lane keeps to one coordinator of each group, and so to one link,
-  // unless that is much busier than another. It takes one that is `doubted`, or said not to serve, only as a
-  // last resort. 0 if all have been tried.
+  // unless that is much busier than another. It takes one that is `doubted`, said not to serve or to lag, or
+  // distant, only as a last resort. 0 if all have been tried.
   NodeId coordinator_in(GroupId group, const std::vector<NodeId>& tried,
                         const std::function<bool(NodeId)>& doubted) const;
   // Counts a new or moved stream until the news includes it.
   void count_placed(NodeId coordinator) { ++just_placed_[coordinator]; }
 
  private:
-  double distance_to(GroupId group) const;
+  // 0 if unknown. A group is as near as its nearest coordinator.
+  Micros round_trip_to(NodeId coordinator) const;
+  Micros round_trip_to(const GroupNews& group) const;
+  void keep_nearest(std::vector<const GroupNews*>& groups) const;
+  double aversion_to(GroupId group) const;
   double streams_of(const GroupNews& group) const;
   double streams_of(const CoordinatorLoad& coordinator) const;
 

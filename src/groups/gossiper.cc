@@ -34,14 +34,16 @@ GroupTable table_of(const ClusterConfig& config, GroupId home) {
   return table;
 }
 
-Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed,
-                   std::function<OwnNews()> observe)
+Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, LinkDelays& delays,
+                   uint64_t seed, std::function<OwnNews()> observe)
     : clock_(clock),
       transport_(transport),
       home_(config.find(transport.self().node())->group),
       api_lanes_(config.settings.api_lanes),
       observe_(std::move(observe)),
-      random_(seed) {
+      random_(seed),
+      distances_(delays, transport, seed,
+                 [this](NodeId node) { return is_partner(node) || std::ranges::count(peers_, node) > 0; }) {
   reconfigure(config);
 }
 
@@ -110,7 +112,8 @@ std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
 
 void Gossiper::on_message(const Envelope& envelope) {
   envelope.handle<AreYouThere>([&](const AreYouThere& question) {
-    transport_.send(envelope.from, StillHere{question.asked_at, observe_().health.serving});
+    const Health health = observe_().health;
+    transport_.send(envelope.from, StillHere{question.asked_at, health.serving, health.lags});
   });
   envelope.handle<AskForNews>([&](const AskForNews& ask) {
     transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, clock_.wall()});
@@ -194,11 +197,16 @@ Micros Gossiper::poll() {
     return now - entry.second.seen_at > (listed ? kForgetAfter : kNewsLife);
   });
   renew_partners(now);
+  distances_.survey(listed_, now);
   const Gossip asking = gossip(true);
   for (const Partner& partner : partners_) transport_.send(Address::of(partner.node), asking);
   if (!peers_.empty()) transport_.send(Address::of(peers_[rounds_++ % peers_.size()]), gossip(false));
   tell_api_lanes();
   return next_round_;
+}
+
+bool Gossiper::is_partner(NodeId node) const {
+  return std::ranges::count(partners_, node, &Partner::node) > 0;
 }
 
 void Gossiper::renew_partners(Micros now) {
@@ -211,14 +219,15 @@ void Gossiper::renew_partners(Micros now) {
   });
   while (partners_.size() < std::min(kPartners, strangers_.size())) {
     const NodeId node = strangers_[random_() % strangers_.size()];
-    if (std::ranges::count(partners_, node, &Partner::node) > 0) continue;
+    if (is_partner(node)) continue;
     const Micros term = kShortestPartnership + static_cast<Micros>(random_() % (2 * kShortestPartnership));
     partners_.push_back({node, now, now + term});
   }
 }
 
 void Gossiper::tell_api_lanes() {
-  const GroupTable current = table();
+  GroupTable current = table();
+  distances_.fill_in(current);
   for (uint32_t lane = 0; lane < api_lanes_; ++lane) {
     transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), current);
   }

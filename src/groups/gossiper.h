@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "groups/distances.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
@@ -30,8 +31,8 @@ class Gossiper final : public Actor {
     Health health;
   };
 
-  Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed,
-           std::function<OwnNews()> observe);
+  Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, LinkDelays& delays,
+           uint64_t seed, std::function<OwnNews()> observe);
 
   void reconfigure(const ClusterConfig& config);
   // As of now.
@@ -64,6 +65,7 @@ class Gossiper final : public Actor {
   void merge(Gossip& gossip);
   void note_other_placement(Micros age);
   Gossip gossip(bool wants_answer) const;
+  bool is_partner(NodeId node) const;
   void renew_partners(Micros now);
   void tell_api_lanes();
 
@@ -73,6 +75,7 @@ class Gossiper final : public Actor {
   const uint32_t api_lanes_;
   const std::function<OwnNews()> observe_;
   std::mt19937_64 random_;
+  Distances distances_;
   GroupTable listed_;
   std::vector<NodeId> peers_;      // this group's other coordinators
   std::vector<NodeId> strangers_;  // every other group's

@@ -34,7 +34,12 @@ GroupTable gateway_table_of(const ClusterConfig& config) {
 }
 
 Lookout::Lookout(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed)
-    : clock_(clock), transport_(transport), api_lanes_(config.settings.api_lanes), cursor_(seed >> 1) {
+    : clock_(clock),
+      transport_(transport),
+      delays_(clock, transport),
+      distances_(delays_, transport, seed, std::bind_front(&Lookout::is_informant, this)),
+      api_lanes_(config.settings.api_lanes),
+      cursor_(seed >> 1) {
   reconfigure(config);
 }
 
@@ -76,6 +81,7 @@ void Lookout::pass_back(Reply& reply) {
 
 void Lookout::on_message(const Envelope& envelope) {
   const Address from = envelope.from;
+  delays_.on_message(envelope);
   envelope.handle<NewsForGateway>([&](NewsForGateway& news) { on_news(from.node(), news); });
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<StatusQuery>([&](const StatusQuery& query) {
@@ -106,6 +112,7 @@ void Lookout::on_news(NodeId from, NewsForGateway& news) {
   table_at_ = clock_.now();
   table_.gateway = true;
   table_.draining = false;
+  distances_.fill_in(table_);
   tell_api_lanes(table_);
 }
 
@@ -134,7 +141,7 @@ void Lookout::check_clock(NodeId from, const NewsForGateway& news) {
     const auto objection = objections_.find(member->id());
     agreeing += objection != objections_.end() && now - objection->second.heard_at < kInformantSilence &&
                 std::abs(objection->second.wall_offset - wall_offset) <= tolerance;
-    if (from == followed_ && std::ranges::count(informants_, member->id(), &Informant::node) == 0)
+    if (from == followed_ && !is_informant(member->id()))
       transport_.send(Address::of(member->id()), AskForNews{now});
   }
   if (agreeing > group.size() / 2) tell_api_lanes(correction_ = {wall_offset, own_offset});
@@ -145,13 +152,17 @@ void Lookout::on_link_down(Address peer) {
   if (informant != informants_.end()) informant->heard_at = kNever;
 }
 
+bool Lookout::is_informant(NodeId node) const {
+  return std::ranges::count(informants_, node, &Informant::node) > 0;
+}
+
 bool Lookout::is_fresh(const Informant& informant) const {
   return informant.heard_at != kNever && clock_.now() - informant.heard_at < kInformantSilence;
 }
 
 const Lookout::Informant* Lookout::best_informant() {
   const Informant& best = std::ranges::max_element(informants_, {}, [this](const Informant& one) {
-    return std::tuple(is_fresh(one), one.health.serving, one.node == followed_);
+    return std::tuple(is_fresh(one), one.health.serving, !one.health.lags, one.node == followed_);
   })[0];
   followed_ = best.node;
   return is_fresh(best) ? &best : nullptr;
@@ -218,13 +229,14 @@ Micros Lookout::poll() {
     }
     for (const Informant& informant : informants_)
       transport_.send(Address::of(informant.node), AskForNews{now});
+    distances_.survey(table_, now);
   }
   if (correction_.holds_for(clock_)) objected_since_ = kNever;
   const Informant* informant = best_informant();
   if (const Health health = health_from(informant); std::exchange(announced_, health) != health)
     tell_api_lanes(health);
   run_errands(informant);
-  return next_round_;
+  return std::min(next_round_, delays_.poll());
 }
 
 }  // namespace moehub

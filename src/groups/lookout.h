@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "groups/distances.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
@@ -52,6 +53,7 @@ class Lookout final : public Actor {
   void choose_informants();
   void on_news(NodeId from, NewsForGateway& news);
   void check_clock(NodeId from, const NewsForGateway& news);
+  bool is_informant(NodeId node) const;
   bool is_fresh(const Informant& informant) const;
   const Informant* best_informant();
   Health health_from(const Informant* informant) const;
@@ -64,6 +66,8 @@ class Lookout final : public Actor {
 
   const Clock& clock_;
   Transport& transport_;
+  LinkDelays delays_;
+  Distances distances_;
   ClusterConfig config_;
   const uint32_t api_lanes_;
   uint64_t cursor_;  // into the cluster file's coordinators

@@ -61,8 +61,12 @@ NodeId Relay::next_control(const Trip& trip) const {
   const std::vector<NodeId>& tried = trip.round_.tried;
   // An id of no known group is looked up at home, like any other unknown id.
   const GroupId group = chooser_.find(trip.group()) ? trip.group() : table.home;
-  if (group == table.home && !table.gateway) return tried.empty() ? transport_.self().node() : 0;
-  return chooser_.coordinator_in(group, tried, [this](NodeId node) { return watch_.doubts(node); });
+  const NodeId self = transport_.self().node();
+  const bool needs_tokens = trip.has<Submit>() || trip.has<Attach>();
+  if (group == table.home && !table.gateway && !(own_node_lags_ && needs_tokens))
+    return std::ranges::count(tried, self) == 0 ? self : 0;
+  return chooser_.coordinator_in(group, tried,
+                                 [this](NodeId node) { return is_own(node) || watch_.doubts(node); });
 }
 
 bool Relay::send_on(Trip& trip, NodeId failed) {
@@ -151,7 +155,8 @@ void Relay::on_cut_off(Trip& trip, const CutOff& cut_off) {
 
 void Relay::leave_control(Trip& trip) {
   Trip::Round& round = trip.round_;
-  watch_.remove_reader(std::exchange(round.control, 0), round.flow == Trip::Flow::kFlowing);
+  if (const NodeId control = std::exchange(round.control, 0); !is_own(control))
+    watch_.remove_reader(control, round.flow == Trip::Flow::kFlowing);
   round.flow = std::max(round.flow, Trip::Flow::kMoved);
 }
 
@@ -208,6 +213,10 @@ void Relay::on_message(const Envelope& envelope) {
     send_held(from);
   });
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
+  envelope.handle<Health>([&](const Health& health) {
+    own_node_lags_ = health.lags;
+    for (const auto& [reader, trip] : trips_) hand_over_if_lagging(*trip);
+  });
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
     Trip* trip = find_asked(from, found.reader);
     if (trip && trip->stage() == kSearching) on_searched(*trip, found);
@@ -223,7 +232,9 @@ void Relay::on_message(const Envelope& envelope) {
     if (!trip || trip->stage() == kReading) return;
     trip->on_opened(now);
     opened.reader = trip->reader();
-    listener_.on_opened(std::move(opened), std::max(as_of, trip->round_.sent_at));
+    const Micros sent_after = std::max(as_of, trip->round_.sent_at);
+    hand_over_if_lagging(*trip);
+    listener_.on_opened(std::move(opened), sent_after);
   });
   envelope.handle<Ended>([&](Ended& ended) {
     Trip* trip = find_sent(from, ended.reader);
@@ -321,6 +332,7 @@ void Relay::leave(NodeId coordinator, Trouble trouble) {
     if (trouble == Trouble::kSilent) MOEHUB_PROBE("groups.coordinator_silent");
     if (trouble == Trouble::kStarved) MOEHUB_PROBE("groups.coordinator_starved");
     if (trouble == Trouble::kNotServing) MOEHUB_PROBE("groups.coordinator_not_serving");
+    if (trouble == Trouble::kLagging) MOEHUB_PROBE("groups.coordinator_lagging");
     // Also after a broken link: news of that can come after the reader was sent on a new one.
     transport_.send(Address::of(coordinator), Detach{trip->wire_id()});
     leave_control(*trip);
@@ -332,6 +344,18 @@ void Relay::leave(NodeId coordinator, Trouble trouble) {
   }
   // Those must stay unsent.
   if (any_unsent) transport_.hang_up(Address::of(coordinator));
+}
+
+// Their tokens then cross this node's slow links once, and not at every step.
+void Relay::hand_over_if_lagging(Trip& trip) {
+  const NodeId control = trip.round_.control;
+  if (!own_node_lags_ || !is_own(control) || trip.stage() != kReading) return;
+  const NodeId heir = next_control(trip);
+  if (heir == 0 || watch_.doubts(heir)) return;
+  MOEHUB_PROBE("groups.handed_to_a_quicker_peer");
+  transport_.send(Address::of(control), Detach{trip.wire_id()});
+  leave_control(trip);
+  send_or_strand(trip, control);
 }
 
 Micros Relay::poll() {

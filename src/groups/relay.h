@@ -29,9 +29,9 @@ class RelayListener {
 };
 
 // Takes an API lane's readers to a control lane of their stream's group: a coordinator's own, for its own
-// group. When another node dies, falls silent or drains, the readers go on at the next one, and see no token
-// twice. They are refused only when all have been tried, and on a gateway not before it has tried them again
-// for a while.
+// group, unless it lags. When another node dies, falls silent, lags or drains, the readers go on at the next
+// one, and see no token twice. They are refused only when all have been tried, and on a gateway not before it
+// has tried them again for a while.
 class Relay final : public Actor {
  public:
   // `table` serves until the control lane sends one.
@@ -74,6 +74,7 @@ class Relay final : public Actor {
   void give_up(Trip& trip, Refused refused);
   bool wait_for_another_look(Trip& trip);
   void leave(NodeId coordinator, CoordinatorWatch::Trouble trouble);
+  void hand_over_if_lagging(Trip& trip);
   void settle_stranded();
   void end_stalls(Micros now);
 
@@ -90,6 +91,7 @@ class Relay final : public Actor {
   std::map<NodeId, Micros> wall_offsets_;  // from this lane's monotonic clock, of those that have told theirs
   std::map<NodeId, uint64_t> boots_marks_;
   Delivered delivered_;
+  bool own_node_lags_ = false;
   Micros next_look_ = 0;
 };
 

@@ -70,8 +70,10 @@ void CoordinatorWatch::on_tokens(NodeId node, std::optional<Micros> gap, Micros 
 void CoordinatorWatch::on_answer(NodeId node, const StillHere& answer) {
   Remote& remote = remote_at(node, clock_.now());
   remote.answered_as_of = answer.asked_at;
-  remote.serving_as_of = answer.serving ? answer.asked_at : 0;
-  remote.not_serving_since = answer.serving ? kNever : std::min(remote.not_serving_since, clock_.now());
+  remote.lags = answer.lags;
+  const bool is_fit = answer.serving && !answer.lags;
+  remote.serving_as_of = is_fit ? answer.asked_at : 0;
+  remote.unfit_since = is_fit ? kNever : std::min(remote.unfit_since, clock_.now());
 }
 
 void CoordinatorWatch::doubt(NodeId node) {
@@ -84,7 +86,7 @@ bool CoordinatorWatch::doubts(NodeId node) const {
   const auto found = remotes_.find(node);
   if (found == remotes_.end()) return false;
   const Remote& remote = found->second;
-  return remote.serving_as_of < remote.doubted_until || remote.not_serving_since != kNever;
+  return remote.serving_as_of < remote.doubted_until || remote.unfit_since != kNever;
 }
 
 bool CoordinatorWatch::is_in_touch(NodeId node) {
@@ -146,7 +148,8 @@ std::optional<CoordinatorWatch::Symptom> CoordinatorWatch::symptom_of(const Remo
   const Micros starvation = std::max(kGapsInStarvation * usual_gap_, kLeastStarvation);
   for (const Symptom symptom :
        {Symptom{Trouble::kSilent, remote.heard_at, silence},
-        Symptom{Trouble::kNotServing, remote.not_serving_since, kNotServingLimit},
+        Symptom{Trouble::kNotServing, remote.unfit_since, kNotServingLimit},
+        Symptom{Trouble::kLagging, remote.lags ? remote.unfit_since : kNever, 0},
         Symptom{Trouble::kStarved, remote.flowing > 0 ? remote.token_at : kNever, starvation}}) {
     if (symptom.since <= now - symptom.limit / 2) return symptom;
   }

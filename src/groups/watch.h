@@ -17,6 +17,7 @@ class CoordinatorWatch {
     kSilent,      // frozen, or cut off from this lane
     kStarved,     // it answers, but none of its streams gets a token
     kNotServing,  // it says so, as in a drain
+    kLagging,     // it says so, and has compared itself with its peers
   };
   struct Finding {
     NodeId node = 0;
@@ -59,7 +60,8 @@ class CoordinatorWatch {
     Micros answered_as_of = 0;
     Micros longest_lull = 0;  // of recent silences that ended; it fades
     Micros serving_as_of = 0;
-    Micros not_serving_since = kNever;
+    Micros unfit_since = kNever;  // by its own word
+    bool lags = false;
     Micros suspected_at = 0;  // the last time
     Micros doubted_until = 0;
   };

@@ -117,6 +117,7 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
         avoided > kSlowAvoidedShare && avoidance.has_outlier(avoided)) {
       blame(kTimesTheMedian, "hubs are keeping streams away from it");
     }
+    if (member.report.lags) blame(kTimesTheMedian, "its links lag, so quicker coordinators take its streams");
     if (member.live && straggler.severity > 0) stragglers.push_back(straggler);
   }
   std::ranges::stable_sort(stragglers, std::greater(), &Straggler::severity);

@@ -24,7 +24,8 @@ GroupNews news_of(const GroupView& view, uint32_t tokens_per_second) {
     }
     const NodeReport& report = member.report;
     const bool serving = member.available() && report.coordinator.caught_up;
-    news.coordinators.push_back({member.id, serving, member.live ? report.coordinator.streams : 0});
+    news.coordinators.push_back(
+        {member.id, serving, member.live ? report.coordinator.streams : 0, report.lags});
     if (serving) admitted_at_most += view.config().settings.max_running_streams;
     if (member.live) waiting += report.hubs.waiting_streams;
   }

@@ -11,9 +11,9 @@
 #include "membership/group_news.h"
 #include "membership/group_view.h"
 #include "membership/ledger.h"
+#include "membership/own_lag.h"
 #include "membership/proposer.h"
 #include "membership/status_json.h"
-#include "protocol/delays.h"
 
 namespace moehub {
 namespace {
@@ -38,7 +38,9 @@ class Membership::Impl {
        Transport& transport, uint64_t seed, std::function<uint64_t()> link_bytes)
       : view(config, model, layout, transport.self().node(), clock.now()),
         clock(clock),
-        gossiper(config, clock, transport, seed, [this] { return own_news(); }),
+        delays(clock, transport),
+        own_lag(view, delays),
+        gossiper(config, clock, transport, delays, seed, [this] { return own_news(); }),
         transport_(transport),
         boot_(seed),
         link_bytes_(std::move(link_bytes)),
@@ -53,7 +55,7 @@ class Membership::Impl {
     const Address from = envelope.from;
     if ((envelope.kind >> 8) == (Gossip::kKind >> 8)) return gossiper.on_message(envelope);
     if ((envelope.kind >> 8) != (RollCall::kKind >> 8) && envelope.kind != HubReport::kKind) return;
-    answer_sounding(envelope, clock, transport_);
+    delays.on_message(envelope);
     envelope.handle<HubReport>([&](const HubReport& report) { lane_reports_[from.lane()] = report; });
     envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
     envelope.handle<NodeReport>([&](const NodeReport& report) { on_report(from.node(), report); });
@@ -86,11 +88,13 @@ class Membership::Impl {
     const Micros now = clock.now();
     const bool due = now >= last_tick_ + kRollCallInterval;
     if (due) tick(now);
+    judge_own_lag(now);
     publish(due);
     if (!queries_.empty()) answer_queries(now);
     commands_.answer(now);
     gossiper.set_draining(drain.is_on());
-    return std::min({last_tick_ + kRollCallInterval, call_the_roll(now), gossiper.poll()});
+    return std::min({last_tick_ + kRollCallInterval, call_the_roll(now), own_lag.next_call(), gossiper.poll(),
+                     delays.poll()});
   }
 
   void set_draining(bool draining) {
@@ -101,6 +105,8 @@ class Membership::Impl {
 
   GroupView view;
   Clock& clock;
+  LinkDelays delays;
+  OwnLag own_lag;
   Gossiper gossiper;
   CoordinatorState state;
   Health health;
@@ -120,6 +126,8 @@ class Membership::Impl {
                       .link_bytes = link_bytes_(),
                       .facts = facts_,
                       .coordinator = state,
+                      .delay = health.serving && !facts_.keys_unusable ? own_lag.delay() : std::nullopt,
+                      .lags = own_lag.lags(),
                       .can_propose = can_propose(),
                       .workers_reached = view.workers_reached(),
                       .unplaced = view.unplaced_workers(),
@@ -151,6 +159,7 @@ class Membership::Impl {
   void on_report(NodeId from, const NodeReport& report) {
     const Member* member = view.record(from, report, clock.now(), clock.wall());
     if (!member) return;
+    delays.add_sample(Address::of(from), report.answers);
     ledger_.record(*member, view);
     if (!member->live) call(*member);
   }
@@ -165,6 +174,15 @@ class Membership::Impl {
     }
   }
 
+  void judge_own_lag(Micros now) {
+    if (own_lag.judge(now)) announce();
+    if (now < own_lag.next_call()) return;
+    own_lag.note_called();
+    for (const Member& member : view.members()) {
+      if (!member.is_worker() && &member != &view.self()) call(member);
+    }
+  }
+
   void tick(Micros now) {
     const Micros elapsed = now - std::exchange(last_tick_, now);
     const Micros overslept = elapsed - kRollCallInterval;
@@ -173,6 +191,7 @@ class Membership::Impl {
     if (!view.is_outreached()) reached_most_at_ = now;
     is_cut_off_ = now - reached_most_at_ > kOutreachedPatience;
     ledger_.fade(elapsed);
+    own_lag.tick(std::llround(ledger_.mean_gap()), now);
     const uint64_t tokens = ledger_.totals().hubs.tokens;
     const double rate =
         static_cast<double>(tokens - std::exchange(tokens_at_tick_, tokens)) * kSecond / elapsed;
@@ -273,6 +292,8 @@ void Membership::reconfigure(const ClusterConfig& config) {
 }
 
 const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }
+
+const std::string& Membership::lag() const { return impl_->own_lag.reason(); }
 
 bool Membership::workers_hear_a_peer_serve() const {
   return std::ranges::any_of(impl_->view.members(), [](const Member& member) {

@@ -44,6 +44,8 @@ class Membership final : public Actor {
   // The calls below are cheap enough for every poll.
   // Empty while every part has a live holder; else a reason for /health that names the layers.
   const std::string& missing_coverage() const;
+  // Empty unless a peer's links are far quicker; else a reason for /health.
+  const std::string& lag() const;
   // While draining, by an operator's command or drain(), the Coordinator takes no new streams and sends its
   // readers elsewhere; it goes on saving for its peers.
   bool draining() const;

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "protocol/delays.h"
 #include "protocol/erasure_watch.h"
 #include "protocol/groups.h"
 #include "protocol/key_facts.h"
@@ -38,7 +39,7 @@ inline ReaderId reader_in(ByteView body) {
 constexpr bool gateway_may_send(MessageKind kind) {
   return kind == OnBehalf::kKind || kind == Detach::kKind || kind == AskWhichErased::kKind ||
          kind == AreYouThere::kKind || kind == AskForNews::kKind || kind == StatusQuery::kKind ||
-         kind == AskKeyFacts::kKind;
+         kind == AskKeyFacts::kKind || kind == Sounding::kKind;
 }
 
 }  // namespace moehub

@@ -20,6 +20,7 @@ struct CoordinatorLoad {
   NodeId node = 0;
   bool serving = false;
   uint32_t streams = 0;
+  bool lags = false;
 };
 
 // A group as one of its own coordinators saw it, `age` ago. Ages need no agreement between clocks.
@@ -69,6 +70,12 @@ struct PastKeyHolders {
   bool disk_had_none = false;  // so only gossip can tell of earlier ones
 };
 
+// The round trip from this node to a coordinator.
+struct Distance {
+  NodeId node = 0;
+  Micros round_trip_us = 0;
+};
+
 // Pushed to the API lanes after each round of gossip. A row's coordinators are those of this node's cluster
 // file, so a group that is known only from gossip has none.
 struct GroupTable {
@@ -80,6 +87,7 @@ struct GroupTable {
   Micros stall_timeout = kNever;
   std::vector<GroupId> key_holders;  // of the Idempotency-Keys' slots
   std::vector<GroupNews> groups;     // ascending
+  std::vector<Distance> distances;   // those that are known, by ascending node
 };
 
 // From an API lane to a control lane of another node.
@@ -92,6 +100,7 @@ struct StillHere {
   static constexpr MessageKind kKind = 0x0604;
   Micros asked_at = 0;
   bool serving = true;
+  bool lags = false;
 };
 
 // From a gateway, which takes no part in gossip, or from a coordinator's own API lane.

@@ -43,17 +43,6 @@ bool Laggards::lags(size_t part, Address holder) const {
          std::ranges::any_of(parts_[part], [&](const Verdict& it) { return it.lags && it.holder == holder; });
 }
 
-// The lower quartile. Nobody is held to less, or a holder on this very machine would get all the work.
-Micros Laggards::usual(Measure measure) const {
-  std::vector<Micros> known;
-  for (size_t peer = 0; peer < peers_.size(); ++peer) {
-    if (readings_[peer].is_known && !delays_.is_local(peers_[peer]))
-      known.push_back((readings_[peer].*measure)());
-  }
-  std::ranges::sort(known);
-  return known.empty() ? 0 : known[(known.size() - 1) / 4];
-}
-
 Micros Laggards::quickest(const std::vector<Verdict>& holders, Measure measure) const {
   Micros least = kNever;
   for (const Verdict& it : holders) {
@@ -67,8 +56,9 @@ bool Laggards::judge_all() {
   judged_version_ = delays_.version();
   readings_.clear();
   for (const Address peer : peers_) readings_.push_back(delays_.read(peer));
-  const Micros usual_lasting = usual(&Reading::lasting);
-  const Micros usual_at_worst = usual(&Reading::at_worst);
+  // Nobody is held to less, or a holder on this very machine would get all the work.
+  const Micros usual_lasting = delays_.usual(peers_, &Reading::lasting).value_or(0);
+  const Micros usual_at_worst = delays_.usual(peers_, &Reading::at_worst).value_or(0);
   bool changed = false;
   for (std::vector<Verdict>& holders : parts_) {
     const Micros lasting = std::max(usual_lasting, quickest(holders, &Reading::lasting));

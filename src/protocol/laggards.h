@@ -27,7 +27,7 @@ class Laggards {
 
  private:
   using Reading = LinkDelays::Reading;
-  using Measure = Micros (Reading::*)() const;
+  using Measure = LinkDelays::Measure;
   struct Verdict {
     Address holder;
     uint32_t peer = 0;  // its index in `peers_`
@@ -35,7 +35,6 @@ class Laggards {
   };
 
   bool judge_all();
-  Micros usual(Measure measure) const;
   Micros quickest(const std::vector<Verdict>& holders, Measure measure) const;
 
   LinkDelays& delays_;

@@ -3,13 +3,9 @@
 namespace moehub {
 namespace {
 
-// All peers are probed together, so a change that they share shows in all before it is believed of any.
-constexpr Micros kRoundPeriod = 125 * kMillisecond;
 // For a link whose delay seems to have changed.
 constexpr Micros kDoubtPeriod = 10 * kMillisecond;
 constexpr Micros kWatchTime = 2 * kSecond;
-// A lane on a busy host can be this late.
-constexpr Micros kLeastSilence = 60 * kMillisecond;
 
 }  // namespace
 
@@ -28,18 +24,30 @@ LinkDelays::Reading LinkDelays::read(Address peer) const {
   return {link.delay.is_known(), link.delay.value(), link.delay.latest(), link.silence};
 }
 
-void LinkDelays::on_message(const Envelope& envelope) {
-  answer_sounding(envelope, clock_, transport_);
-  envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) { on_echo(envelope.from, echo); });
+std::optional<Micros> LinkDelays::usual(std::span<const Address> peers, Measure measure) const {
+  std::vector<Micros> known;
+  for (const Address peer : peers) {
+    if (const Reading reading = read(peer); reading.is_known && !is_local(peer))
+      known.push_back((reading.*measure)());
+  }
+  if (known.empty()) return {};
+  std::ranges::sort(known);
+  return known[(known.size() - 1) / 4];
 }
 
-void LinkDelays::on_echo(Address peer, const SoundingEcho& echo) {
+void LinkDelays::on_message(const Envelope& envelope) {
+  answer_sounding(envelope, clock_, transport_);
+  envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) {
+    if (links_.contains(envelope.from)) add_sample(envelope.from, echo.sent_at);
+  });
+}
+
+void LinkDelays::add_sample(Address peer, Micros asked_at) {
   const Micros now = clock_.now();
-  const auto found = links_.find(peer);
-  if (found == links_.end() || echo.sent_at < 0 || echo.sent_at > now) return;
-  Link& link = found->second;
+  if (asked_at <= 0 || asked_at > now) return;
+  Link& link = links_[peer];
   // The transport leaves out the time for which either lane was busy.
-  link.delay.add(std::min(now - echo.sent_at, transport_.round_trip(peer).value_or(kNever)), now);
+  link.delay.add(std::min(now - asked_at, transport_.round_trip(peer).value_or(kNever)), now);
   link.silence = link.unanswered = 0;
   ++version_;
   next_look_ = now;

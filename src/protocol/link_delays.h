@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <span>
 
 #include "protocol/delays.h"
 #include "protocol/steady_delay.h"
@@ -23,14 +25,27 @@ class LinkDelays final : public Actor {
     Micros at_worst() const { return std::max(lasting(), latest); }
   };
 
+  using Measure = Micros (Reading::*)() const;
+
+  // All peers are probed together, so a change that they share shows in all before it is believed of any.
+  static constexpr Micros kRoundPeriod = 125 * kMillisecond;
+  // A lane on a busy host can be this late.
+  static constexpr Micros kLeastSilence = 60 * kMillisecond;
+  // By then any change of a watched link shows in its reading at worst.
+  static constexpr Micros kTimeToNotice = kRoundPeriod + kLeastSilence;
+
   LinkDelays(const Clock& clock, Transport& transport) : clock_(clock), transport_(transport) {}
 
   // Has it probed for the next two seconds.
   void watch(Address peer, Micros now);
+  void stop_watching(Address peer) { links_[peer].watched_until = 0; }
+  // For the answer, just received, to another question that is answered at once.
+  void add_sample(Address peer, Micros asked_at);
   Reading read(Address peer) const;
   // The steady round trip, or 0.
   Micros of(Address peer) const { return read(peer).steady; }
-  bool is_local(Address peer) const { return peer.node() == transport_.self().node(); }
+  // The lower quartile of those that are known: the delay of this site, and not of this machine.
+  std::optional<Micros> usual(std::span<const Address> peers, Measure measure) const;
   // Changes whenever a reading does.
   uint32_t version() const { return version_; }
 
@@ -46,7 +61,7 @@ class LinkDelays final : public Actor {
     Micros silence = 0;
   };
 
-  void on_echo(Address peer, const SoundingEcho& echo);
+  bool is_local(Address peer) const { return peer.node() == transport_.self().node(); }
   void probe(Address peer, Link& link, Micros now);
   static Micros doubted_from(const Link& link, Micros now);
 

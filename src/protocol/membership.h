@@ -62,6 +62,12 @@ struct CoordinatorState {
   std::optional<KeysHeld> keys;  // absent while it may lack some
 };
 
+// What a coordinator's links add to each exchange with workers.
+struct CoordinatorDelay {
+  Micros steady_us = 0;
+  Micros at_worst_us = 0;  // if the latest samples are to be believed
+};
+
 // What an operator needs to verify a change. A process tells its own control lane, at the start and whenever
 // it has read the cluster file again.
 struct NodeFacts {
@@ -98,6 +104,8 @@ struct NodeReport {
   uint64_t key_alarms = 0;           // from a worker: the roll calls with one that it has had
   // From coordinators only.
   CoordinatorState coordinator;
+  std::optional<CoordinatorDelay> delay;  // while it serves
+  bool lags = false;
   bool can_propose = false;
   uint32_t workers_reached = 0;
   std::vector<NodeId> unplaced;  // those of them that have had no assignment since they started

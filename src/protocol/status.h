@@ -13,7 +13,8 @@ namespace moehub {
 struct Health {
   static constexpr MessageKind kKind = 0x0510;
   bool serving = false;
-  std::string reason;  // why not
+  std::string reason;  // why not, or why it lags
+  bool lags = false;   // it serves, but a peer would do so far more quickly
   bool operator==(const Health&) const = default;
 };
 
@@ -27,7 +28,8 @@ struct StatusQuery {
 //
 // {"version": 1, "coordinator": "c0", "group": 0, "model": "fernhollow", "proposer": "c0" | null,
 //  "model_fingerprint": "16 digits", "settings": {"retention_s": 3600} (all, as in force here),
-//  "health": {"serving": true, "reason": ""}, "caught_up": true (it has merged every peer's records),
+//  "health": {"serving": true, "lagging": false, "reason": ""},
+//  "caught_up": true (it has merged every peer's records),
 //  "layout": {"kind": "spans", "layers": 48, "experts": 128, "spans": 5, "shards": 0},
 //  "round_trips_per_token": 3.0, "round_trip_us": 380 (the median over live workers),
 //  "running_streams": 400, "waiting_streams": 0, "queued_requests": 0 (for admission, here alone),

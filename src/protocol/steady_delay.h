@@ -11,6 +11,10 @@ namespace moehub {
 // Links of one site differ by less.
 constexpr Micros kLeastFeltDelay = 2 * kMillisecond;
 
+// A delay is worth a node's help if, on every one of a step's exchanges, it would add a fifth to the step at
+// most. So a site that is overloaded, and whose steps grow long, begins to use the next.
+constexpr Micros unfelt_delay(Micros step_us, Micros exchanges) { return step_us / 5 / exchanges; }
+
 // Whether `delay` is so far beyond `reference` that work should avoid it. It takes more to begin than to go
 // on, so a delay near the limit does not flap.
 constexpr bool is_far_slower(Micros delay, Micros reference, bool was_so = false, Micros unfelt_us = 0) {

@@ -39,6 +39,8 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                             &Faults::split,
                             &Faults::reset_links,
                             &Faults::slow_link,
+                            &Faults::lag_node,
+                            &Faults::move_site_away,
                             &Faults::damage_disk,
                             &Faults::damage_disk,
                             &Faults::fill_disk,

@@ -48,6 +48,8 @@ class Faults {
   void split();
   void reset_links();
   void slow_link();
+  void lag_node();
+  void move_site_away();
   void damage_disk();
   void roll_back_behind_a_peers_back();
   void corrupt_entries();
@@ -87,6 +89,7 @@ class Faults {
   void jump_for_a_while(SimNode& node, Micros by);
   std::vector<SimNode*> shuffled_coordinators();
   void slow_down_for_good(const SimNode& coordinator);
+  void delay_for_a_while(const std::set<NodeId>& far);
   void cut_between_workers();
   void hang_disk_of(SimNode& worker);
   void restart_together(const std::vector<SimNode*>& workers);

@@ -23,9 +23,6 @@ constexpr uint64_t kMostPaceRatio = 4;
 constexpr double kPaceExponent = 1.5;
 constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
 constexpr Micros kNegligibleUs = 200;
-// A delay is worth a holder's help if, on every exchange of a step, it would add no more than this share. So
-// a site that is overloaded, and whose steps grow long, begins to use the next.
-constexpr Micros kUnfeltShare = 5;
 
 }  // namespace
 
@@ -311,7 +308,7 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
   }
   if (now < balance_at_) return;
   const Micros exchanges = std::ssize(route) + (context_.layout.shards.empty() ? 0 : context_.config.layers);
-  unfelt_us_ = step_us / kUnfeltShare / exchanges;
+  unfelt_us_ = unfelt_delay(step_us, exchanges);
   // At random, so that the hubs, which cannot see each other, do not overshoot together.
   const Micros period = std::max(kLeastBalancingPeriod, 6 * step_us);
   balance_at_ = now + period + static_cast<Micros>(random_() % period);

@@ -22,7 +22,7 @@ struct Group {
 class PlayedCoordinator final : public Actor {
  public:
   PlayedCoordinator(const ClusterConfig& config, SimLane& lane, Group& group)
-      : lane_(lane), group_(group), gossiper_(config, lane, lane, 1, [] {
+      : lane_(lane), group_(group), gossiper_(config, lane, lane, delays_, 1, [] {
           return Gossiper::OwnNews{serving_group(0), true, false, {true}};
         }) {
     lane.add(gossiper_);
@@ -30,14 +30,16 @@ class PlayedCoordinator final : public Actor {
   }
 
   void on_message(const Envelope& envelope) override {
-    envelope.handle<OnBehalf>(
-        [&](const OnBehalf& wrapped) { on_message({envelope.from, wrapped.kind, wrapped.body}); });
+    envelope.handle<OnBehalf>([&](const OnBehalf& wrapped) {
+      on_message({envelope.from, wrapped.kind, wrapped.body});
+    });
     envelope.handle<Submit>([&](const Submit& submit) {
       group_.submits.push_back(submit);
       lane_.send(client_ = envelope.from, Opened{reader_ = submit.reader, submit.id, submit.request});
     });
-    envelope.handle<Attach>(
-        [&](const Attach& attach) { lane_.send(envelope.from, Refused{attach.reader, Refusal::kNotFound}); });
+    envelope.handle<Attach>([&](const Attach& attach) {
+      lane_.send(envelope.from, Refused{attach.reader, Refusal::kNotFound});
+    });
     envelope.handle<AskWhichErased>([&](const AskWhichErased& question) {
       FoundErased answer{.asked_at = question.asked_at, .speaker = lane_.self().node()};
       for (const HeldStream& held : question.streams)
@@ -64,6 +66,7 @@ class PlayedCoordinator final : public Actor {
  private:
   SimLane& lane_;
   Group& group_;
+  LinkDelays delays_{lane_, lane_};
   Gossiper gossiper_;
   Address client_;
   ReaderId reader_ = 0;

@@ -17,7 +17,7 @@ constexpr uint32_t kReaders = 30;
 class Control final : public Actor {
  public:
   Control(const ClusterConfig& config, SimLane& lane, GroupId group)
-      : lane_(lane), gossiper_(config, lane, lane, 1, [this, group] {
+      : lane_(lane), gossiper_(config, lane, lane, delays_, 1, [this, group] {
           return Gossiper::OwnNews{serving_group(group), true, false, health};
         }) {
     start();
@@ -26,6 +26,7 @@ class Control final : public Actor {
   void start() {
     readers.clear();
     lane_.add(*this);
+    lane_.add(delays_);
   }
 
   void on_message(const Envelope& envelope) override {
@@ -76,6 +77,7 @@ class Control final : public Actor {
 
  private:
   SimLane& lane_;
+  LinkDelays delays_{lane_, lane_};
   Gossiper gossiper_;
 };
 

@@ -15,9 +15,10 @@ class GossiperTest : public testing::Test {
     for (Gossiper& gossiper : gossipers_) gossiper.reconfigure(config);
     for (size_t i = gossipers_.size(); i < config.nodes.size(); ++i) {
       SimLane& lane = network_.lane(Address::of(coordinator(i)));
-      lane.add(gossipers_.emplace_back(config, lane, lane, i, [this, i] {
+      lane.add(gossipers_.emplace_back(config, lane, lane, delays_.emplace_back(lane, lane), i, [this, i] {
         return Gossiper::OwnNews{serving_group(i / 3, streams_), true};
       }));
+      lane.add(delays_.back());
     }
   }
 
@@ -29,6 +30,7 @@ class GossiperTest : public testing::Test {
   }
 
   SimNetwork network_;
+  std::deque<LinkDelays> delays_;
   std::deque<Gossiper> gossipers_;
   uint32_t streams_ = 1;
 };
@@ -45,10 +47,11 @@ TEST(SilentGroups, CountAsHoldingKeysOnlyWhileAStreamOfTheirsCanLast) {
   config.settings.deadline = config.settings.retention = 50 * kSecond;
   const KeysHeld held{7, true};
   SimNetwork network;
+  std::deque<LinkDelays> delays;
   std::deque<Gossiper> gossipers;
   const auto start = [&](uint32_t number) -> Gossiper& {
     SimLane& lane = network.lane(Address::of(coordinator(number)));
-    lane.add(gossipers.emplace_back(config, lane, lane, number, [=] {
+    lane.add(gossipers.emplace_back(config, lane, lane, delays.emplace_back(lane, lane), number, [=] {
       Gossiper::OwnNews own{serving_group(number / 3), true};
       own.news.keys = held;
       return own;
@@ -88,7 +91,9 @@ class LoweredKeyGroups : public testing::Test {
       own.news.keys = KeysHeld{};
       return own;
     };
-    lane.add(gossipers_.try_emplace(number, config, lane, lane, number, observe).first->second);
+    lane.add(
+        gossipers_.try_emplace(number, config, lane, lane, delays_.emplace_back(lane, lane), number, observe)
+            .first->second);
   }
 
   std::vector<GroupId> searched_by_first() const {
@@ -104,6 +109,7 @@ class LoweredKeyGroups : public testing::Test {
   const ClusterConfig after_ = groups_of_three(3);
   ClusterConfig before_ = after_;
   SimNetwork network_;
+  std::deque<LinkDelays> delays_;
   std::map<uint32_t, Gossiper> gossipers_;
 };
 

@@ -1,0 +1,47 @@
+// Nodes that work, but are slow to reach.
+
+#include "base/probe.h"
+#include "sim/faults.h"
+
+namespace moehub {
+
+void Faults::lag_node() {
+  MOEHUB_PROBE("fault.lagging_node");
+  delay_for_a_while({any_node().id});
+}
+
+void Faults::move_site_away() {
+  MOEHUB_PROBE("fault.distant_site");
+  std::set<NodeId> far;
+  for (const SimNode& node : cluster_.nodes) {
+    if (dice_.one_in(2)) far.insert(node.id);
+  }
+  delay_for_a_while(far);
+}
+
+// Users and further faults come while the nodes find out, and again while they find that it is over.
+void Faults::delay_for_a_while(const std::set<NodeId>& far) {
+  const auto set_delay = [this, far](Micros lag) {
+    const LinkDelay delay{cluster_.scenario.delay.least + lag, cluster_.scenario.delay.jitter};
+    std::vector<NodeId> near{kRemoteFrontNode, kGatewayNode, kApiGatewayNode};
+    for (const SimNode& node : cluster_.nodes) {
+      far.contains(node.id) ? cluster_.note("{} lags by {} us", node.name, lag) : near.push_back(node.id);
+    }
+    for (const NodeId one : far) {
+      for (const NodeId other : near) {
+        network_.set_delay(one, other, delay);
+        network_.set_delay(other, one, delay);
+      }
+    }
+    const auto soon = [&] { return (kSecond + 4 * lag) * dice_.between(0, 1000) / 1000; };
+    for (uint32_t users = dice_.between(0, 4); users > 0; --users)
+      after(soon(), [this] { clients_.add_user(); });
+    if (dice_.one_in(4)) after(soon(), [this] { inflict_one(); });
+  };
+  const Micros lag = dice_.duration(5 * kMillisecond, kSecond / 2);
+  cluster_.slow_peer_delay = std::max(cluster_.slow_peer_delay, lag);
+  set_delay(lag);
+  after(dice_.duration(kSecond / 2, 10 * kSecond), [set_delay] { set_delay(0); });
+}
+
+}  // namespace moehub
