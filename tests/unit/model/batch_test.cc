@@ -218,6 +218,37 @@ TEST_P(BatchTest, ThreadsChangeNothing) {
   expect_reference(text, cache, 0, 300, 150, &pool);
 }
 
+TEST_P(BatchTest, ThreadsShareAServersShardsWhileSumsArriveDuringTheSharedExpert) {
+  ModelConfig shape = *find_preset("scale");
+  shape.layers = 2;
+  shape.experts = 9;
+  shape.vocabulary = 259;
+  use(shape);
+  constexpr uint32_t kRows = 70;
+  const Text text(source_, kRows, 4);
+  SpanCache cache = make_cache(kRows);
+  ThreadPool pool(4);
+  Batch batch(config(), &pool);
+  ExpertBatch server(config(), &pool);
+  model_.add_tokens(batch, cache, 0, text.tokens);
+  for (const LayerWeights& layer : model_.layers) {
+    batch.attend_and_route(layer);
+    std::thread lane([&] {
+      const std::array shards{*ExpertWeights::load(source_, layer.layer(), 4, 5),
+                              *ExpertWeights::load(source_, layer.layer(), 0, 4)};
+      server.clear();
+      for (size_t row = 0; row < kRows; ++row) server.add_row(batch.expert_input(row), batch.choices(row));
+      server.run(std::array{&shards[0], &shards[1]});
+      for (size_t row = 0; row < kRows; ++row) batch.add_partial(row, server.partial(row));
+    });
+    batch.add_shared_expert(layer, 0, 33);
+    batch.add_shared_expert(layer, 33, kRows);
+    lane.join();
+    batch.finish_layer();
+  }
+  for (size_t row = 0; row < kRows; ++row) EXPECT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[row]);
+}
+
 // By panels and groups of rows, and with the scratch that all leaders share.
 TEST_P(BatchTest, ThreadsShareLargeMatrices) {
   ModelConfig large = *find_preset("full");
