@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/wiping.h"
+#include "kernels/attention_parts.h"
 #include "kernels/staged_rows.h"
 
 namespace moehub {
@@ -130,6 +131,23 @@ std::span<const ProductCut> cut_all(std::span<const Product> products, size_t ta
   return cuts.back().end_task <= Round::kMostTasks ? cuts : cut_all(products, 2 * task_work);
 }
 
+// Runs of about `task_work`, or up to `stretched_work` to keep a prompt's rows together, since they share a
+// reading.
+std::span<const std::span<const Attention>> runs_of(std::span<const Attention> parts, size_t task_work,
+                                                    size_t stretched_work) {
+  constexpr size_t kRowsTogether = 8;
+  thread_local std::vector<std::span<const Attention>> runs;
+  for (runs.clear(); !parts.empty(); parts = parts.subspan(runs.back().size())) {
+    size_t count = 1;
+    for (size_t work = work_of(parts[0]); count < parts.size(); work += work_of(parts[count++])) {
+      const bool stretches = count < kRowsTogether && parts[count].follows(parts[count - 1]);
+      if (work >= task_work && (!stretches || work >= stretched_work)) break;
+    }
+    runs.push_back(parts.first(count));
+  }
+  return runs;
+}
+
 }  // namespace
 
 void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool) {
@@ -158,9 +176,16 @@ bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool) {
 void attend_all(const Kernels& kernel, std::span<const Attention> attentions, ThreadPool* pool) {
   const size_t work = work_to_share(attentions, pool);
   if (work == 0) return attend_in_order(kernel, attentions);
-  share_evenly(attentions.size(), work / work_in_a_task(work, *pool), *pool, [&](size_t first, size_t end) {
-    attend_in_order(kernel, attentions.subspan(first, end - first));
-  });
+  constexpr size_t kLeastScoresInAPart = 16 << 10;
+  const size_t task_work = std::max(work_in_a_task(work, *pool), 2 * work / Round::kMostTasks);
+  const size_t scores_in_a_task = task_work / (size_t{4} * attentions[0].cache.shape.size);
+  thread_local ThreadScratch<AttentionParts> parts;
+  const auto runs = runs_of(parts.cut(attentions, std::max(scores_in_a_task, kLeastScoresInAPart)), task_work,
+                            work / (4 * pool->threads()));
+  const auto attend = [&](size_t index) { attend_in_order(kernel, runs[index]); };
+  pool->run(runs.size(), std::cref(attend));
+  const auto fold = [&, wholes = parts.to_fold()](size_t index) { kernel.fold_chunks(wholes[index]); };
+  pool->run(parts.to_fold().size(), std::cref(fold));
 }
 
 }  // namespace moehub

@@ -117,18 +117,18 @@ class BatchTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
   WholeModel model_;
 };
 
+std::string case_name(const testing::TestParamInfo<BatchTest::ParamType>& info) {
+  const auto [isa, arithmetic] = info.param;
+  return std::string(isa_name(isa)) + (arithmetic == Arithmetic::kNarrow ? "_narrow"
+                                       : arithmetic == Arithmetic::kWide ? "_wide"
+                                                                         : "_whole_rows");
+}
+
 INSTANTIATE_TEST_SUITE_P(EveryIsa, BatchTest,
                          testing::Combine(testing::ValuesIn(supported_isas()),
-                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide)),
-                         [](const auto& info) {
-                           return std::string(isa_name(std::get<Isa>(info.param))) +
-                                  (std::get<Arithmetic>(info.param) == Arithmetic::kWide ? "_wide"
-                                                                                         : "_narrow");
-                         });
-
-// Its own kernels are the same plain loops everywhere.
-INSTANTIATE_TEST_SUITE_P(WholeRows, BatchTest,
-                         testing::Values(std::tuple(supported_isas().back(), Arithmetic::kWholeRow)));
+                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide,
+                                                          Arithmetic::kWholeRow)),
+                         case_name);
 
 TEST_P(BatchTest, SelfTestPasses) {
   const Result<> outcome = arithmetic_self_test().and_then(whole_row_self_test);
@@ -247,6 +247,31 @@ TEST_P(BatchTest, ThreadsShareAServersShardsWhileSumsArriveDuringTheSharedExpert
     batch.finish_layer();
   }
   for (size_t row = 0; row < kRows; ++row) EXPECT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[row]);
+}
+
+TEST_P(BatchTest, ThreadsShareOneRowsLongContext) {
+  constexpr uint32_t kContext = 5000;
+  ModelConfig shape = *find_preset("scale");
+  shape.layers = shape.full_attention_period = 1;
+  shape.experts = 4;
+  shape.vocabulary = 259;
+  use(shape);
+  SpanCache cache = make_cache(kContext + 1);
+  const Text text(source_, 50, 5);
+  expect_reference(text, cache, 0, 50);
+  Bytes rows;
+  cache.export_rows(0, 50, true, rows);
+  for (uint32_t from = 50; from < kContext; from += 50)
+    ASSERT_TRUE(cache.import_rows(from, from + 50, true, rows));
+  const auto checksum_on = [&](ThreadPool* pool) {
+    Batch batch(config(), pool);
+    model_.add_tokens(batch, cache, kContext, std::span(text.tokens).first(1));
+    model_.run_layers(batch);
+    return hidden_checksum(batch.hidden(0));
+  };
+  ThreadPool pool(3);
+  const uint64_t shared = checksum_on(&pool);
+  EXPECT_EQ(shared, checksum_on(nullptr));
 }
 
 // By panels and groups of rows, and with the scratch that all leaders share.
