@@ -23,7 +23,7 @@ class EndedIndex {
   };
 
   EndedIndex() = default;
-  EndedIndex(EndedIndex&&) = default;
+  EndedIndex(EndedIndex&&) noexcept = default;
   EndedIndex& operator=(EndedIndex&&) = default;
 
   std::optional<Item> find(const StreamId& id) const;
