@@ -194,7 +194,9 @@ void LaneLoop::drop_buffers() {
 void LaneLoop::note_turn(Micros waited) {
   short_waits_ =
       waited < kPollingPatience ? std::min(short_waits_ + 1, 8 * kShortWaitsToPoll) : short_waits_ / 4;
-  if (short_waits_ >= kShortWaitsToPoll && !asio_) polling_.note_work(clock_.now());
+  // No step waits for a coordinator's other lanes, which would only take cores from its hubs.
+  const bool carries_steps = !asio_ && (self_.lane() != kControlLane || !siblings_[kFirstHubLane]);
+  if (short_waits_ >= kShortWaitsToPoll && carries_steps) polling_.note_work(clock_.now());
 }
 
 // Returns early when there is something to deliver. Whatever the sockets held has then been read.

@@ -8,8 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/request.h"
-#include "protocol/actor.h"
+#include "protocol/records.h"
 
 namespace moehub {
 
@@ -48,6 +47,7 @@ struct PullRows {
   static constexpr MessageKind kKind = 0x0360;
   uint64_t number = 0;
   uint64_t after = 0;  // a place in the receiver's changes, meaningful for one of its boots
+  std::vector<BucketSum> held;
 };
 
 struct RowChanges {

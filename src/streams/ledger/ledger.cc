@@ -8,8 +8,9 @@
 namespace moehub {
 namespace {
 
-// Keeps one turn of the lane well under a millisecond.
+// These keep one turn of the lane well under a millisecond.
 constexpr size_t kRowsPerPage = 512;
+constexpr size_t kMostRowsPassed = 8192;
 
 std::string stored_key_of(const RowKey& key) {
   Bytes encoded;
@@ -35,21 +36,25 @@ bool merge_into(LedgerRow& row, const LedgerRow& other) {
   return changed;
 }
 
-void LedgerCopy::load(std::vector<LedgerRow> rows) {
+void LedgerCopy::load(std::vector<std::unique_ptr<PackedRow>> rows) {
   // Wholes come before their parts, since a salvage can bring back a part that had gone.
-  std::ranges::sort(rows, {}, &LedgerRow::key);
-  for (LedgerRow& row : rows) {
+  std::vector<std::pair<uint64_t, size_t>> order;
+  order.reserve(rows.size());
+  for (const Item& held : rows) order.emplace_back(held->serial(), order.size());
+  std::ranges::sort(order);
+  for (const auto& [serial, place] : order) {
+    const LedgerRow row = rows[place]->unpack();
     if (is_retired(row.key)) {
       committer_.add({stored_key_of(row.key)});
     } else {
-      take(std::move(row));
+      list(**rows_.insert(std::move(rows[place])).first, nullptr, row);
     }
   }
 }
 
 bool LedgerCopy::merge(const LedgerRow& row) {
-  const LedgerRow* changed = is_retired(row.key) ? nullptr : take(row);
-  if (changed == nullptr) return false;
+  const std::optional<LedgerRow> changed = is_retired(row.key) ? std::nullopt : take(row);
+  if (!changed) return false;
   committer_.add(entry_of(stored_key_of(row.key), *changed));
   if (row.key.serial == 0) retire_parts_of(*changed);
   return true;
@@ -65,60 +70,74 @@ uint64_t LedgerCopy::save(const std::vector<LedgerRow>& rows) {
 
 bool LedgerCopy::is_committed(uint64_t commit) const { return commit <= committer_.commits(); }
 
-const LedgerRow* LedgerCopy::find(const RowKey& key) const {
+std::optional<LedgerRow> LedgerCopy::find(const RowKey& key) const {
   const auto found = rows_.find(key);
-  return found == rows_.end() ? nullptr : &found->row;
+  return found == rows_.end() ? std::nullopt : std::optional((*found)->unpack());
 }
 
-RowChanges LedgerCopy::changes_after(uint64_t after) const {
+RowChanges LedgerCopy::changes_after(uint64_t after, std::span<const BucketSum> held) const {
+  const BucketSums::Buckets same = sums_.same_as(held);
   RowChanges changes{.through = changes_};
-  for (auto next = by_change_.upper_bound(after); next != by_change_.end(); ++next) {
-    if (changes.rows.size() == kRowsPerPage) {
-      changes.through = next->first - 1;
+  size_t passed = 0;
+  for (const PackedRow* row : std::ranges::subrange(by_change_.upper_bound(after), by_change_.end())) {
+    if (changes.rows.size() == kRowsPerPage || ++passed > kMostRowsPassed) {
+      changes.through = row->change - 1;
       changes.more = true;
       break;
     }
-    changes.rows.push_back(next->second->row);
+    if (!same[BucketSums::bucket_of(row->serial())]) changes.rows.push_back(row->unpack());
   }
   return changes;
 }
 
 bool LedgerCopy::is_retired(const RowKey& key) const {
-  const LedgerRow* whole = key.serial == 0 ? nullptr : find({key.kind, key.name});
-  return whole != nullptr && key.serial < whole->version;
+  const std::optional<LedgerRow> whole = key.serial == 0 ? std::nullopt : find({key.kind, key.name});
+  return whole && key.serial < whole->version;
 }
 
-// Null if that changes nothing.
-const LedgerRow* LedgerCopy::take(LedgerRow row) {
-  std::optional<LedgerRow> before;
-  auto item = rows_.lower_bound(row.key);
-  if (item != rows_.end() && item->row.key == row.key) {
-    before = item->row;
-    if (!merge_into(item->row, row)) return nullptr;
-    by_change_.erase(item->change);
-  } else {
-    item = rows_.insert(item, {std::move(row)});
+// Empty if that changes nothing.
+std::optional<LedgerRow> LedgerCopy::take(const LedgerRow& row) {
+  const auto item = rows_.lower_bound(row.key);
+  if (item == rows_.end() || (*item)->key() != PackedRow::view_of(row.key)) {
+    list(**rows_.insert(item, std::make_unique<PackedRow>(row)), nullptr, row);
+    return row;
   }
-  item->change = last_changes_[static_cast<uint8_t>(item->row.key.kind)] = ++changes_;
-  by_change_.emplace_hint(by_change_.end(), changes_, &*item);
-  tell(before ? &*before : nullptr, &item->row);
-  return &item->row;
+  PackedRow& held = **item;
+  const LedgerRow before = held.unpack();
+  LedgerRow merged = before;
+  if (!merge_into(merged, row)) return std::nullopt;
+  unlist(held);
+  held = PackedRow(merged);
+  list(held, &before, merged);
+  return merged;
+}
+
+void LedgerCopy::list(PackedRow& held, const LedgerRow* before, const LedgerRow& after) {
+  held.change = last_changes_[static_cast<uint8_t>(after.key.kind)] = ++changes_;
+  by_change_.insert(by_change_.end(), &held);
+  sums_.add(held.serial(), held.hash());
+  tell(before, &after, held);
+}
+
+void LedgerCopy::unlist(const PackedRow& held) {
+  by_change_.erase(held.change);
+  sums_.remove(held.serial(), held.hash());
 }
 
 void LedgerCopy::retire_parts_of(const LedgerRow& whole) {
-  auto next = rows_.lower_bound(RowKey{whole.key.kind, whole.key.name, 1});
-  while (next != rows_.end() && next->row.key.kind == whole.key.kind &&
-         next->row.key.name == whole.key.name && next->row.key.serial < whole.version) {
-    const auto part = rows_.extract(next++);
-    by_change_.erase(part.value().change);
-    committer_.add({stored_key_of(part.value().row.key)});
-    tell(&part.value().row, nullptr);
+  const RowKey end{whole.key.kind, whole.key.name, whole.version};
+  for (auto next = rows_.lower_bound(RowKey{end.kind, end.name, 1});
+       next != rows_.end() && ByKey()(*next, end); next = rows_.erase(next)) {
+    const LedgerRow part = (*next)->unpack();
+    unlist(**next);
+    committer_.add({stored_key_of(part.key)});
+    tell(&part, nullptr, **next);
   }
 }
 
-void LedgerCopy::tell(const LedgerRow* before, const LedgerRow* after) {
+void LedgerCopy::tell(const LedgerRow* before, const LedgerRow* after, const PackedRow& held) {
   const auto watcher = watchers_.find((after != nullptr ? after : before)->key.kind);
-  if (watcher != watchers_.end()) watcher->second(before, after);
+  if (watcher != watchers_.end()) watcher->second(before, after, held);
 }
 
 }  // namespace moehub

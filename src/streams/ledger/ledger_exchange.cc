@@ -55,7 +55,7 @@ Micros LedgerExchange::as_of(bool counts_self, Pull Source::* pull) const {
 
 void LedgerExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<PullRows>([&](const PullRows& pull) {
-    RowChanges changes = ledger_.changes_after(pull.after);
+    RowChanges changes = ledger_.changes_after(pull.after, pull.held);
     changes.number = pull.number;
     changes.trusted = is_trusted();
     group_.send(only(from), changes);
@@ -76,6 +76,7 @@ void LedgerExchange::on_changes(Seat from, const RowChanges& changes) {
   }
   const Pull pull = std::exchange(source.in_flight, {});
   source.cursor = changes.through;
+  source.is_far_behind = changes.more;
   source.pull_at = changes.more ? 0 : pull.sent_at + kPullRowsPeriod;
   if (changes.more) return;
   source.last = pull;
@@ -105,6 +106,7 @@ Micros LedgerExchange::pull_from(Seat peer) {
   Source& source = sources_[peer];
   if (std::exchange(source.session, group_.session(peer)) != source.session) {
     source.cursor = 0;
+    source.is_far_behind = true;
     source.in_flight = {};
     source.pull_at = 0;
   }
@@ -112,7 +114,8 @@ Micros LedgerExchange::pull_from(Seat peer) {
   const bool idle = source.in_flight.number == 0;
   if (now < source.pull_at && !(idle && source.last.number < source.hurried)) return source.pull_at;
   if (idle) source.in_flight = {++numbers_, now};
-  group_.send(only(peer), PullRows{source.in_flight.number, source.cursor});
+  group_.send(only(peer), PullRows{source.in_flight.number, source.cursor,
+                                   source.is_far_behind ? ledger_.sums().list() : std::vector<BucketSum>()});
   return source.pull_at = now + kSendRowsAgain;
 }
 

@@ -53,6 +53,7 @@ class LedgerExchange {
   struct Source {
     uint64_t session = 0;
     uint64_t cursor = 0;
+    bool is_far_behind = true;
     Pull in_flight;
     Micros pull_at = 0;
     uint64_t hurried = 0;

@@ -8,7 +8,7 @@ namespace moehub {
 
 Result<> check_ledger(RecordTable& backup, GroupId group) {
   std::optional<GroupId> own = backup.tally().group();
-  if (const LedgerRow* start = backup.ledger().find(row_of_start(0).key); start != nullptr && !own)
+  if (const std::optional<LedgerRow> start = backup.ledger().find(row_of_start(0).key); start && !own)
     own = group_in(*start);
   if (own.value_or(group) == group) return {};
   return fail(fmt::format("it holds the usage of group {}", *own));
@@ -16,7 +16,7 @@ Result<> check_ledger(RecordTable& backup, GroupId group) {
 
 void restore_ledger(RecordTable& backup, RecordTable& target) {
   for (RowChanges page{.more = true}; page.more;) {
-    page = backup.ledger().changes_after(page.through);
+    page = backup.ledger().changes_after(page.through, {});
     for (const LedgerRow& row : page.rows) target.ledger().merge(row);
   }
   target.tally().begin_era(SystemClock().wall());

@@ -122,13 +122,13 @@ LedgerRow Usage::since_row() const {
   for (const auto& [id, record] : table_.in_memory())
     wall = std::min(wall, record->origin.request.created_wall);
   LedgerRow row = row_of_start(std::max<Micros>(0, wall), table_.tally().group());
-  if (const LedgerRow* known = ledger_.rows().find(row.key)) merge_into(row, *known);
+  if (const std::optional<LedgerRow> known = ledger_.rows().find(row.key)) merge_into(row, *known);
   return row;
 }
 
 std::string Usage::name_of(OwnerId owner) const {
-  const LedgerRow* row = ledger_.rows().find(key_of(RowKind::kOwnerName, owner));
-  return row == nullptr ? "" : std::string(row->value.begin(), row->value.end());
+  const std::optional<LedgerRow> row = ledger_.rows().find(key_of(RowKind::kOwnerName, owner));
+  return !row ? "" : std::string(row->value.begin(), row->value.end());
 }
 
 // This member may lack the record, so the verdict is a row of its own, which outlasts the stream's.
@@ -203,7 +203,7 @@ void Usage::begin_folding() {
   table_.ledger().merge(since_row());
   std::array<Micros, kMaxMembers> marks{};
   for (Seat member = 0; member < group_.size(); ++member) {
-    if (const LedgerRow* mark = ledger_.rows().find(key_of_mark(group_.node(member))))
+    if (const std::optional<LedgerRow> mark = ledger_.rows().find(key_of_mark(group_.node(member))))
       marks[member] = static_cast<Micros>(mark->counts.at(0));
   }
   ledger_.read([this, wall, marks](MemberSet read) {

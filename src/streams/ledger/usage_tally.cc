@@ -46,8 +46,8 @@ UsageTally::UsageTally(LedgerCopy& ledger) : ledger_(ledger) {
 
 // 0 if there was no restore.
 Micros UsageTally::restored_era() const {
-  const LedgerRow* restore = ledger_.find(row_of_restore(0).key);
-  return restore == nullptr ? 0 : static_cast<Micros>(restore->version);
+  const std::optional<LedgerRow> restore = ledger_.find(row_of_restore(0).key);
+  return !restore ? 0 : static_cast<Micros>(restore->version);
 }
 
 Micros UsageTally::era(const ReplicaGroup& group) const {
@@ -80,7 +80,7 @@ void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
   ledger_.merge(row_of(*charge));
 }
 
-void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
+void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after, const PackedRow& held) {
   const RowKey& key = (after != nullptr ? after : before)->key;
   const Account account = account_in(key);
   const OwnedId stream{account.owner, key.id};
@@ -91,17 +91,17 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
     if (before != nullptr) subtract(sum, counts_in(before->counts));
     return add(sum, counts_in(after->counts));
   }
-  const auto first = by_id_.lower_bound(stream);
-  std::vector<Charge> present = charges_from(first, stream);
+  std::vector<Charge> present = charges_of(stream);
   std::vector<Charge> former = present;
   const auto is_it = [&](const Charge& one) {
     return one.account == account && static_cast<uint64_t>(one.fold_wall) == key.serial;
   };
   if (before == nullptr) {
-    by_id_.emplace_hint(first, stream, after);
+    by_id_.emplace(key.id.low, &held);
     present.push_back(charge_in(*after));
   } else if (after == nullptr) {
-    by_id_.erase(std::ranges::find(first, by_id_.end(), before, &ById::value_type::second));
+    by_id_.erase(std::find_if(by_id_.lower_bound(key.id.low), by_id_.end(),
+                              [&](const auto& entry) { return entry.second == &held; }));
     std::erase_if(present, is_it);
   } else {
     *std::ranges::find_if(former, is_it) = charge_in(*before);
@@ -117,10 +117,13 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
   }
 }
 
-std::vector<Charge> UsageTally::charges_from(ById::const_iterator first, const OwnedId& stream) const {
+std::vector<Charge> UsageTally::charges_of(const OwnedId& stream) const {
   std::vector<Charge> charges;
-  for (; first != by_id_.end() && first->first == stream; ++first)
-    charges.push_back(charge_in(*first->second));
+  const uint64_t low = stream.second.low;
+  for (auto next = by_id_.lower_bound(low); next != by_id_.end() && next->first == low; ++next) {
+    const Charge charge = charge_in(next->second->unpack());
+    if (OwnedId(charge.account.owner, charge.id) == stream) charges.push_back(charge);
+  }
   return charges;
 }
 
@@ -142,8 +145,8 @@ UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) c
 }
 
 Micros UsageTally::folded_before(const Account& account) const {
-  const LedgerRow* total = ledger_.find(key_of(account));
-  return total == nullptr ? 0 : static_cast<Micros>(total->version);
+  const std::optional<LedgerRow> total = ledger_.find(key_of(account));
+  return !total ? 0 : static_cast<Micros>(total->version);
 }
 
 Micros UsageTally::due_before(const Account& account, Micros wall) const {
@@ -184,8 +187,8 @@ bool UsageTally::fold_some_before(Micros wall) {
 
 // The total must not end between two rows of one stream, or the later one would count again.
 UsageTally::Folding UsageTally::fold(const Account& account, Micros wall, size_t limit) const {
-  const LedgerRow* stored = ledger_.find(key_of(account));
-  LedgerRow total = stored == nullptr ? LedgerRow{key_of(account)} : *stored;
+  const std::optional<LedgerRow> stored = ledger_.find(key_of(account));
+  LedgerRow total = !stored ? LedgerRow{key_of(account)} : *stored;
   UsageCounts sum = counts_in(total.counts);
   Folding folding;
   std::vector<LedgerRow> left_behind;

@@ -4,6 +4,8 @@
 #include <set>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+
 #include "streams/ledger/ledger.h"
 #include "streams/ledger/usage_rows.h"
 
@@ -46,18 +48,14 @@ class UsageTally {
 
  private:
   using OwnedId = std::pair<OwnerId, StreamId>;
-  using ById = std::multimap<OwnedId, const LedgerRow*>;
 
   struct Folding {
     std::vector<LedgerRow> rows;  // the new total is the last
     size_t parts = 0;             // that it replaces
   };
 
-  void on_change(const LedgerRow* before, const LedgerRow* after);
-  std::vector<Charge> charges_of(const OwnedId& stream) const {
-    return charges_from(by_id_.lower_bound(stream), stream);
-  }
-  std::vector<Charge> charges_from(ById::const_iterator first, const OwnedId& stream) const;
+  void on_change(const LedgerRow* before, const LedgerRow* after, const PackedRow& held);
+  std::vector<Charge> charges_of(const OwnedId& stream) const;
   Micros restored_era() const;
   Micros due_before(const Account& account, Micros wall) const;
   auto parts_before(const Account& account, Micros wall) const;
@@ -67,7 +65,7 @@ class UsageTally {
   UsageSums sums_;  // with those that await a verdict
   // Higher eras are folded first, since their rows can move to a lower one.
   std::set<Account, std::greater<>> accounts_;
-  ById by_id_;
+  absl::btree_multimap<uint64_t, const PackedRow*> by_id_;  // by its low half
   std::set<OwnedId> awaiting_verdict_;
   Micros first_created_wall_ = kNever;
   std::optional<GroupId> group_;

@@ -122,7 +122,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         recovered_.corrections.push_back({entry.key});
         return decode_onto(entry, log_);
       case KeyKind::kLedger:
-        return decode_onto(entry, recovered_.rows);
+        return take_row(entry);
       case KeyKind::kEnded:
       case KeyKind::kUnfinished:
       case KeyKind::kFinished:
@@ -132,6 +132,13 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
       }
     }
     // A later release wrote it, and may come back to it.
+    return true;
+  }
+
+  bool take_row(const Store::Entry& entry) {
+    LedgerRow row;
+    if (!decode_entry(entry, row)) return false;
+    recovered_.rows.push_back(std::make_unique<PackedRow>(row));
     return true;
   }
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/ledger.h"
+#include "streams/ledger/packed_row.h"
 #include "streams/records/ended_index.h"
 #include "streams/store/disk_format.h"
 #include "streams/store/store.h"
@@ -17,7 +17,7 @@ struct Recovered {
   std::optional<StoredHeader> header;
   EndedIndex ended;
   std::vector<Erasure> erasures;
-  std::vector<LedgerRow> rows;
+  std::vector<std::unique_ptr<PackedRow>> rows;
   // With the log replayed; `rewrite` is set on those that it extended.
   std::map<StreamId, Record> unfinished;
   // For the first commit: it empties the log and erases the remains of lost records.

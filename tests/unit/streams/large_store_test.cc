@@ -15,6 +15,7 @@ class LargeStore : public GroupFixture {
     network_.on_send = [this](Address, const Envelope& envelope) {
       envelope.handle<RecordChanges>(
           [&](const RecordChanges& page) { listed_ += page.summaries.size() + page.erasures.size(); });
+      envelope.handle<RowChanges>([&](const RowChanges& page) { listed_ += page.rows.size(); });
       fetches_ += envelope.kind == FetchRecords::kKind;
     };
   }

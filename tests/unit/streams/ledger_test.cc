@@ -30,8 +30,7 @@ class Ledgers : public GroupFixture {
   }
 
   static bool has(SimMember& member, const LedgerRow& row) {
-    const LedgerRow* held = member->ledger().rows().find(row.key);
-    return held != nullptr && *held == row;
+    return member->ledger().rows().find(row.key) == row;
   }
 
   const LedgerRow row_ = row_named("ana");
