@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <latch>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -82,9 +83,10 @@ class Share {
     ThreadPool pool(threads);
     Batch batch(config_, &pool);
     ExpertBatch served(config_, &pool);
+    run_pass(batch, served);
+    const double unshared = unshared_multiply_adds(pool);
     const std::jthread host =
         options_.put_off > 0 ? put_off_at_random(pool, options_.put_off) : std::jthread();
-    run_pass(batch, served);
     stage_seconds_ = {};
     layer_seconds_.clear();
     for (double spent = 0; spent < options_.seconds;)
@@ -95,8 +97,8 @@ class Share {
     fmt::print("| {} |", threads);
     for (const double seconds : stage_seconds_) fmt::print(" {:.3f} |", seconds * to_mean_ms);
     fmt::print(" {:.3f} | {:.2f} | {:.0f}% of {:.0f} G/s | {:.0f}% of {:.0f} GB/s |\n", mean,
-               1e3 * quantile(layer_seconds_, 0.99), 1e5 * multiply_adds() / limits.multiply_adds / mean,
-               limits.multiply_adds / 1e9, 1e5 * bytes() / limits.bytes / mean, limits.bytes / 1e9);
+               1e3 * quantile(layer_seconds_, 0.99), 1e5 * multiply_adds() / unshared / mean, unshared / 1e9,
+               1e5 * bytes() / limits.bytes / mean, limits.bytes / 1e9);
   }
 
  private:
@@ -117,6 +119,34 @@ class Share {
   double bytes() const {
     return LayerWeights::bytes_for(config_) + ExpertWeights::bytes_for(config_, options_.experts) +
            caches_.size() * positions() * config_.kv_heads * head_row_bytes(config_);
+  }
+
+  // A second, if each thread takes whole experts' products with the mean rows, and never waits for another.
+  double unshared_multiply_adds(ThreadPool& pool) const {
+    const Kernels& kernel = kernels(config_.arithmetic);
+    const size_t count = (options_.visits + rows()) / (options_.experts + 1) + 1;
+    std::vector<double> rates(pool.threads());
+    std::atomic<size_t> next = 0;
+    pool.run(rates.size(), [&](size_t thread) {
+      QuantizedRows inputs;
+      Rows<int32_t> values;
+      inputs.reshape(count, config_.hidden, config_.expert_outliers);
+      values.reshape(count, std::max(config_.hidden, 2 * config_.expert_width));
+      for (size_t row = 0; row < count; ++row)
+        kernel.expand(&hidden_[row % rows() * hidden_bytes(config_)], config_.hidden, values[row]);
+      kernel.quantize_attended(values.view(0, count), config_.hidden, inputs.data());
+      double seconds = 0;
+      while (seconds < options_.seconds / 4) {
+        const size_t index = next++;
+        const PackedMatrix matrix =
+            experts_[index / options_.experts % experts_.size()].expert(index % options_.experts).gate_up;
+        const Product product{matrix, inputs.data(), count, values[0], values.width()};
+        seconds += seconds_taken([&] { kernel.multiply(product, matrix.data); });
+        rates[thread] += 1.0 * count * matrix.inputs * matrix.outputs;
+      }
+      rates[thread] /= seconds;
+    });
+    return std::reduce(rates.begin(), rates.end());
   }
 
   // Every pass has the same rows, so every pass on every team must give the same bits.
@@ -150,6 +180,8 @@ class Share {
       total += seconds;
     };
     const std::vector<Choice> visits = uneven_visits(layer);
+    std::vector<uint32_t> all_rows(rows());
+    std::iota(all_rows.begin(), all_rows.end(), 0);
     time(kAttention, [&] { batch.attend_and_route(layers_[layer]); });
     time(kShared, [&] { batch.add_shared_expert(layers_[layer]); });
     time(kRouted, [&] {
@@ -162,7 +194,11 @@ class Share {
     while (std::chrono::steady_clock::now() < arrival) {
     }
     time(kCombine, [&] {
-      for (size_t i = 0; i < visits.size(); ++i) batch.add_partial(i % rows(), served.partial(i));
+      for (size_t first = 0; first < visits.size(); first += rows()) {
+        const size_t count = std::min(rows(), visits.size() - first);
+        batch.add_partials(std::span(all_rows).first(count),
+                           {served.partial(first).data(), count * partial_bytes(config_)});
+      }
       batch.finish_layer();
     });
   }
@@ -185,7 +221,8 @@ void run(const Options& options) {
   Share share(config, options);
   fmt::print("{} with {}-bit experts on {}, ms a layer\n\n", config.name, options.expert_bits,
              isa_name(active_isa()));
-  fmt::print("| Threads | Attention | Shared | Routed | Combine | All | p99 | Multiply-adds | Memory |\n");
+  fmt::print(
+      "| Threads | Attention | Shared | Routed | Combine | All | p99 | Unshared products | Memory |\n");
   fmt::print("|-|-|-|-|-|-|-|-|-|\n");
   for (const size_t threads : options.threads) share.report(threads);
 }

@@ -79,13 +79,19 @@ ByteView Batch::expert_input(size_t row) const {
   return {reinterpret_cast<const uint8_t*>(expert_inputs_[row].values), expert_input_bytes(config_)};
 }
 
-void Batch::add_partial(size_t row, ByteView partial) {
-  MOEHUB_CHECK(row < rows() && partial.size() == partial_bytes(config_));
-  if (!std::exchange(has_received_[row], true)) {
-    received_.reshape(rows(), config_.hidden);
-    std::fill_n(received_[row], config_.hidden, 0);
-  }
-  kernels(config_.arithmetic).add_partial(partial.data(), config_.hidden, received_[row]);
+void Batch::add_partials(std::span<const uint32_t> rows, ByteView partials) {
+  const size_t size = partial_bytes(config_);
+  MOEHUB_CHECK(partials.size() == rows.size() * size);
+  const auto add = kernels(config_.arithmetic).add_partial;
+  received_.reshape(places_.size(), config_.hidden);
+  share_row_step(rows.size(), config_.hidden / 2, pool_, [&](size_t first, size_t end) {
+    for (size_t i = first; i < end; ++i) {
+      const uint32_t row = rows[i];
+      MOEHUB_CHECK(row < has_received_.size());
+      if (!std::exchange(has_received_[row], true)) std::fill_n(received_[row], config_.hidden, 0);
+      add(&partials[i * size], config_.hidden, received_[row]);
+    }
+  });
 }
 
 void Batch::finish_layer() {

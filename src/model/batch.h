@@ -51,13 +51,14 @@ class Batch {
   // Adds those of each row's chosen experts that `weights` holds.
   void add_experts(const ExpertWeights& weights);
 
-  // Another thread may call these three while one is in add_shared_expert() or add_experts().
+  // Another thread may call these four while one is in add_shared_expert() or add_experts().
   // expert_input_bytes() long.
   ByteView expert_input(size_t row) const;
   // Best first. None in a dense layer.
   std::span<const Choice> choices(size_t row) const { return {choices_[row], choices_.width()}; }
-  // `partial` is an ExpertBatch's, and must be partial_bytes() long.
-  void add_partial(size_t row, ByteView partial);
+  // `partials` are an ExpertBatch's: partial_bytes() for each of `rows`, which all differ.
+  void add_partials(std::span<const uint32_t> rows, ByteView partials);
+  void add_partial(uint32_t row, ByteView partial) { add_partials({&row, 1}, partial); }
 
   void finish_layer();
   // hidden_bytes() long. Consecutive rows are adjacent in memory.
