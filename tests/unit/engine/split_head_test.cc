@@ -93,6 +93,31 @@ TEST_P(SplitHeadTest, ADrainingWorkerGetsNoIds) {
   EXPECT_EQ(asked, (std::set<NodeId>{kWorker + 1, kWorker + 2, kWorker + 3, kWorker + 4, kWorker + 5}));
 }
 
+TEST_P(SplitHeadTest, ASlowHolderGetsFewerIds) {
+  for (NodeId worker = kWorker; worker < kWorker + 3; ++worker) {
+    cluster_.network.lane(Address::of(worker))
+        .send(Address::of(kHub, kFirstHubLane), HeadReply{.logit_ps = worker == kWorker ? 4000U : 1000U});
+  }
+  std::map<NodeId, uint32_t> ids;
+  cluster_.network.on_send = [&](Address to, const Envelope& envelope) {
+    envelope.handle<HeadCall>([&](const HeadCall& call) { ids[to.node()] = call.ids.count; });
+  };
+  cluster_.start_many(1, 5, 1);
+  cluster_.expect_reference_answers();
+  EXPECT_NEAR(ids[kWorker], 2048 / 9.0, IdRange::kUnit);
+  EXPECT_NEAR(ids[kWorker + 1], ids[kWorker + 2], IdRange::kUnit);
+}
+
+TEST_P(SplitHeadTest, HoldersThatHaveDroppedTheLogitsGetTheRowsAgain) {
+  start_all_kinds(cluster_, 20, 10);
+  const uint64_t before = probe_counter("head.logits_forgotten");
+  at_exchange(0, [&] { cluster_.network.suspend(kHub); });
+  cluster_.network.run_for(4 * kSecond);
+  cluster_.network.resume(kHub);
+  cluster_.expect_reference_answers();
+  EXPECT_GT(probe_counter("head.logits_forgotten"), before);
+}
+
 TEST_P(SplitHeadTest, RandomFaultsChangeNoTokenOrScore) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     EngineCluster cluster(split(GetParam()), 6, 3, seed);
