@@ -80,7 +80,7 @@ class TokenSearchTest : public testing::Test {
   // From all alike to far apart, often with many ties or with a few that stand out.
   Values odd_logits(uint32_t count) {
     const uint32_t step = one_of({1, 1, 1, 700});
-    const uint32_t spread = one_of({1, 3, 40, 3000, 32'000, 1 << 24}) / step + 1;
+    const uint32_t spread = one_of({1, 3, 40, 3000, 32'000, 1 << 25}) / step + 1;
     Values logits(count);
     for (int32_t& logit : logits) logit = static_cast<int32_t>((random_() % spread - spread / 2) * step);
     for (uint32_t peaks = one_of({0, 0, 1, 5}); peaks > 0; --peaks)
