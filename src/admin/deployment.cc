@@ -1,7 +1,7 @@
 #include "admin/deployment.h"
 
+#include <map>
 #include <set>
-#include <sstream>
 
 #include <fmt/format.h>
 
@@ -23,7 +23,7 @@ uint64_t whole_mebibytes(uint64_t bytes) { return bytes >> 20 << 20; }
 
 Result<> check_hosts(const Deployment& deployment) {
   std::set<std::string> seen;
-  for (const std::string& host : deployment.hosts) {
+  for (const auto& [host, rack, site] : deployment.hosts) {
     if (!Endpoint::parse(Endpoint{host, 1}.to_string()) || std::ranges::count(host, ':') == 1) {
       return fail(fmt::format("{:?} is not a host name or address", host));
     }
@@ -42,24 +42,27 @@ std::vector<NodeConfig> nodes_for(const Deployment& deployment, uint32_t coordin
   const uint64_t usable = whole_mebibytes(deployment.machine_memory / 8 * 7);
   const uint64_t shared = whole_mebibytes(usable / coordinator_fraction);
   std::vector<NodeConfig> nodes;
-  const auto add = [&](const std::string& name, Role role, const std::string& host, GroupId group,
+  const auto add = [&](const std::string& name, Role role, const Host& host, GroupId group,
                        uint64_t memory) {
     const bool worker = role == Role::kWorker;
     nodes.push_back({.name = name,
                      .role = role,
                      .group = group,
-                     .machine = host,
-                     .link = {host, static_cast<uint16_t>(deployment.link_port + worker)},
-                     .api = {host, static_cast<uint16_t>(deployment.api_port + worker)},
+                     .machine = host.rack.empty() ? host.address : host.rack,
+.site = host.site,
+                     .link = {host.address, static_cast<uint16_t>(deployment.link_port + worker)},
+                     .api = {host.address, static_cast<uint16_t>(deployment.api_port + worker)},
                      .data_dir = fs::path(deployment.data_dir) / name,
                      .memory = memory,
                      .threads = deployment.threads});
   };
-  auto host = deployment.hosts.begin();
   const uint32_t grouped = deployment.hosts.size() - deployment.spares;
+  std::vector<uint32_t> sizes(deployment.groups, grouped / deployment.groups);
+  for (uint32_t group = 0; group < grouped % deployment.groups; ++group) ++sizes[group];
+  const std::vector<Host> hosts = spread_hosts(deployment.hosts, sizes, deployment.coordinators);
+  auto host = hosts.begin();
   for (uint32_t group = 0, coordinators = 0, workers = 0; group < deployment.groups; ++group) {
-    const uint32_t size = grouped / deployment.groups + (group < grouped % deployment.groups);
-    for (uint32_t i = 0; i < size; ++i, ++host) {
+    for (uint32_t i = 0; i < sizes[group]; ++i, ++host) {
       const bool coordinates = i < deployment.coordinators;
       if (coordinates)
         add(fmt::format("c{}", coordinators++), Role::kCoordinator, *host, group, i == 0 ? usable : shared);
@@ -84,15 +87,21 @@ Result<> update_gateway_secret(const ClusterConfig& config) {
 
 }  // namespace
 
-std::vector<std::string> parse_host_list(std::string_view text) {
-  std::vector<std::string> hosts;
-  std::istringstream lines{std::string(without_bom(text))};
-  for (std::string line; std::getline(lines, line);) {
-    line = line.substr(0, line.find('#'));
-    line.erase(line.find_last_not_of(" \t\r") + 1);
-    if (!line.empty()) hosts.push_back(line.substr(line.find_first_not_of(" \t\r")));
+std::vector<std::string> find_crowded_coordinators(const ClusterConfig& config) {
+  std::vector<std::string> crowds;
+  for (const auto unit : {&NodeConfig::site, &NodeConfig::machine}) {
+    std::set<std::string> units;
+    std::map<std::pair<GroupId, std::string>, size_t> counts;
+    for (const NodeConfig& node : config.nodes) {
+      units.insert(node.*unit);
+      counts[{node.group, node.*unit}] += node.role == Role::kCoordinator;
+    }
+    for (const auto& [place, count] : counts) {
+      if (units.size() > 1 && count > 1 && 2 * count > config.coordinators(place.first).size())
+        crowds.push_back(fmt::format("{} has most of the coordinators of group {}", place.second, place.first));
+    }
   }
-  return hosts;
+  return crowds;
 }
 
 Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model) {

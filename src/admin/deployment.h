@@ -5,9 +5,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
-#include <string_view>
 #include <vector>
 
+#include "admin/hosts.h"
 #include "base/result.h"
 #include "model/config.h"
 #include "plan/cluster_config.h"
@@ -15,7 +15,7 @@
 namespace moehub {
 
 struct Deployment {
-  std::vector<std::string> hosts;
+  std::vector<Host> hosts;
   std::string model;  // the folder's path on every host
   std::string data_dir = "/var/lib/moehub";
   uint64_t machine_memory = 0;
@@ -29,12 +29,12 @@ struct Deployment {
   std::vector<std::string> overrides;
 };
 
-// One host a line; "#" starts a comment.
-std::vector<std::string> parse_host_list(std::string_view text);
-
 // A group's first host runs only a coordinator. Each other host runs a worker, and the next few also run the
-// other coordinators. The last hosts are the spares. The cut is settled.
+// other coordinators. The last hosts, after spread_hosts(), are the spares. The cut is settled.
 Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model);
+
+// Names each site or rack that has most of a group's coordinators, in a cluster that has others.
+std::vector<std::string> find_crowded_coordinators(const ClusterConfig& config);
 
 // Writes cluster.toml, secret, keys.toml and, unless a certificate is brought or none wanted, an authority
 // and its certificate. Refuses if one of them exists. Returns the admin's key.

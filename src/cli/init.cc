@@ -26,6 +26,8 @@ void show_deployment(const ClusterConfig& config, const std::string& dir, const 
   }
   fmt::print("{}\nWrote the cluster's files in {}. `moehub files HOST` lists those to copy to a host.\n",
              format_table(rows), dir);
+  for (const std::string& crowd : find_crowded_coordinators(config))
+    fmt::print("Warning: {}, which would stop without it.\n", crowd);
   if (!config.tls_ca.empty())
     fmt::print("Clients must trust {}.\n", (std::filesystem::path(dir) / config.tls_ca).string());
   fmt::print("The admin's key, which is not stored anywhere:\n{}\n", admin_key);
@@ -37,8 +39,9 @@ Result<> initialise(InitArguments arguments) {
   deployment.machine_memory = parse_byte_size(arguments.memory).value_or(0);
   if (deployment.machine_memory == 0) return fail("--memory must be a size such as 32GiB");
   return read_file(arguments.hosts_file, 1 << 20)
-      .and_then([&](const std::string& text) {
-        deployment.hosts = parse_host_list(text);
+      .and_then(parse_hosts)
+      .and_then([&](std::vector<Host> hosts) {
+        deployment.hosts = std::move(hosts);
         return open_model(deployment.model);
       })
       .and_then([&](const ModelFolder& model) { return design_deployment(deployment, model.config); })
@@ -53,7 +56,7 @@ CommandAction declare(CLI::App& app) {
   const auto arguments = std::make_shared<InitArguments>();
   Deployment& deployment = arguments->deployment;
   app.option_defaults()->always_capture_default();
-  app.add_option("--hosts", arguments->hosts_file, "A file with one host name or address a line")->required();
+  app.add_option("--hosts", arguments->hosts_file, "A file with one `HOST [rack=NAME] [site=NAME]` a line")->required();
   app.add_option("--model", deployment.model, "The model folder, at the same path here and on every host")
       ->required();
   app.add_option("--memory", arguments->memory, "Each machine's memory, such as 32GiB")->required();

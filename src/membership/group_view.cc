@@ -69,7 +69,7 @@ void GroupView::reconfigure(const ClusterConfig& config, Micros now) {
     Member& member = add(node, now);
     if (known == index_.end()) continue;
     earlier[known->second].config = node;
-    earlier[known->second].machine = member.machine;
+    earlier[known->second].failure_domain = member.failure_domain;
     member = std::move(earlier[known->second]);
   }
   index_members();
@@ -78,7 +78,7 @@ void GroupView::reconfigure(const ClusterConfig& config, Micros now) {
 Member& GroupView::add(const NodeConfig& node, Micros now) {
   return members_.emplace_back(Member{.config = node,
                                       .id = node.id(),
-                                      .machine = node.machine_id(),
+                                      .failure_domain = config_.failure_domain(node, group_),
                                       .last_available = now,
                                       .last_progress = now});
 }
@@ -155,7 +155,7 @@ void GroupView::tick(Micros now, Micros overslept) {
 }
 
 Holder GroupView::holder_of(const Member& member) const {
-  Holder holder{.node = member.id, .machine = member.machine, .speed = member.config.speed};
+  Holder holder{.node = member.id, .machine = member.failure_domain, .speed = member.config.speed};
   const WorkerState& worker = member.report.worker;
   for (const PartId part : worker.loaded) {
     (holds(worker.assigned, part) && !member.report.draining ? holder.parts : holder.leaving).push_back(part);
@@ -174,7 +174,8 @@ bool GroupView::refresh() {
   for (const Member& member : members_) {
     Holder holder = holder_of(member);
     if (!member.live || (holder.parts.empty() && holder.leaving.empty())) continue;
-    for (const PartId part : holder.parts) machines[part].insert(holder.machine);
+    const uint32_t machine = member.config.machine_id();
+    for (const PartId part : holder.parts) machines[part].insert(machine);
     for (const PartId part : holder.leaving) served[part] = true;
     roster_.holders.push_back(std::move(holder));
   }

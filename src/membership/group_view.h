@@ -34,7 +34,7 @@ struct Member {
 
   NodeConfig config;
   NodeId id = 0;
-  uint32_t machine = 0;
+  uint32_t failure_domain = 0;
   NodeReport report;    // the latest, kept while it is down
   std::string refusal;  // why the last handshake with it failed
   bool heard = false;

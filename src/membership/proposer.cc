@@ -127,14 +127,14 @@ bool Proposer::will_keep(const Member& member, PartId part) const {
 }
 
 size_t Proposer::own_copies_required() const {
-  std::set<uint32_t> machines;
+  std::set<uint32_t> domains;
   size_t workers = 0;
   for (const Member& member : view_.members()) {
     if (!member.is_worker() || member.config.spare) continue;
-    machines.insert(member.machine);
+    domains.insert(member.failure_domain);
     ++workers;
   }
-  return std::clamp<size_t>(machines.size() == 1 ? workers : machines.size(), 1,
+  return std::clamp<size_t>(domains.size() == 1 ? workers : domains.size(), 1,
                             view_.config().settings.min_copies);
 }
 
@@ -145,19 +145,19 @@ size_t Proposer::keepers_needed(const Member& member) const {
 
 template <typename Keeps>
 size_t Proposer::others_that(const Member& member, Keeps keeps) const {
-  std::set<uint32_t> machines;
+  std::set<uint32_t> domains;
   uint32_t keepers = 0;
   // A spare's own machine does not count, since the group must do without it.
-  std::set<uint32_t> all_machines;
-  if (!member.config.spare) all_machines.insert(member.machine);
+  std::set<uint32_t> all_domains;
+  if (!member.config.spare) all_domains.insert(member.failure_domain);
   for (const Member& other : view_.members()) {
     if (other.id == member.id || !other.is_worker() || !other.staying()) continue;
-    if (!member.config.spare || !other.config.spare) all_machines.insert(other.machine);
+    if (!member.config.spare || !other.config.spare) all_domains.insert(other.failure_domain);
     if (!keeps(other)) continue;
-    machines.insert(other.machine);
+    domains.insert(other.failure_domain);
     ++keepers;
   }
-  return all_machines.size() == 1 ? keepers : machines.size();
+  return all_domains.size() == 1 ? keepers : domains.size();
 }
 
 // A second copy is worth nothing while another part has none. But first a late worker or a spare gets its
@@ -174,6 +174,7 @@ std::vector<WorkerSeat> Proposer::current_seats() {
   for (const Member& member : view_.members()) {
     if (!counts(member)) continue;
     WorkerSeat seat = seat_for(member.config, view_.model().layers * view_.model().experts);
+    seat.machine = member.failure_domain;
     if (member.heard) seat.memory = member.report.worker.memory;
     seat.barred = member.report.worker.unloadable;
     seat.parts = intended_parts(member);

@@ -102,6 +102,12 @@ std::vector<GroupId> ClusterConfig::groups() const {
   return {groups.begin(), groups.end()};
 }
 
+uint32_t ClusterConfig::failure_domain(const NodeConfig& node, GroupId group) const {
+  std::set<std::string_view> sites;
+  for (const NodeConfig* worker : workers(group)) sites.insert(worker->site);
+  return sites.size() >= kLeastSitesToSurvive ? node_id_of(node.site) : node.machine_id();
+}
+
 std::string ClusterConfig::url_of(const NodeConfig& node) const {
   const bool tls = node.role == Role::kCoordinator && !tls_certificate.empty();
   Endpoint reachable = node.api;

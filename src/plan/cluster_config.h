@@ -16,6 +16,8 @@
 namespace moehub {
 
 constexpr uint32_t kClusterFileVersion = 1;
+// With fewer, one of them has a majority of the coordinators.
+constexpr size_t kLeastSitesToSurvive = 3;
 
 // "host:port" or "[::1]:port". A bare port means loopback.
 struct Endpoint {
@@ -45,6 +47,7 @@ struct NodeConfig {
   GroupId group = 0;
   bool spare = false;   // a worker of no group, until one claims it
   std::string machine;  // optional; see machine_name()
+  std::string site;  // optional
   Endpoint link;        // for other nodes
   Endpoint api;         // a coordinator's API; a worker's /metrics, which is optional
   std::string data_dir;
@@ -93,6 +96,9 @@ struct ClusterConfig {
   std::vector<const NodeConfig*> workers(GroupId group) const;
   std::vector<const NodeConfig*> spares() const;
   std::vector<GroupId> groups() const;  // ascending
+  // Copies of a part go to different ones. It is the node's site if the group's workers stand on
+  // kLeastSitesToSurvive or more, and otherwise its machine.
+  uint32_t failure_domain(const NodeConfig& node, GroupId group) const;
   // "http://host:port", or https for a coordinator when TLS is set.
   std::string url_of(const NodeConfig& node) const;
   bool operator==(const ClusterConfig&) const = default;

@@ -10,6 +10,7 @@
 
 #include "model/model_folder.h"
 #include "node/local/ports.h"
+#include "node/local/pretend_places.h"
 #include "plan/cluster_config.h"
 
 namespace moehub {
@@ -24,6 +25,7 @@ struct LocalOptions {
   std::optional<uint32_t> coordinators;  // in each group
   std::optional<uint32_t> groups;
   uint32_t spares = 0;
+  PretendPlaces places;
   std::optional<uint16_t> port;        // of the first coordinator's API; 0 picks free ones
   bool keys = false;                   // require an API key
   bool gateway = false;                // run one as well

@@ -23,7 +23,7 @@ ClusterConfig eleven_machines(uint32_t streams, const std::string& layout = "aut
       .threads = 8,
       .overrides = {"workers.speed=80", "coordinators.speed=80", "network_round_trip_us=2000",
                     "network_mbit_s=2600", "layout=" + layout, "planned_streams=" + std::to_string(streams)}};
-  for (int i = 1; i <= 11; ++i) deployment.hosts.push_back("10.0.0." + std::to_string(i));
+  for (int i = 1; i <= 11; ++i) deployment.hosts.push_back({"10.0.0." + std::to_string(i)});
   return design_deployment(deployment, full()).value();
 }
 
@@ -33,7 +33,7 @@ ClusterConfig advised_on_sixteen_machines(uint32_t streams) {
                         .machine_memory = uint64_t{32} << 30,
                         .threads = 8,
                         .overrides = {"planned_streams=" + std::to_string(streams)}};
-  for (int i = 1; i <= 16; ++i) deployment.hosts.push_back("10.0.0." + std::to_string(i));
+  for (int i = 1; i <= 16; ++i) deployment.hosts.push_back({"10.0.0." + std::to_string(i)});
   ClusterConfig config = design_deployment(deployment, full()).value();
   const std::vector<uint32_t> speeds{137, 67, 96, 167, 125, 110, 71, 139, 100, 57, 81, 116, 97, 76, 115};
   std::map<NodeId, WorkerRates> workers;
