@@ -42,14 +42,13 @@ std::vector<NodeConfig> nodes_for(const Deployment& deployment, uint32_t coordin
   const uint64_t usable = whole_mebibytes(deployment.machine_memory / 8 * 7);
   const uint64_t shared = whole_mebibytes(usable / coordinator_fraction);
   std::vector<NodeConfig> nodes;
-  const auto add = [&](const std::string& name, Role role, const Host& host, GroupId group,
-                       uint64_t memory) {
+  const auto add = [&](const std::string& name, Role role, const Host& host, GroupId group, uint64_t memory) {
     const bool worker = role == Role::kWorker;
     nodes.push_back({.name = name,
                      .role = role,
                      .group = group,
                      .machine = host.rack.empty() ? host.address : host.rack,
-.site = host.site,
+                     .site = host.site,
                      .link = {host.address, static_cast<uint16_t>(deployment.link_port + worker)},
                      .api = {host.address, static_cast<uint16_t>(deployment.api_port + worker)},
                      .data_dir = fs::path(deployment.data_dir) / name,
@@ -98,7 +97,8 @@ std::vector<std::string> find_crowded_coordinators(const ClusterConfig& config) 
     }
     for (const auto& [place, count] : counts) {
       if (units.size() > 1 && count > 1 && 2 * count > config.coordinators(place.first).size())
-        crowds.push_back(fmt::format("{} has most of the coordinators of group {}", place.second, place.first));
+        crowds.push_back(
+            fmt::format("{} has most of the coordinators of group {}", place.second, place.first));
     }
   }
   return crowds;

@@ -33,10 +33,14 @@ Result<std::vector<Host>> parse_hosts(std::string_view text) {
     Host host;
     if (!(words >> host.address)) continue;
     for (std::string word; words >> word;) {
-      std::string* label = word.starts_with("rack=") ? &host.rack : word.starts_with("site=") ? &host.site : nullptr;
+      std::string* label = word.starts_with("rack=")   ? &host.rack
+                           : word.starts_with("site=") ? &host.site
+                                                       : nullptr;
       const std::string name = word.substr(word.find('=') + 1);
-      if (label == nullptr || !label->empty() || name.empty() || name.find_first_of("=,;\"'") != std::string::npos)
-        return fail(fmt::format("line {} of the hosts file has {:?}: write HOST [rack=NAME] [site=NAME]", number, word));
+      if (label == nullptr || !label->empty() || name.empty() ||
+          name.find_first_of("=,;\"'") != std::string::npos)
+        return fail(fmt::format("line {} of the hosts file has {:?}: write HOST [rack=NAME] [site=NAME]",
+                                number, word));
       *label = name;
     }
     if (!hosts.empty() && host.site.empty() != hosts.front().site.empty())
@@ -47,7 +51,8 @@ Result<std::vector<Host>> parse_hosts(std::string_view text) {
   return hosts;
 }
 
-std::vector<Host> spread_hosts(std::vector<Host> hosts, std::span<const uint32_t> sizes, uint32_t coordinators) {
+std::vector<Host> spread_hosts(std::vector<Host> hosts, std::span<const uint32_t> sizes,
+                               uint32_t coordinators) {
   Census left;
   for (const Host& host : hosts) left.add(host, 1);
   if (left.sites.size() <= 1 && left.racks.empty()) return hosts;
@@ -56,7 +61,8 @@ std::vector<Host> spread_hosts(std::vector<Host> hosts, std::span<const uint32_t
   const auto add_to = [&](size_t group) {
     // Among equals, scarce sites and racks are left for other groups.
     const auto best = std::ranges::min_element(hosts, {}, [&](const Host& host) {
-      return std::tuple(taken[group].sites[host.site], taken[group].racks[host.rack], -left.sites[host.site], -left.racks[host.rack]);
+      return std::tuple(taken[group].sites[host.site], taken[group].racks[host.rack], -left.sites[host.site],
+                        -left.racks[host.rack]);
     });
     taken[group].add(*best, 1);
     left.add(*best, -1);

@@ -22,6 +22,7 @@ Result<std::vector<Host>> parse_hosts(std::string_view text);
 
 // Puts the hosts in order for groups of these sizes, with those left over last. Each group, and above all its
 // first `coordinators`, is spread over the sites and then over the racks. Without any, the order stays.
-std::vector<Host> spread_hosts(std::vector<Host> hosts, std::span<const uint32_t> sizes, uint32_t coordinators);
+std::vector<Host> spread_hosts(std::vector<Host> hosts, std::span<const uint32_t> sizes,
+                               uint32_t coordinators);
 
 }  // namespace moehub

@@ -110,7 +110,8 @@ class Preflight {
   void check_memory() {
     uint64_t promised = 0;
     for (const NodeConfig& node : spec_.config.nodes) {
-      if (node.link.host == self_.link.host && node.machine_name() == self_.machine_name()) promised += node.memory;
+      if (node.link.host == self_.link.host && node.machine_name() == self_.machine_name())
+        promised += node.memory;
     }
     const uint64_t present = available_memory();
     findings_.push_back({promised <= present ? Level::kOk : Level::kFailure, "memory",

@@ -56,7 +56,8 @@ CommandAction declare(CLI::App& app) {
   const auto arguments = std::make_shared<InitArguments>();
   Deployment& deployment = arguments->deployment;
   app.option_defaults()->always_capture_default();
-  app.add_option("--hosts", arguments->hosts_file, "A file with one `HOST [rack=NAME] [site=NAME]` a line")->required();
+  app.add_option("--hosts", arguments->hosts_file, "A file with one `HOST [rack=NAME] [site=NAME]` a line")
+      ->required();
   app.add_option("--model", deployment.model, "The model folder, at the same path here and on every host")
       ->required();
   app.add_option("--memory", arguments->memory, "Each machine's memory, such as 32GiB")->required();

@@ -42,8 +42,10 @@ CommandAction declare(CLI::App& app) {
       ->default_str("1");
   app.add_option("--spares", options->spares, "More workers, for any group that loses one")
       ->check(CLI::Range(0, 1024));
-  app.add_option("--sites", options->places.sites, "Spread a new cluster's nodes over so many made-up sites")->check(CLI::Range(1, 64));
-  app.add_option("--racks", options->places.racks, "Likewise over racks, in each site")->check(CLI::Range(1, 64));
+  app.add_option("--sites", options->places.sites, "Spread a new cluster's nodes over so many made-up sites")
+      ->check(CLI::Range(1, 64));
+  app.add_option("--racks", options->places.racks, "Likewise over racks, in each site")
+      ->check(CLI::Range(1, 64));
   app.add_option("--port", options->port, "The first coordinator's; the others follow. 0 picks free ports")
       ->default_str("8000");
   app.add_flag("--keys", options->keys, "Require API keys, and put an admin's key in nodes.json");

@@ -47,7 +47,7 @@ struct NodeConfig {
   GroupId group = 0;
   bool spare = false;   // a worker of no group, until one claims it
   std::string machine;  // optional; see machine_name()
-  std::string site;  // optional
+  std::string site;     // optional
   Endpoint link;        // for other nodes
   Endpoint api;         // a coordinator's API; a worker's /metrics, which is optional
   std::string data_dir;

@@ -12,7 +12,7 @@ namespace moehub {
 namespace {
 
 // Coordinators place parts by these, and the node itself never looks at them.
-constexpr std::array kNodeKeysForOthers{"machine", "speed", "max_expert_share"};
+constexpr std::array kNodeKeysForOthers{"machine", "site", "speed", "max_expert_share"};
 
 template <typename Owner>
 void add_differing(const std::vector<ConfigKey<Owner>>& keys, const Owner& one, const Owner& other,

@@ -25,7 +25,8 @@ inline void spread_over(const PretendPlaces& places, std::vector<NodeConfig>& no
       node.site = fmt::format("site{}", turn % places.sites);
       turn /= places.sites;
     }
-    if (places.racks > 0) node.machine = fmt::format("{}{}rack{}", node.site, node.site.empty() ? "" : "/", turn % places.racks);
+    if (places.racks > 0)
+      node.machine = fmt::format("{}{}rack{}", node.site, node.site.empty() ? "" : "/", turn % places.racks);
   }
 }
 
