@@ -83,7 +83,7 @@ void Coordinator::assess() {
   draining_ = membership_.draining();
   const ReplicaHealth records = streams_.replica().health();
   const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_,
-                                               membership_.workers_hear_a_peer_serve());
+                                               membership_.workers_hear_a_peer_serve(), membership_.lag());
   streams_.set_condition(condition);
   correct_api_lanes_clocks(records.clock_far_off);
 
@@ -99,7 +99,9 @@ void Coordinator::assess() {
 
   if (condition.health == announced_) return;
   announced_ = condition.health;
-  if (announced_.serving) {
+  if (announced_.lags) {
+    spdlog::warn("handing streams over: {}", announced_.reason);
+  } else if (announced_.serving) {
     spdlog::info("serving");
   } else {
     spdlog::warn("not serving: {}", announced_.reason);
