@@ -84,6 +84,7 @@ std::vector<WorkerSeat> empty_seats(const ClusterConfig& config, GroupId group, 
   std::vector<WorkerSeat> seats;
   for (const NodeConfig* worker : config.workers(group)) {
     seats.push_back(seat_for(*worker, model.layers * model.experts));
+    seats.back().machine = config.failure_domain(*worker, group);
   }
   return seats;
 }
@@ -113,12 +114,13 @@ Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const Model
   uint64_t bytes = 0;
   for (PartId part = 0; part < needs.size(); ++part) bytes += missing[part] * needs[part].bytes();
   if (bytes == 0) return coordinators_shortfall(config, group, model, layout);
-  return {bytes,
-          fmt::format("group {} is short of {} bytes: its {} workers have no room, within their memory and "
-                      "max_expert_share, for {} copies of the model on different machines with caches "
-                      "for {} streams ({} layout)",
-                      group, bytes, seats.size(), config.settings.min_copies, config.settings.planned_streams,
-                      layout_name(layout.kind))};
+  return {
+      bytes,
+      fmt::format("group {} is short of {} bytes: its {} workers have no room, within their memory and "
+                  "max_expert_share, for {} copies of the model on different machines or sites with caches "
+                  "for {} streams ({} layout)",
+                  group, bytes, seats.size(), config.settings.min_copies, config.settings.planned_streams,
+                  layout_name(layout.kind))};
 }
 
 // Lower is better. Large experts' layouts differ so much between loads that a quiet hour counts too.
