@@ -209,9 +209,7 @@ void Dispatcher::on_reply(Address from, Address via) {
 
 void Dispatcher::combine(Calls::iterator call, Address from, Micros now) {
   LayerExchange& exchange = *call->exchange;
-  const size_t size = partial_bytes(context_.config);
-  for (size_t index = 0; index < call->rows.size(); ++index)
-    exchange.batch->add_partial(call->rows[index], reply_.partials.subspan(index * size, size));
+  exchange.batch->add_partials(call->rows, reply_.partials);
   if (const std::optional<TickReport>& report = reply_.report) {
     const bool is_timed = call->tries == 1 && from != context_.transport.self();
     lockstep_.on_report(exchange, *report,

@@ -35,7 +35,8 @@ Micros Rendezvous::hold(Tick tick, Micros now) {
     }
   }
   if (next != kNever) return next;
-  if (tick > front_) patience_.add_layer(now - std::exchange(front_began_, now));
+  // A server that owns little is not called in every tick.
+  if (tick > front_) patience_.add_layer((now - std::exchange(front_began_, now)) / (tick - front_));
   front_ = std::max(front_, tick);
   holding_since_ = kNever;
   return now;

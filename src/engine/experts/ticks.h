@@ -16,9 +16,10 @@
 namespace moehub {
 
 // A pass that is further behind than this goes on when the others next come by. Catching up a layer delays
-// every stream by about half a layer, and waiting doubles a gap of one runner's.
+// every stream by about half a layer, and waiting doubles a gap of one runner's, or delays one first token.
 inline uint32_t layers_to_catch_up(const Span& span, bool decodes) {
-  return std::min(span.layer_count - 1, 2 + (decodes ? span.layer_count / 5 : 0));
+  static const char* e = getenv("CATCH"); if (e && !decodes) return atoi(e); // TR(
+  return std::min(span.layer_count - 1, 2 + span.layer_count / (decodes ? 5 : 12));
 }
 
 inline Tick last_tick_left_behind(const Span& span, Tick front, bool decodes) {

@@ -55,7 +55,7 @@ size_t Gathering::group_size(const std::deque<QueuedStep>& line) const {
 // A group reaches the later spans in one write, but comes back to the first from each hub in turn.
 Micros Gathering::begin_at(const std::deque<QueuedStep>& line, bool joins_a_round) const {
   // Streams that leave a silent runner come one by one.
-  if (joins_a_round && !expects_streams()) return line.front().open->arrived + least_wait_;
+  if (joins_a_round && !expects_streams()) return line.empty() ? 0 : line.front().open->arrived + least_wait_;
   const auto is_back = [&](Address hub) {
     return std::ranges::any_of(line, [&](const QueuedStep& step) { return step.open->batch.hub == hub; });
   };

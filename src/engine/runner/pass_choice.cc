@@ -45,6 +45,8 @@ std::optional<PassChoice> split_rows(const RunnerLoad& load) {
 // One reading of the weights serves as many rows as have gathered.
 std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tuning) {
   if (load.decoding.passes >= (tuning.remote_experts ? kRemoteDecodingPasses : 1)) return {};
+  // Those that wait would take their place, and from then on some group would always be waiting.
+  if (load.streams_are_returning) return {};
   const bool prompts_ride = tuning.remote_experts && tuning.heavy;
   return PassChoice{.decoding_rows = tuning.heavy ? kMostHeavyRows : kMostRemoteRows,
                     .piece_rows = prompts_ride ? tuning.pass_prompt_rows : 0,

@@ -22,6 +22,7 @@ struct RunnerLoad {
   uint32_t leading_rows = 0;    // the decoding rows at the head of the line that will leave together
   uint32_t piece_position = 0;  // where the first piece in its line begins
   uint32_t piece_rows = 0;      // that it has left
+  bool streams_are_returning = false;  // from their hub, after the pass that has just ended
 };
 
 // The next pass to start.

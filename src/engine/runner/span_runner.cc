@@ -13,6 +13,8 @@ namespace {
 
 // Each reads the dense weights again.
 constexpr size_t kMostPassesInARound = 4;
+// To a hub on the same lane and back.
+constexpr Micros kLongestReturn = kMillisecond;
 
 class SpanRunner final : public Actor {
  public:
@@ -49,8 +51,7 @@ class SpanRunner final : public Actor {
   Micros poll() override {
     const Micros now = context_.clock.now();
     finish_passes(now);
-    if (!tuning_.gathers) start_passes(now);
-    const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : kNever;
+    const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : start_passes(now);
     const Micros next = std::min({gathered_at, caches_.poll(now), dispatcher_.poll(now)});
     return advance_on_lane() ? 0 : next;
   }
@@ -77,37 +78,45 @@ class SpanRunner final : public Actor {
     load_.piece_rows = pieces.empty() ? 0 : pieces.front().rows();
   }
 
-  void start_passes(Micros now) {
+  // Returns when to look again.
+  Micros start_passes(Micros now) {
+    const std::deque<QueuedStep>& line = queue_.ready_steps(true);
+    load_.streams_are_returning = context_.layout.kind == LayoutKind::kPerLayer && !line.empty() &&
+                                  line.back().open->arrived < decoded_at_ && now < decoded_at_ + kLongestReturn;
     for (;;) {
       note_load();
       const std::optional<PassChoice> choice = choose_pass(load_, tuning_);
-      if (!choice) return;
+      if (!choice) return load_.streams_are_returning ? decoded_at_ + kLongestReturn : kNever;
       start_pass(*choice, queue_.next_span(choice->decoding_rows > 0), now);
     }
   }
 
-  // In a single stage, streams that come just too late can catch up with the round, and those that are back
+  // In a single stage, steps that come just too late can catch up with the round, and streams that are back
   // need not wait for a pass that has fallen behind. But they do wait for one that is about to end.
-  bool may_join_round() const {
+  bool may_begin(bool decoding) const {
+    if (queue_.ready_rows(decoding) == 0) return false;
+    if (passes_.empty()) return true;
     if (!context_.layout.in_step || context_.layout.spans.size() > 1 || passes_.size() >= kMostPassesInARound)
       return false;
-    const auto is_ending = [&](const SpanPass& pass) {
-      return pass.layers_done() + 1 == context_.config.layers;
+    const auto is_in_the_way = [&](const SpanPass& pass) {
+      return pass.layers_done() + 1 == context_.config.layers ||
+             (!decoding && !pass.steps.back().open->batch.decoding);
     };
-    return std::ranges::none_of(passes_, is_ending) &&
-           (gathering_.expects_streams() ||
-            passes_.front().layers_done() + 1 < layers_to_catch_up(context_.layout.spans[0], true));
+    return std::ranges::none_of(passes_, is_in_the_way) &&
+           ((decoding && gathering_.expects_streams()) ||
+            passes_.front().layers_done() + 1 < layers_to_catch_up(context_.layout.spans[0], decoding));
   }
 
   // Usually one pass at a time, with prompts riding along. Returns when to look again.
   Micros start_gathered_pass(Micros now) {
+    const bool decodes = may_begin(true);
+    const bool takes_pieces = may_begin(false);
+    if (!decodes && !takes_pieces) return kNever;
     const std::deque<QueuedStep>& line = queue_.ready_steps(true);
-    if (line.empty() && queue_.ready_rows(false) == 0) return kNever;
-    if (!passes_.empty() && (line.empty() || !may_join_round())) return kNever;
     if (const Micros begin_at = gathering_.begin_at(line, !passes_.empty()); now < begin_at) return begin_at;
-    const PartId span = queue_.next_span(!line.empty());
+    const PartId span = queue_.next_span(decodes);
     start_pass({.decoding_rows = gathering_.rows_to_take(line),
-                .piece_rows = passes_.empty() ? riding_rows(span, now) : 0,
+                .piece_rows = takes_pieces ? riding_rows(span, now) : 0,
                 .on_lane = !executor_ || tuning_.remote_experts,
                 .takes_team = tuning_.heavy || tuning_.remote_experts},
                span, now);
@@ -168,6 +177,7 @@ class SpanRunner final : public Actor {
       const auto pass = next++;
       if (!pass->is_done) continue;
       note_work(*pass);
+      if (pass->is_urgent) decoded_at_ = now;
       if (tuning_.gathers)
         gathering_.note_finished(pass->steps, (now - pass->began()) / pass->layers_done(), now);
       if (context_.layout.in_step)
@@ -211,7 +221,7 @@ class SpanRunner final : public Actor {
   }
 
   void add_load(Located& answer) const {
-    answer.has_long_prompt = context_.clock.now() < long_prompt_until_;
+    answer.has_long_prompt = context_.layout.in_step ? queue_.has_pieces() : context_.clock.now() < long_prompt_until_;
     answer.pace = pace();
   }
 
@@ -243,6 +253,7 @@ class SpanRunner final : public Actor {
   RunnerLoad load_;
   std::list<SpanPass> passes_;  // under way, oldest first
   std::list<SpanPass> spare_passes_;
+  Micros decoded_at_ = 0;  // when the last decoding pass ended
   bool last_was_urgent_ = false;
   Micros long_prompt_until_ = 0;
   Micros pieces_move_until_ = 0;

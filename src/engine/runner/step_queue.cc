@@ -226,6 +226,10 @@ void StepQueue::drop_buffers() {
   for (OpenBatch& open : open_) open.may_be_reused = false;
 }
 
+bool StepQueue::has_pieces() const {
+  return std::ranges::any_of(open_, [](const OpenBatch& open) { return !open.batch.decoding; });
+}
+
 std::vector<uint64_t> StepQueue::serials_of(Address hub) const {
   std::vector<uint64_t> serials;
   for (const OpenBatch& open : open_) {

@@ -58,6 +58,7 @@ class StepQueue {
   // For a step that was taken, once its cache has the result.
   void finish(const QueuedStep& step, Micros now);
   void refuse(const QueuedStep& step, Micros now);
+  bool has_pieces() const;
   std::vector<uint64_t> serials_of(Address hub) const;
   void drop_buffers();
   // The most that any piece here asks for.

@@ -162,5 +162,11 @@ TEST_F(RendezvousTest, WaitsForARunnerThatAnswersButNotForASilentOne) {
   EXPECT_EQ(late_runner_.count<AskNextCalls>(), 2);
 }
 
+TEST_F(RendezvousTest, AServerThatIsSeldomCalledIsNoMorePatient) {
+  for (Tick tick = 10; tick <= 1000; tick += 10) rendezvous_.hold(tick, tick * kAsk);
+  rendezvous_.on_promise(late_, 1001, 1000 * kAsk);
+  EXPECT_EQ(rendezvous_.hold(1001, 1001 * kAsk), 1003 * kAsk);
+}
+
 }  // namespace
 }  // namespace moehub
