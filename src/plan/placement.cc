@@ -182,7 +182,13 @@ class Board {
       if (belongs(seat, part)) team.push_back(seat);
     }
     const size_t first = static_cast<size_t>(need.ring_place * team.size()) + need.ring_turns;
-    for (size_t step = 0; step < team.size(); ++step) distances[team[(first + step) % team.size()]] = step;
+    // Where a seat has two shards, the second's copies lie far apart, so that load has a second way round.
+    const bool crosses = need.ring_width * team.size() < 0.6 &&
+                         static_cast<size_t>(2 * need.ring_place * team.size()) % 2 == 1;
+    size_t stride = 1;
+    while (crosses && (stride * stride < team.size() || std::gcd(stride, team.size()) > 1)) ++stride;
+    for (size_t step = 0; step < team.size(); ++step)
+      distances[team[(first + step * stride) % team.size()]] = step;
     return distances;
   }
 
@@ -354,17 +360,16 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
 
 void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
   Board board(needs, seats);
-  std::vector<PartId> open(needs.size());
-  std::iota(open.begin(), open.end(), 0);
+  // The neediest first.
+  std::set<std::tuple<bool, double, PartId>> open;
+  const auto line_up = [&](PartId part) { open.emplace(!board.is_thin(part), -board.pressure(part), part); };
+  for (PartId part = 0; part < needs.size(); ++part) line_up(part);
   while (!open.empty()) {
-    const auto part = std::ranges::max_element(
-        open, {}, [&](PartId each) { return std::pair(board.is_thin(each), board.pressure(each)); });
-    const bool wanted = board.wants_more(*part);
-    const auto seat = board.best_seat(*part, [&](size_t to) { return wanted && board.belongs(to, *part); });
-    if (seat) {
-      board.add(*seat, *part);
-    } else {
-      open.erase(part);
+    const PartId part = std::get<PartId>(open.extract(open.begin()).value());
+    if (!board.wants_more(part)) continue;
+    if (const auto seat = board.best_seat(part, [&](size_t to) { return board.belongs(to, part); })) {
+      board.add(*seat, part);
+      line_up(part);
     }
   }
 }

@@ -25,6 +25,7 @@ struct PartNeed {
   std::optional<PartId> team;
   double ring_place = 0;    // from 0 to 1
   uint32_t ring_turns = 0;  // whole seats further on
+  double ring_width = 1;    // how much of the ring it covers
 
   uint64_t bytes() const { return weight_bytes + cache_bytes; }
 };

@@ -173,6 +173,30 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model, Mo
   return *best;
 }
 
+// With two copies on a plain ring, only two neighbours can take a dead or busy worker's experts.
+Cut halve_scarce_shards(const Cut& cut, const ClusterConfig& config, const ModelConfig& model) {
+  constexpr uint32_t kLeastTeamWorthIt = 5;
+  const Layout layout = make_layout(cut, model);
+  const Cut finer{cut.kind, cut.spans, 2 * cut.shards_per_layer};
+  const uint32_t team = divide_up(config.workers(config.groups().front()).size(), layout.spans.size());
+  if (!layout.in_step || config.cut.shards_per_layer != 0 || cut.shards_per_layer != team ||
+      team < kLeastTeamWorthIt || finer.shards_per_layer > std::min(model.experts, kMostShardsInALayer)) {
+    return cut;
+  }
+  size_t copies = 0;
+  const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
+  for (const WorkerSeat& seat : seats)
+    copies += std::ranges::count_if(seat.parts, [&](PartId part) { return !layout.is_span(part); });
+  const auto fits = [&](GroupId group) {
+    std::vector<WorkerSeat> empty = empty_seats(config, group, model);
+    return find_shortfall(config, group, model, make_layout(finer, model), Moves::kAnyQuick, empty).bytes ==
+           0;
+  };
+  return copies < kMostCopiesInStep * layout.shards.size() && std::ranges::all_of(config.groups(), fits)
+             ? finer
+             : cut;
+}
+
 Result<> check_cut(const ClusterConfig& config, const ModelConfig& model) {
   if (config.cut.spans > model.layers) {
     return fail(fmt::format("spans: {} is more than the model's {} layers", config.cut.spans, model.layers));
@@ -201,7 +225,8 @@ Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
   // A cut that only just fits is the last resort, since lost copies are hard to restore in it.
   Result<Cut> chosen = choose_cut(config, model, Moves::kAnyQuick);
   if (!chosen) chosen = choose_cut(config, model, Moves::kAny);
-  return chosen.map([&](const Cut& cut) { return adopt_cut(cut, config, model); });
+  return chosen.map(
+      [&](const Cut& cut) { return adopt_cut(halve_scarce_shards(cut, config, model), config, model); });
 }
 
 std::optional<Layout> settle_fixed_layout(ClusterConfig& config, const ModelConfig& model) {
@@ -230,6 +255,7 @@ Layout make_layout(const Cut& cut, const ModelConfig& model) {
 
 std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model, const Settings& settings) {
   const uint32_t context = std::min(settings.planned_context, model.context_limit);
+  const std::vector<std::vector<PartId>> shards = shards_by_layer(layout);
   std::vector<PartNeed> needs;
   for (PartId part = 0; part < layout.part_count(); ++part) {
     PartNeed need{.load = part_work_us(costs_of(settings), layout, part, model),
@@ -241,7 +267,10 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
       need.experts = shard.layer_count * shard.expert_count;
       if (layout.in_step) {
         need.team = layout.span_of(shard.first_layer);
-        need.ring_place = (shard.first_expert + shard.expert_count / 2.0) / model.experts;
+        const std::vector<PartId>& in_layer = shards[shard.first_layer];
+        const size_t index = std::ranges::find(in_layer, part) - in_layer.begin();
+        need.ring_place = (index + 0.5) / in_layer.size();
+        need.ring_width = 1.0 / in_layer.size();
         need.ring_turns = shard.first_layer;
         need.max_copies = std::max(kMostCopiesInStep, settings.min_copies);
       }

@@ -18,7 +18,6 @@ namespace moehub {
 // A pass that is further behind than this goes on when the others next come by. Catching up a layer delays
 // every stream by about half a layer, and waiting doubles a gap of one runner's, or delays one first token.
 inline uint32_t layers_to_catch_up(const Span& span, bool decodes) {
-  static const char* e = getenv("CATCH"); if (e && !decodes) return atoi(e); // TR(
   return std::min(span.layer_count - 1, 2 + span.layer_count / (decodes ? 5 : 12));
 }
 

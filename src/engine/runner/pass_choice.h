@@ -17,11 +17,11 @@ struct Backlog {
 struct RunnerLoad {
   Backlog decoding;
   Backlog pieces;
-  uint32_t threads = 0;         // beside the lane
-  Micros row_us = 1;            // what a decoding row has lately taken on one thread
-  uint32_t leading_rows = 0;    // the decoding rows at the head of the line that will leave together
-  uint32_t piece_position = 0;  // where the first piece in its line begins
-  uint32_t piece_rows = 0;      // that it has left
+  uint32_t threads = 0;                // beside the lane
+  Micros row_us = 1;                   // what a decoding row has lately taken on one thread
+  uint32_t leading_rows = 0;           // the decoding rows at the head of the line that will leave together
+  uint32_t piece_position = 0;         // where the first piece in its line begins
+  uint32_t piece_rows = 0;             // that it has left
   bool streams_are_returning = false;  // from their hub, after the pass that has just ended
 };
 

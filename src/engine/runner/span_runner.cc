@@ -82,7 +82,8 @@ class SpanRunner final : public Actor {
   Micros start_passes(Micros now) {
     const std::deque<QueuedStep>& line = queue_.ready_steps(true);
     load_.streams_are_returning = context_.layout.kind == LayoutKind::kPerLayer && !line.empty() &&
-                                  line.back().open->arrived < decoded_at_ && now < decoded_at_ + kLongestReturn;
+                                  line.back().open->arrived < decoded_at_ &&
+                                  now < decoded_at_ + kLongestReturn;
     for (;;) {
       note_load();
       const std::optional<PassChoice> choice = choose_pass(load_, tuning_);
@@ -221,7 +222,8 @@ class SpanRunner final : public Actor {
   }
 
   void add_load(Located& answer) const {
-    answer.has_long_prompt = context_.layout.in_step ? queue_.has_pieces() : context_.clock.now() < long_prompt_until_;
+    answer.has_long_prompt =
+        context_.layout.in_step ? queue_.has_pieces() : context_.clock.now() < long_prompt_until_;
     answer.pace = pace();
   }
 

@@ -86,7 +86,9 @@ ClusterConfig sixteen_machines() {
 }
 
 TEST(Planner, LargeExpertsGoInOneStageUnlessLinksAreSlow) {
-  EXPECT_EQ(Planned(sixteen_machines(), preset("full")).config.cut, (Cut{LayoutKind::kMixed, 1, 15}));
+  EXPECT_EQ(Planned(sixteen_machines(), preset("full")).config.cut, (Cut{LayoutKind::kMixed, 1, 30}));
+  EXPECT_EQ(Planned(with(sixteen_machines(), {"workers.memory=56GiB"}), preset("full")).config.cut,
+            (Cut{LayoutKind::kMixed, 1, 15}));
   EXPECT_EQ(Planned(with(sixteen_machines(), {"network_mbit_s=100"}), preset("full")).layout.kind,
             LayoutKind::kSpans);
   const ClusterConfig cloud =
@@ -108,6 +110,20 @@ TEST(Planner, EachWorkerOfAStageRunsItsSpanAndHoldsAFairShareOfEachLayer) {
       }
       EXPECT_EQ(shards_in_layer.size(), plan.layout.spans[seat.parts.front()].layer_count);
       EXPECT_THAT(shards_in_layer, Each(testing::Pair(testing::_, Ge(2)))) << stages;
+    }
+  }
+}
+
+TEST(Planner, WithTwoCopiesFourWorkersCanStandInForEach) {
+  const Planned plan(with(sixteen_machines(), {"workers.max_expert_share=14/100"}), preset("full"));
+  for (const std::vector<PartId>& shards : shards_by_layer(plan.layout)) {
+    for (const WorkerSeat& seat : plan.seats) {
+      const auto shares_a_shard = [&](const WorkerSeat& other) {
+        return other.node != seat.node && std::ranges::any_of(shards, [&](PartId shard) {
+                 return holds(seat.parts, shard) && holds(other.parts, shard);
+               });
+      };
+      ASSERT_GE(std::ranges::count_if(plan.seats, shares_a_shard), 4);
     }
   }
 }
