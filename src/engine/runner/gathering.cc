@@ -57,7 +57,10 @@ Micros Gathering::begin_at(const std::deque<QueuedStep>& line, bool joins_a_roun
   // Streams that leave a silent runner come one by one.
   if (joins_a_round && !expects_streams()) return line.empty() ? 0 : line.front().open->arrived + least_wait_;
   const auto is_back = [&](Address hub) {
-    return std::ranges::any_of(line, [&](const QueuedStep& step) { return step.open->batch.hub == hub; });
+    return std::ranges::any_of(line, [&](const QueuedStep& step) {
+      // Else two parts of a hub's streams would take turns for ever.
+      return step.open->batch.hub == hub && (spans_ > 1 || step.open->arrived >= finished_at_);
+    });
   };
   if (std::ranges::all_of(expected_hubs_, is_back)) return 0;
   if (spans_ == 1) return awaited_until_;
