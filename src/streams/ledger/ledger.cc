@@ -42,12 +42,15 @@ void LedgerCopy::load(std::vector<std::unique_ptr<PackedRow>> rows) {
   order.reserve(rows.size());
   for (const Item& held : rows) order.emplace_back(held->serial(), order.size());
   std::ranges::sort(order);
-  for (const auto& [serial, place] : order) {
-    const LedgerRow row = rows[place]->unpack();
+  for (size_t next = 0; next < order.size(); ++next) {
+    constexpr size_t kFetchedAhead = 8;
+    __builtin_prefetch(rows[order[(next + kFetchedAhead) % order.size()].second].get());
+    Item& held = rows[order[next].second];
+    const LedgerRow row = held->unpack();
     if (is_retired(row.key)) {
       committer_.add({stored_key_of(row.key)});
     } else {
-      list(**rows_.insert(std::move(rows[place])).first, nullptr, row);
+      list(**rows_.insert(std::move(held)).first, nullptr, row);
     }
   }
 }

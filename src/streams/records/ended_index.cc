@@ -42,15 +42,15 @@ void EndedIndex::erase(const StreamId& id) {
   const uint64_t change = by_id_.at(id);
   Packed& packed = changes_[place_of(change)];
   by_id_.erase(id);
-  by_expiry_.erase({packed.expires_wall, change});
   sums_.remove(packed.created_wall, packed.summary());
   packed = {.is_erased = true};
   for (; !changes_.empty() && changes_.front().is_erased; ++forgotten_) changes_.pop_front();
+  while (!by_expiry_.empty() && is_erased(by_expiry_.top().second)) by_expiry_.pop();
 }
 
 std::optional<StreamId> EndedIndex::first_expired(Micros wall) const {
-  if (by_expiry_.empty() || by_expiry_.begin()->first > wall) return std::nullopt;
-  return changes_[place_of(by_expiry_.begin()->second)].id;
+  if (by_expiry_.empty() || by_expiry_.top().first > wall) return std::nullopt;
+  return changes_[place_of(by_expiry_.top().second)].id;
 }
 
 void EndedIndex::for_each(const std::function<void(const StreamId&, const EndedEntry&)>& visit) const {

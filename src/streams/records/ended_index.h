@@ -3,18 +3,18 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <queue>
 #include <vector>
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "streams/records/bucket_sums.h"
 #include "streams/store/disk_format.h"
 
 namespace moehub {
 
-// A few words for each finished record, in order of id, of change and of expiry. Trees, because growing a
-// hash table of an hour's streams would stop the lane for milliseconds.
+// A few words for each finished record, in order of id, of change and of expiry. Nothing is contiguous, because growing a
+// vector or hash table of an hour's streams would stop the lane for milliseconds.
 class EndedIndex {
  public:
   struct Item {
@@ -64,12 +64,23 @@ class EndedIndex {
     RecordSummary summary() const;
   };
 
+  // That of the stored keys, so that a start only appends.
+  struct StoredOrder {
+    bool operator()(const StreamId& left, const StreamId& right) const {
+      if (left.high != right.high) return __builtin_bswap64(left.high) < __builtin_bswap64(right.high);
+      return __builtin_bswap64(left.low) < __builtin_bswap64(right.low);
+    }
+  };
+  using Expiry = std::pair<Micros, uint64_t>;  // and the change
+
+  bool is_erased(uint64_t change) const { return change <= forgotten_ || changes_[place_of(change)].is_erased; }
   size_t place_of(uint64_t change) const { return change - forgotten_ - 1; }
 
   std::deque<Packed> changes_;
   uint64_t forgotten_ = 0;
-  absl::btree_map<StreamId, uint64_t> by_id_;
-  absl::btree_set<std::pair<Micros, uint64_t>> by_expiry_;
+  absl::btree_map<StreamId, uint64_t, StoredOrder> by_id_;
+  // An erased record leaves it once it would be first.
+  std::priority_queue<Expiry, std::deque<Expiry>, std::greater<>> by_expiry_;
   BucketSums sums_;
 };
 
