@@ -7,6 +7,7 @@
 #include <fmt/ranges.h>
 
 #include "base/quantile.h"
+#include "membership/fatal_losses.h"
 
 namespace moehub {
 namespace {
@@ -211,6 +212,7 @@ std::vector<std::string> find_risks(const GroupView& view) {
                                   std::abs(member.clock_offset()) / kSecond));
     }
   }
+  std::ranges::move(find_fatal_losses(view), std::back_inserter(risks));
   return risks;
 }
 

@@ -55,6 +55,7 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
   return {{"name", member.config.name},
           {"role", role_name(member.config.role)},
           {"machine", member.config.machine_name()},
+          {"site", text_or_null(member.config.site)},
           {"url", member.config.api.port != 0 ? Json(view.config().url_of(member.config)) : Json()},
           {"spare", member.config.spare},
           {"state", state},

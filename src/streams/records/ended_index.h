@@ -13,8 +13,8 @@
 
 namespace moehub {
 
-// A few words for each finished record, in order of id, of change and of expiry. Nothing is contiguous, because growing a
-// vector or hash table of an hour's streams would stop the lane for milliseconds.
+// A few words for each finished record, in order of id, of change and of expiry. Nothing is contiguous,
+// because growing a vector or hash table of an hour's streams would stop the lane for milliseconds.
 class EndedIndex {
  public:
   struct Item {
@@ -73,7 +73,9 @@ class EndedIndex {
   };
   using Expiry = std::pair<Micros, uint64_t>;  // and the change
 
-  bool is_erased(uint64_t change) const { return change <= forgotten_ || changes_[place_of(change)].is_erased; }
+  bool is_erased(uint64_t change) const {
+    return change <= forgotten_ || changes_[place_of(change)].is_erased;
+  }
   size_t place_of(uint64_t change) const { return change - forgotten_ - 1; }
 
   std::deque<Packed> changes_;
