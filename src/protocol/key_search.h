@@ -41,6 +41,7 @@ struct KeyedFound {
   bool may_be_unmarked = false;  // it may have a stream of another model, which nothing can identify
   // Somebody who places keys otherwise has just searched here, perhaps sooner than gossip could tell of that.
   bool epochs_differ = false;
+  bool has_rival = false;  // one who places this key otherwise searched first, and may yet save it
 };
 
 // These two pass between a group's members, as the messages in protocol/records.h do.
@@ -57,6 +58,7 @@ struct KeyAnswer {
   std::optional<StreamId> id;
   bool may_be_unmarked = false;
   bool epochs_differ = false;
+  bool has_rival = false;
 };
 
 }  // namespace moehub

@@ -34,7 +34,7 @@ class Replica::Parts final : private RecordTable::Observer {
         repair(group, table, ledger, clock),
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options),
-        key_finder(group, table, clock, options.open_timeout),
+        key_finder(group, table, clock, options),
         follow_up_finder(group, table, clock, options.open_timeout),
         denials(options.longest_delay, options.max_clock_skew, clock, group.time()),
         opener(group, table, exchange, denials, clock, listener, options.open_timeout),

@@ -91,8 +91,9 @@ using EraseDone = std::function<void(EraseOutcome)>;
 struct FindOutcome {
   bool answered = false;  // by a majority
   std::optional<StreamId> id;
-  bool may_be_unmarked = false;  // these two are as in KeyedFound
+  bool may_be_unmarked = false;  // these are as in KeyedFound
   bool epochs_differ = false;
+  bool has_rival = false;
 };
 using FindDone = std::function<void(FindOutcome)>;
 

@@ -18,10 +18,16 @@ void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   if (answer.id && (!found || *answer.id == query.id)) found = answer.id;
   may_be_unmarked |= answer.may_be_unmarked;
   epochs_differ |= answer.epochs_differ;
+  has_rival |= answer.has_rival;
 }
 
-KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
-    : clock_(clock), group_(group), table_(table), searches_(clock, kAskForKeyAgain, timeout) {}
+KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock,
+                     const ReplicaOptions& options)
+    : clock_(clock),
+      group_(group),
+      table_(table),
+      searches_(clock, kAskForKeyAgain, options.open_timeout),
+      claim_life_(options.longest_delay + options.open_timeout) {}
 
 void KeyFinder::find(KeyQuery query, FindDone done) {
   searches_.begin({std::move(query)}, [done = std::move(done)](std::optional<FindOutcome> outcome) {
@@ -54,13 +60,25 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   return std::nullopt;
 }
 
+// Two searches of one group share a member, so at most one of them meets no rival.
+bool KeyFinder::claim(const KeyQuery& query) {
+  const Micros now = clock_.now();
+  for (; !claims_by_end_.empty() && claims_by_end_.front().first <= now; claims_by_end_.pop_front())
+    claiming_epochs_.erase(claiming_epochs_.find(claims_by_end_.front().second));
+  const auto first = claiming_epochs_.find(query.digest);
+  if (first != claiming_epochs_.end() && first->second != query.epoch) return false;
+  claiming_epochs_.emplace(query.digest, query.epoch);
+  claims_by_end_.emplace_back(now + claim_life_, query.digest);
+  return true;
+}
+
 KeyAnswer KeyFinder::answer(uint64_t search, const KeyQuery& query) {
   if (const uint32_t last = std::exchange(last_epoch_, query.epoch); last != 0 && last != query.epoch)
     epochs_differ_until_ = clock_.now() + kNewsLife;
   return {search, look_up(query),
           table_.index().keys().old_keys().may_have_other_model(query.owner, query.unmarked.key_seconds,
                                                                 query.unmarked.model_fingerprint),
-          clock_.now() < epochs_differ_until_};
+          clock_.now() < epochs_differ_until_, !claim(query)};
 }
 
 void KeyFinder::on_message(Seat from, const Envelope& envelope) {
@@ -79,7 +97,7 @@ Micros KeyFinder::poll() {
   };
   return searches_.poll(ask, [this](const Search& search) -> std::optional<FindOutcome> {
     if (!group_.is_majority(search.answered)) return std::nullopt;
-    return FindOutcome{true, search.found, search.may_be_unmarked, search.epochs_differ};
+    return FindOutcome{true, search.found, search.may_be_unmarked, search.epochs_differ, search.has_rival};
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <optional>
 
 #include "protocol/key_search.h"
@@ -11,7 +13,7 @@ namespace moehub {
 // Asks a majority whether an earlier attempt with an Idempotency-Key made a stream, under whatever id.
 class KeyFinder {
  public:
-  KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout);
+  KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options);
 
   void find(KeyQuery query, FindDone done);
   // Empty while this member may lack some.
@@ -28,6 +30,7 @@ class KeyFinder {
     std::optional<StreamId> found;
     bool may_be_unmarked = false;
     bool epochs_differ = false;
+    bool has_rival = false;
 
     void note(Seat from, const KeyAnswer& answer);
   };
@@ -36,6 +39,8 @@ class KeyFinder {
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
+  // False if another epoch has claimed the key.
+  bool claim(const KeyQuery& query);
   KeyAnswer answer(uint64_t search, const KeyQuery& query);
 
   const Clock& clock_;
@@ -44,6 +49,9 @@ class KeyFinder {
   Searches<Search, FindOutcome> searches_;
   uint32_t last_epoch_ = 0;  // that was asked about
   Micros epochs_differ_until_ = 0;
+  const Micros claim_life_;                            // from a search until its request is saved
+  std::multimap<uint64_t, uint32_t> claiming_epochs_;  // by digest
+  std::deque<std::pair<Micros, uint64_t>> claims_by_end_;
 };
 
 }  // namespace moehub
