@@ -355,6 +355,7 @@ void Replica::restart_on_salvaged_store() {
   parts_->key_finder.fail_all();
   parts_->follow_up_finder.fail_all();
   parts_->ledger.fail_all();
+  parts_->usage.fail_all();
   store_.salvage();
   parts_ = std::make_unique<Parts>(options_, clock_, transport_, store_, listener_, parts_->group.random());
   listener_.on_restarted();

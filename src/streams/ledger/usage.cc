@@ -15,6 +15,15 @@ constexpr Micros kFoldPeriod = 10 * kSecond;
 constexpr Micros kFoldingGap = 10 * kMillisecond;
 // In one message, about 2 MB. Of any more, a reading has only its own member's view.
 constexpr size_t kMostRunningCharges = 16384;
+constexpr Micros kTimeForRepair = 400 * kMillisecond;
+
+bool has_longer_copy(const auto& running_by_member, const std::vector<Charge>& saved) {
+  std::map<StreamId, uint64_t> lengths;
+  for (const Charge& one : saved) lengths[one.id] = std::max(lengths[one.id], one.counts[kCompletionTokens]);
+  return std::ranges::any_of(
+      running_by_member | std::views::values | std::views::join,
+      [&](const RunningCharge& one) { return one.tokens_on_disk > lengths[one.saved.id]; });
+}
 
 // It has the time before which that member has charged all the streams that it held.
 RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
@@ -33,20 +42,26 @@ Usage::Usage(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, co
       clock_(clock),
       margin_(options.max_clock_skew + options.longest_delay) {}
 
-void Usage::read(ReadDone done) { read(std::move(done), /*may_ask_again=*/true); }
+void Usage::read(ReadDone done) { read(std::move(done), Try::kFirst); }
 
 // The question goes first, so that a stream which is no longer running is among the rows.
-void Usage::read(ReadDone done, bool may_ask_again) {
+void Usage::read(ReadDone done, Try attempt) {
   const uint64_t number = ++numbers_;
   readings_[number][group_.self()];
   group_.send(group_.peers(), AskRunningCharges{number});
-  ledger_.read([this, number, may_ask_again, done = std::move(done)](MemberSet trusted) {
+  ledger_.read([this, number, attempt, done = std::move(done)](MemberSet trusted) {
     RunningByMember answers = std::move(readings_.extract(number).mapped());
     if (trusted == 0) return done({});
     const MemberSet answered = group_.select([&](Seat member) { return answers.contains(member); });
-    if ((trusted & ~answered) != 0 && may_ask_again) return read(done, false);
+    if ((trusted & ~answered) != 0 && attempt == Try::kFirst) return read(done, Try::kSecond);
     answers[group_.self()] = running();
-    show(sums(saved_among(answers, trusted)), done);
+    const std::vector<Charge> saved = saved_among(answers, trusted);
+    // A longer copy may have been saved together with a member that is away. Repair soon puts it on the rest.
+    if (trusted != group_.everyone() && attempt != Try::kLast && has_longer_copy(answers, saved)) {
+      awaiting_repair_.emplace(clock_.now() + kTimeForRepair, done);
+    } else {
+      show(sums(saved), done);
+    }
   });
 }
 
@@ -180,6 +195,19 @@ std::set<OwnerId> Usage::owners() const {
 }
 
 Micros Usage::poll() {
+  const auto next_reading = [this] {
+    return awaiting_repair_.empty() ? kNever : awaiting_repair_.begin()->first;
+  };
+  while (next_reading() <= clock_.now())
+    read(std::move(awaiting_repair_.extract(awaiting_repair_.begin()).mapped()), Try::kLast);
+  return std::min(next_reading(), fold());
+}
+
+void Usage::fail_all() {
+  for (const auto& [due, done] : std::exchange(awaiting_repair_, {})) done({});
+}
+
+Micros Usage::fold() {
   if (!table_.ready()) return kNever;
   if (clock_.now() < fold_at_) return fold_at_;
   if (folding_before_ == 0) {

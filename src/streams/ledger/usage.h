@@ -60,12 +60,15 @@ class Usage {
 
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
+  void fail_all();
 
  private:
   // By member, for those that have answered.
   using RunningByMember = std::map<Seat, std::vector<RunningCharge>>;
 
-  void read(ReadDone done, bool may_ask_again);
+  enum class Try : uint8_t { kFirst, kSecond, kLast };
+
+  void read(ReadDone done, Try attempt);
   std::vector<RunningCharge> running(size_t limit = SIZE_MAX) const;
   std::vector<Charge> saved_among(const RunningByMember& running, MemberSet trusted) const;
   UsageSums sums(const std::vector<Charge>& running) const;
@@ -73,6 +76,7 @@ class Usage {
   LedgerRow since_row() const;
   std::string name_of(OwnerId owner) const;
   std::string name_in_ledger(const OldUsage& old) const;
+  Micros fold();
   void begin_folding();
 
   ReplicaGroup& group_;
@@ -82,6 +86,7 @@ class Usage {
   const Micros margin_;                // for clocks that differ, and for messages that come late
   std::map<RowKey, LedgerRow> saved_;  // on a majority, by this member's readings
   std::map<uint64_t, RunningByMember> readings_;
+  std::multimap<Micros, ReadDone> awaiting_repair_;
   uint64_t numbers_ = 0;
   Micros fold_at_ = 0;
   Micros folding_before_ = 0;

@@ -25,6 +25,15 @@ TEST_F(Usages, TokensCountThoughOnlyADeadDriverKnewThatTheyWereSaved) {
   EXPECT_EQ(read(c_), counts_of(1, 10));
 }
 
+TEST_F(Usages, TokensCountThoughOnlyOneSurvivorHasThem) {
+  begin(a_, 1);
+  mute(a_, c_);
+  drive(a_, 10);
+  ASSERT_EQ(saved(a_), 10);
+  a_.crash();
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+}
+
 TEST_F(Usages, NoReadingIsGivenWithoutAMajority) {
   begin(a_, kMaxTokens);
   b_.crash();
