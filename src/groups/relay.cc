@@ -136,6 +136,12 @@ void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   if (answer.epochs_differ) trip.widen_search(chooser_.table());
   if (!trip.on_searched(answer))
     return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
+  if (trip.stage() == kSent && !answer.id && trip.search_.has_rival) {
+    MOEHUB_PROBE("groups.key_has_rival");
+    return give_up(trip, {.why = Refusal::kUnavailable,
+                          .message = "`key_groups` is being changed, and another attempt with this "
+                                     "Idempotency-Key may be under way"});
+  }
   send_or_strand(trip);
   if (trip.saves()) return;
   MOEHUB_PROBE("groups.key_found_under_another_id");

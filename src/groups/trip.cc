@@ -33,7 +33,7 @@ void Trip::begin_round(const Chooser& chooser, Micros now) {
   submit->key.epoch = chooser.key_epoch(submit->request.model_fingerprint);
   search_.groups = chooser.groups_to_search(id_, submit->key.epoch);
   search_.asked = 0;
-  search_.may_be_unmarked = false;
+  search_.may_be_unmarked = search_.has_rival = false;
   stage_.enter(kSearching);
 }
 
@@ -88,6 +88,7 @@ void Trip::widen_search(const GroupTable& table) {
 bool Trip::on_searched(const KeyedFound& answer) {
   round_.tried.clear();
   search_.may_be_unmarked |= answer.may_be_unmarked;
+  search_.has_rival |= answer.has_rival;
   if (!answer.id && ++search_.asked < search_.groups.size()) return true;
   stage_.enter(kSent);
   id_ = answer.id.value_or(id_);

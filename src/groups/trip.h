@@ -86,7 +86,8 @@ class Trip {
     UnmarkedClues unmarked;
     std::vector<GroupId> groups;
     size_t asked = 0;              // of those, in vain
-    bool may_be_unmarked = false;  // as in KeyedFound
+    bool may_be_unmarked = false;  // these two are as in KeyedFound
+    bool has_rival = false;
   };
   // What a message needs to know of the coordinator that it goes to.
   struct Addressee {

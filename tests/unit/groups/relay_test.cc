@@ -148,6 +148,23 @@ TEST_F(RelayTest, AKeyIsSoughtEverywhereIfItsGroupHasJustBeenSearchedUnderAnothe
   expect_asked(Attach::kKind, kAway.in_group(2));
 }
 
+TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedIsNotSaved) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  submit_keyed();
+  answer(KeyedFound{.has_rival = true});
+  answer(KeyedFound{});
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
+  EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
+}
+
+TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedJoinsThatOnesStream) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  submit_keyed();
+  answer(KeyedFound{.has_rival = true});
+  answer(KeyedFound{.id = kAway.in_group(2)});
+  expect_asked(Attach::kKind, kAway.in_group(2));
+}
+
 TEST_F(RelayTest, AKeyIsNotSavedWhileAGroupThatMayHoldItIsAway) {
   share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
   for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
