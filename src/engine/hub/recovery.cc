@@ -135,8 +135,10 @@ void Recovery::on_located(Address from, const Located& located, Micros now) {
   if (from != context_.transport.self()) watch_.note_round_trip(now - stream->search.since);
   if (located.newest_driver > stream->stamp.driver)
     return callbacks_.on_superseded(*stream, located.newest_driver);
+  // In step, a runner takes several rounds even for a short prompt.
+  const size_t long_prompt = context_.layout.in_step ? kMostRepeatedRows : 2 * kLongContext;
   const bool is_occupied =
-      located.has_long_prompt && !stream->search.may_have_rows && stream->tokens.size() > 2 * kLongContext;
+      located.has_long_prompt && !stream->search.may_have_rows && stream->tokens.size() > long_prompt;
   for (const SpanOffer& offer : located.offers) {
     if (context_.layout.is_span(offer.span))
       stream->search.offers.push_back({.runner = from, .offer = offer, .is_occupied = is_occupied});
@@ -183,7 +185,7 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const uint32_t limit = afresh ? 0 : std::min(latest, search.may_have_rows ? latest : search.longest_prefix);
   std::optional<StartPoint> start = find_start_point(
       search.offers, is_lone_prompt(stream) ? routes_.quickest(stream.track) : routes_.wanted(stream.track),
-      limit);
+      limit, context_.layout.in_step ? kRowsWorthAMoveInStep : kRowsWorthAMove);
   const bool is_far_back = !start || latest - start->position > piece;
   const bool lacks_its_prefix =
       !search.may_have_rows && start && start->position < limit && limit == search.longest_prefix;

@@ -5,8 +5,6 @@
 #include <set>
 #include <tuple>
 
-#include "engine/tuning.h"
-
 namespace moehub {
 namespace {
 
@@ -72,7 +70,7 @@ std::optional<StartPoint> start_at(const std::vector<RunnerOffer>& offers, const
 }
 
 std::optional<StartPoint> latest_start(const std::vector<RunnerOffer>& offers, const Route& wanted,
-                                       uint32_t latest, RoomOffer worst_room) {
+                                       uint32_t latest, uint32_t worth_a_move, RoomOffer worst_room) {
   std::set<uint32_t, std::greater<>> positions{0};
   for (const RunnerOffer& it : offers) {
     const uint32_t length = std::min(it.offer.length, latest);
@@ -90,7 +88,7 @@ std::optional<StartPoint> latest_start(const std::vector<RunnerOffer>& offers, c
        ++position) {
     std::optional<StartPoint> start = start_at(offers, wanted, *position, worst_room);
     if (!start || (best && wanted_primaries(*start) <= wanted_primaries(*best))) continue;
-    if (!best) earliest = *position - std::min(*position, kMostRepeatedRows - 1);
+    if (!best) earliest = *position - std::min(*position, worth_a_move);
     best = std::move(start);
   }
   return best;
@@ -99,11 +97,11 @@ std::optional<StartPoint> latest_start(const std::vector<RunnerOffer>& offers, c
 }  // namespace
 
 std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
-                                           uint32_t latest) {
-  std::optional<StartPoint> free = latest_start(offers, wanted, latest, RoomOffer::kFree);
+                                           uint32_t latest, uint32_t worth_a_move) {
+  std::optional<StartPoint> free = latest_start(offers, wanted, latest, worth_a_move, RoomOffer::kFree);
   if (free && free->position + kRowsWorthAMirror > latest) return free;
-  std::optional<StartPoint> start = latest_start(offers, wanted, latest, RoomOffer::kOfMirrors);
-  if (!start) return latest_start(offers, wanted, latest, RoomOffer::kOfYoungerStreams);
+  std::optional<StartPoint> start = latest_start(offers, wanted, latest, worth_a_move, RoomOffer::kOfMirrors);
+  if (!start) return latest_start(offers, wanted, latest, worth_a_move, RoomOffer::kOfYoungerStreams);
   return free && free->position + kRowsWorthAMirror > start->position ? free : start;
 }
 

@@ -4,9 +4,15 @@
 #include <set>
 #include <vector>
 
+#include "engine/tuning.h"
 #include "protocol/steps.h"
 
 namespace moehub {
+
+// So many positions are computed again for the sake of the wanted runners. In step, all streams wait for
+// them.
+constexpr uint32_t kRowsWorthAMove = kMostRepeatedRows - 1;
+constexpr uint32_t kRowsWorthAMoveInStep = 2;
 
 struct RunnerOffer {
   Address runner;
@@ -28,7 +34,7 @@ struct StartPoint {
 // Other streams' mirrors give way only if that saves a long replay, and other streams only if nothing else
 // will do. Absent if some span has no runner with room even then.
 std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
-                                           uint32_t latest);
+                                           uint32_t latest, uint32_t worth_a_move = kRowsWorthAMove);
 
 // `wanted`, but run by `primary`. The wanted primary is then its first mirror, so that it can soon take over.
 Hop hop_run_by(Address primary, const Hop& wanted);
