@@ -83,6 +83,7 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const Mo
     node.max_expert_share = stand_in_expert_share(model, workers / groups);
   }
   set_worker_threads(nodes, even_threads(nodes));
+  spread_over(options.places, nodes);
   std::ranges::stable_sort(nodes, {}, &NodeConfig::role);
   return nodes;
 }
