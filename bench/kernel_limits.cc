@@ -3,7 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <barrier>
+#include <atomic>
 #include <cstring>
 #include <numeric>
 #include <thread>
@@ -16,7 +16,7 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kRounds = 2'000'000;
+constexpr size_t kRounds = 10'000'000;
 
 // Twelve independent sums, as assembly so that the compiler can neither fold nor reorder them.
 #define MOEHUB_SPIN(instructions)                                                                      \
@@ -69,12 +69,13 @@ double best_seconds(size_t threads, const std::function<void(size_t)>& task) {
 
 double mean_seconds(size_t threads, const std::function<void(size_t)>& task) {
   std::vector<double> seconds(threads);
-  std::barrier start(static_cast<ptrdiff_t>(threads));
+  std::atomic<size_t> unready = threads;
   std::vector<std::jthread> team(threads);
   for (size_t thread = 0; thread < threads; ++thread) {
     team[thread] = std::jthread([&, thread] {
       keep_to_one_processor(thread);
-      start.arrive_and_wait();
+      // Sleeping threads would wake milliseconds apart, and have their cores to themselves meanwhile.
+      for (--unready; unready > 0;) std::this_thread::yield();
       seconds[thread] = seconds_taken([&] { task(thread); });
     });
   }
