@@ -14,7 +14,7 @@ struct ImportOptions {
   std::string checkpoint;
   std::string out;
   std::string name;
-  std::optional<uint32_t> expert_bits;
+  Encoding encoding;
 };
 
 Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
@@ -31,7 +31,7 @@ Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
 Result<> import_checkpoint(const ImportOptions& options) {
   const Result<TextFiles> text = read_text_files(options.checkpoint);
   if (!text) return tl::unexpected(text.error());
-  const auto weights = ConvertedWeights::open(options.checkpoint, *text, options.name, options.expert_bits);
+  const auto weights = ConvertedWeights::open(options.checkpoint, *text, options.name, options.encoding);
   if (!weights) return tl::unexpected(weights.error());
   return write_imported_model(**weights, *text, options.out, {.progress = progress_printer()}).and_then([&] {
     if (const std::optional<double> error = (*weights)->four_bit_error()) {
@@ -54,9 +54,13 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--name", options->name, "What clients call the model; by default its model_type");
   // 4 halves the experts' memory. It is off unless they come in MXFP4, since rounding to it changes about a
   // tenth of the top tokens. Turn it on when a model does not fit otherwise. See journal/arithmetic-4.md.
-  app.add_option("--expert-bits", options->expert_bits,
+  app.add_option("--expert-bits", options->encoding.expert_bits,
                  "By default 4 for MXFP4 and else 8; rounding to 4 loses accuracy")
       ->check(CLI::IsMember({4, 8}));
+  // 3 gives Granite and Qwen3 the bytes that 0.10.0 gave them. It is off since it is slower. Turn it on
+  // to make another copy of a folder that a cluster already serves. See journal/staged-products.md.
+  app.add_option("--arithmetic", options->encoding.arithmetic_version, "3 repeats an import made by 0.10.0 [4]")
+      ->check(CLI::IsMember({3, 4}));
   return [options] { return import_checkpoint(*options); };
 }
 

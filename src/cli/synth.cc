@@ -34,7 +34,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--seed", options->seed, "Chooses the weights")->capture_default_str();
   // Off by default: 4 halves the experts' memory, but has only plain kernels, which are several times slower.
   // Turn it on when memory is what is short. See journal/arithmetic-4.md.
-  app.add_option("--expert-bits", options->expert_bits, "4 halves the experts' memory, and is slower")
+  app.add_option("--expert-bits", options->expert_bits, "4 halves the experts' memory")
       ->check(CLI::IsMember({4, 8}))
       ->capture_default_str();
   app.add_flag("--no-weights", options->no_weights, "Write no weight files: each node computes its own part");

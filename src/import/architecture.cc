@@ -170,11 +170,12 @@ void read_quantization(CheckpointSettings& settings, Family& family) {
     settings.refuse("quantization_config", given, "none, FP8 in blocks of 128 x 128, or gpt-oss's MXFP4");
 }
 
-// Version 4 has only plain kernels, so a model that the wide arithmetic can compute stays in that.
-void settle_arithmetic(CheckpointSettings& settings, uint32_t expert_bits, Family& family) {
+// Until now, the family has the oldest arithmetic that can compute it.
+void settle_arithmetic(CheckpointSettings& settings, const Encoding& encoding, Family& family) {
   ModelConfig& config = family.config;
   const RopeSettings rope = read_rope(settings, family.rope);
-  if (rope.yarn || expert_bits == 4) config.arithmetic = Arithmetic::kWholeRow;
+  const uint32_t expert_bits = encoding.expert_bits.value_or(family.mxfp4 ? 4 : 8);
+  if (rope.yarn || expert_bits == 4 || encoding.arithmetic_version == 4) config.arithmetic = Arithmetic::kWholeRow;
   if (rope.yarn) {
     const double stretched =
         std::min<double>(rope.yarn->factor * rope.yarn->trained_context, kLongestContext);
@@ -207,7 +208,7 @@ void settle_arithmetic(CheckpointSettings& settings, uint32_t expert_bits, Famil
   config.expert_outliers = outliers_for(config.hidden);
 }
 
-Result<Architecture> architecture_from_json(std::string_view text, std::optional<uint32_t> expert_bits) {
+Result<Architecture> architecture_from_json(std::string_view text, const Encoding& encoding) {
   Result<json> object = parse_json_object(without_bom(text), kMaxValues);
   if (!object) return tl::unexpected(object.error());
   CheckpointSettings settings(std::move(*object));
@@ -219,7 +220,9 @@ Result<Architecture> architecture_from_json(std::string_view text, std::optional
     family.tied_head = settings.get("tie_word_embeddings") == true;
     kFamilies.at(type)(settings, family);
     read_quantization(settings, family);
-    settle_arithmetic(settings, expert_bits.value_or(family.mxfp4 ? 4 : 8), family);
+    settle_arithmetic(settings, encoding, family);
+    if (encoding.arithmetic_version != 4 && family.config.is_whole_row())
+      return fail("needs version 4 of the arithmetic, as gpt-oss, GLM, YaRN and 4-bit experts all do");
   } else {
     settings.refuse("model_type", type, R"("granitemoe", "qwen3_moe", "glm4_moe" or "gpt_oss")");
   }
@@ -229,10 +232,10 @@ Result<Architecture> architecture_from_json(std::string_view text, std::optional
 }  // namespace
 
 Result<Architecture> read_architecture(const std::filesystem::path& dir,
-                                       std::optional<uint32_t> expert_bits) {
+                                       const Encoding& encoding) {
   const std::filesystem::path path = dir / "config.json";
   return read_file(path).and_then([&](const std::string& text) {
-    return architecture_from_json(text, expert_bits).map_error([&](const Error& error) {
+    return architecture_from_json(text, encoding).map_error([&](const Error& error) {
       return Error{path.string() + " " + error.message};
     });
   });

@@ -12,6 +12,12 @@
 
 namespace moehub {
 
+// What the user may choose of a folder.
+struct Encoding {
+  uint32_t arithmetic_version = 4;      // or 3
+  std::optional<uint32_t> expert_bits;  // without it, MXFP4 keeps its 4 and the rest get 8
+};
+
 // What a checkpoint calls a layer's router and routed experts. Without fused tensors, each expert has three.
 struct ExpertNames {
   std::string router;  // before ".weight"
@@ -43,9 +49,8 @@ struct Architecture {
 };
 
 // Reads a checkpoint folder's config.json, and refuses by name any setting that would be computed wrongly.
-// Without `expert_bits`, MXFP4 keeps its 4 and the rest get 8.
 Result<Architecture> read_architecture(const std::filesystem::path& dir,
-                                       std::optional<uint32_t> expert_bits = {});
+                                       const Encoding& encoding = {});
 // The end tokens of generation_config.json, if it has any, replace those of config.json.
 Result<> set_end_tokens(std::string_view text, ModelConfig& config);
 

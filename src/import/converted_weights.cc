@@ -40,8 +40,8 @@ tl::unexpected<Error> too_large(const std::string& tensor) {
 Result<std::unique_ptr<ConvertedWeights>> ConvertedWeights::open(const std::filesystem::path& dir,
                                                                  const TextFiles& files,
                                                                  const std::string& name,
-                                                                 std::optional<uint32_t> expert_bits) {
-  Result<Architecture> architecture = read_architecture(dir, expert_bits);
+                                                                 const Encoding& encoding) {
+  Result<Architecture> architecture = read_architecture(dir, encoding);
   if (!architecture) return tl::unexpected(architecture.error());
   if (const auto generation = files.find("generation_config.json"); generation != files.end()) {
     const Result<> ended = set_end_tokens(generation->second, architecture->config);

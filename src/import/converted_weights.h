@@ -23,10 +23,9 @@ namespace moehub {
 class ConvertedWeights final : public TensorSource {
  public:
   // Reads config.json and the shards' headers. An empty `name` means the checkpoint's model_type, and
-  // `expert_bits` is as in read_architecture().
   static Result<std::unique_ptr<ConvertedWeights>> open(const std::filesystem::path& dir,
                                                         const TextFiles& files, const std::string& name,
-                                                        std::optional<uint32_t> expert_bits);
+                                                        const Encoding& encoding);
 
   ConvertedWeights(ModelConfig config, Checkpoint checkpoint, Recipes recipes)
       : config_(std::move(config)), checkpoint_(std::move(checkpoint)), recipes_(std::move(recipes)) {}

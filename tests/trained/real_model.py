@@ -38,9 +38,10 @@ def checkpoint():
         pytest.skip(f"cannot download {CHECKPOINT}: {error}")
 
 
-def test_granite_answers_sensibly_and_exactly_while_nodes_die(checkpoint, tmp_path):
+@pytest.mark.parametrize(("version", "fingerprint"), [(3, "3f2d55cd5e42fcb2"), (4, "19a2a550620b749f")])
+def test_granite_answers_sensibly_and_exactly_while_nodes_die(checkpoint, tmp_path, version, fingerprint):
     model = tmp_path / "granite"
-    assert "3f2d55cd5e42fcb2" in moehub("import", checkpoint, "--out", model).stdout
+    assert fingerprint in moehub("import", checkpoint, "--out", model, "--arithmetic", version).stdout
     body = {"prompt": PROMPT, "max_tokens": 200, "temperature": 0.5, "seed": 1, "return_token_ids": True}
     with Cluster(tmp_path, model=model, rtt_ms=5) as cluster:
         messages = [{"role": role, "content": content} for role, content in TURNS]
@@ -51,11 +52,12 @@ def test_granite_answers_sensibly_and_exactly_while_nodes_die(checkpoint, tmp_pa
         cluster.coordinators[0].kill()
         tokens = cluster.finish(stream)
         [expected] = cluster.reference([body])
-    # As 0.7.0 imported it, it opens with that release's fingerprint, and answers a short prompt alike.
-    for name, fields in {"config.json": {}, "manifest.json": {"fingerprint": "5913b7225924a86c"}}.items():
-        described = json.loads((model / name).read_text())
-        (model / name).write_text(json.dumps(described | fields | {"arithmetic_version": 2}))
-    assert cluster.expected(body | {"max_tokens": 10}) == tokens[:10]
+    if version == 3:
+        # As 0.7.0 imported it, it opens with that release's fingerprint, and answers a short prompt alike.
+        for name, fields in {"config.json": {}, "manifest.json": {"fingerprint": "5913b7225924a86c"}}.items():
+            described = json.loads((model / name).read_text())
+            (model / name).write_text(json.dumps(described | fields | {"arithmetic_version": 2}))
+        assert cluster.expected(body | {"max_tokens": 10}) == tokens[:10]
     shutil.rmtree(model)
     assert tokens == expected["token_ids"]
     assert re.search("Mercury.*Venus.*Earth.*Mars", expected["text"], re.DOTALL), expected["text"]

@@ -37,7 +37,7 @@ def test_a_channel_that_is_made_large_and_used_faintly(tmp_path, family, maker, 
     tensors = random_tensors(family)
     tensors[f"{LAYER}{maker}.weight"][made] *= factor
     tensors[f"{LAYER}{user}.weight"][used] /= factor
-    assert fingerprint(tmp_path, family, tensors) == FINGERPRINTS[family]
+    assert fingerprint(tmp_path, family, tensors) == FINGERPRINTS[family, 4]
 
 
 def fused(family):
@@ -55,9 +55,9 @@ def fused(family):
 
 @pytest.mark.parametrize("family", CONFIGS)
 def test_fused_experts(tmp_path, family):
-    assert fingerprint(tmp_path, family, fused(family)) == FINGERPRINTS[family]
+    assert fingerprint(tmp_path, family, fused(family)) == FINGERPRINTS[family, 4]
 
 
 def test_a_rotary_factor_of_one(tmp_path):
     rope = CONFIGS["qwen3_moe"]["rope_parameters"] | {"partial_rotary_factor": 1.0}
-    assert fingerprint(tmp_path, "qwen3_moe", None, rope_parameters=rope) == FINGERPRINTS["qwen3_moe"]
+    assert fingerprint(tmp_path, "qwen3_moe", None, rope_parameters=rope) == FINGERPRINTS["qwen3_moe", 4]

@@ -11,13 +11,20 @@ from random_checkpoints import CONFIGS, PROMPT, RECORDED, random_tensors, record
 from safetensors import SafetensorError, safe_open
 from spec_model import ImportedStream
 
-FINGERPRINTS = {"granitemoe": "fa100e41653b61db", "qwen3_moe": "53147879ecf2dc05"}
+FINGERPRINTS = {
+    ("granitemoe", 3): "fa100e41653b61db",
+    ("qwen3_moe", 3): "53147879ecf2dc05",
+    ("granitemoe", 4): "9b416eec59689c0c",
+    ("qwen3_moe", 4): "9711c0b72081b5c6",
+}
 
 
-@pytest.fixture(scope="module", params=CONFIGS)
+@pytest.fixture(scope="module", params=FINGERPRINTS, ids=lambda case: f"{case[0]}-{case[1]}")
 def model(request, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("imported") / request.param
-    done = moehub("import", write_checkpoint(folder.with_name("checkpoint"), request.param), "--out", folder)
+    family, version = request.param
+    folder = tmp_path_factory.mktemp("imported") / family
+    checkpoint = write_checkpoint(folder.with_name("checkpoint"), family)
+    done = moehub("import", checkpoint, "--out", folder, "--arithmetic", version)
     assert done.stdout.split()[-1] == FINGERPRINTS[request.param], (
         "an import must be the same on every machine"
     )
@@ -36,6 +43,7 @@ def test_logits_are_close_to_those_of_float32_transformers(model):
     assert np.quantile(errors, 0.9) < 0.2
 
 
+@pytest.mark.parametrize("model", [(family, 3) for family in CONFIGS], indirect=True)
 def test_the_documented_arithmetic_gives_the_reference_bits(model):
     body = completion(3, max_tokens=6, top_k=50) | {"prompt": PROMPT[:20]}
     answer = json.loads(moehub("reference", "--model", model, "--checksums", input=json.dumps(body)).stdout)
@@ -60,7 +68,7 @@ def test_answers_equal_the_reference_while_nodes_die(model, tmp_path, layout, is
 @pytest.mark.parametrize(("dtype", "shards"), [("F16", 1), ("F32", 5)])
 def test_the_format_and_the_shards_change_nothing(tmp_path, dtype, shards):
     checkpoint = write_checkpoint(tmp_path / "checkpoint", "granitemoe", dtype, shards)
-    assert FINGERPRINTS["granitemoe"] in moehub("import", checkpoint, "--out", tmp_path / "model").stdout
+    assert FINGERPRINTS["granitemoe", 4] in moehub("import", checkpoint, "--out", tmp_path / "model").stdout
 
 
 def test_the_end_tokens_of_both_files_count(tmp_path):
@@ -71,8 +79,8 @@ def test_the_end_tokens_of_both_files_count(tmp_path):
     assert (config["eos_token_id"], config["other_eos_token_ids"]) == (256, [257])
 
 
-def refusal(checkpoint):
-    done = moehub("import", checkpoint, "--out", checkpoint.with_name("model"), check=False)
+def refusal(checkpoint, *options):
+    done = moehub("import", checkpoint, "--out", checkpoint.with_name("model"), *options, check=False)
     assert done.returncode == 1
     assert not checkpoint.with_name("model").joinpath("manifest.json").exists()
     return done.stderr
@@ -116,6 +124,11 @@ def test_a_wrong_tensor_is_named(tmp_path, name, values, complaint):
     tensors = random_tensors("granitemoe") | {name: values}
     tensors = {key: tensor.astype(np.float32) for key, tensor in tensors.items() if tensor is not None}
     assert complaint in refusal(write_checkpoint(tmp_path / "checkpoint", "granitemoe", tensors=tensors))
+
+
+def test_version_3_is_refused_where_it_cannot_serve(tmp_path):
+    checkpoint = write_checkpoint(tmp_path / "checkpoint", "granitemoe")
+    assert "needs version 4" in refusal(checkpoint, "--arithmetic", 3, "--expert-bits", 4)
 
 
 def test_a_wrong_file_is_named(tmp_path):

@@ -48,8 +48,8 @@ def import_refusal(checkpoint):
     return refusal("import", checkpoint, "--out", checkpoint.with_name("new"))
 
 
-def imported(checkpoint):
-    moehub("import", checkpoint, "--out", checkpoint.with_name("new"))
+def imported(checkpoint, *options):
+    moehub("import", checkpoint, "--out", checkpoint.with_name("new"), *options)
     return checkpoint.with_name("new")
 
 
@@ -103,7 +103,7 @@ def test_the_generation_settings_end_tokens_replace_the_configurations(checkpoin
     [
         ("config.json", '"num_hidden_layers": 4', '"num_hidden_layers": 3'),
         ("config.json", '"num_experts_per_tok": 3', '"num_experts_per_tok": 2'),
-        ("config.json", '"rope_theta": 15', '"rope_theta": 14'),
+        ("config.json", "683565276", "683565275"),  # the first of rope_turns
         ("manifest.json", "generation_config.json", "generation_config.jsoo"),
     ],
 )
@@ -207,7 +207,7 @@ def test_a_folder_of_format_1_keeps_its_ids(checkpoint):
     leave_unflagged(checkpoint)
     update(checkpoint / "tokenizer.json", normalizer={"type": "NFC"})
     update(checkpoint / "tokenizer_config.json", eos_token="<|end1|>")
-    model = imported(checkpoint)
+    model = imported(checkpoint, "--arithmetic", 3)
     # 0.7.0 wrote this folder, and printed this fingerprint.
     update(model / "manifest.json", format_version=1, tokenizer_version=None, fingerprint="b1ac4e4930e6b737")
     assert prompt_tokens(model, "a<|end1|>", "--allow-outdated-model") == ["a", "<|end1|>"]

@@ -24,8 +24,8 @@ def matrix(rows, entries):
     return values
 
 
-@pytest.fixture(scope="module")
-def model(tmp_path_factory):
+@pytest.fixture(scope="module", params=[3, 4])
+def model(request, tmp_path_factory):
     folder, at = tmp_path_factory.mktemp("attention"), "model.layers.0."
     norms = ["model.norm", at + "input_layernorm", at + "post_attention_layernorm"]
     # A normalized embedding is 8 in its token's dimension. RoPE hardly turns dimension 31.
@@ -48,7 +48,7 @@ def model(tmp_path_factory):
     shape |= {"attention_multiplier": 0.125, "tie_word_embeddings": False}
     tensors = {name + ".weight": values for name, values in tensors.items()}
     write_checkpoint(folder / "checkpoint", "granitemoe", "F32", 1, tensors, **shape)
-    moehub("import", folder / "checkpoint", "--out", folder / "model")
+    moehub("import", folder / "checkpoint", "--out", folder / "model", "--arithmetic", request.param)
     return folder / "model"
 
 
@@ -66,6 +66,7 @@ def test_the_logits_are_near_those_of_the_exact_softmax(answer):
     assert first - second == pytest.approx(exact_gap, abs=1)
 
 
+@pytest.mark.parametrize("model", [3], indirect=True)
 def test_the_documented_arithmetic_gives_the_same_bits(model, answer):
     stream = ImportedStream(model)
     stream.feed(SINK)

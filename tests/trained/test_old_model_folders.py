@@ -26,7 +26,7 @@ def model(tmp_path_factory):
     (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
     (checkpoint / "tokenizer_config.json").write_text(json.dumps({"eos_token": END, "sep_token": "<|end0|>"}))
     (checkpoint / "chat_template.jinja").write_text(TEMPLATE)
-    moehub("import", checkpoint, "--out", folder / "model")
+    moehub("import", checkpoint, "--out", folder / "model", "--arithmetic", 3)
     for name, fields in {"config.json": {}, "manifest.json": {"format_version": 1}}.items():
         described = json.loads((folder / "model" / name).read_text()) | fields | {"arithmetic_version": 2}
         kept = {key: described[key] for key in described.keys() - {"tokenizer_version", "fingerprint"}}

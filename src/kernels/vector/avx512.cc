@@ -5,6 +5,8 @@
 
 namespace moehub::avx512 {
 
+constexpr int kFetchLocality = 3;
+
 #include "kernels/vector/avx512_operations.inc"
 
 #include "kernels/vector/dot_rows.inc"

@@ -4,8 +4,6 @@ constexpr uint32_t kLanes = 16;
 constexpr int kRowsAtOnce = 6;
 constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 4;
-// Intel's processors keep three times as many lines in flight for the second level.
-constexpr int kFetchLocality = 2;
 using Vec = int32_t __attribute__((vector_size(64)));
 using Wide = int64_t __attribute__((vector_size(64)));
 using Halves = int16_t __attribute__((vector_size(64)));
