@@ -59,7 +59,8 @@ CommandAction declare(CLI::App& app) {
       ->check(CLI::IsMember({4, 8}));
   // 3 gives Granite and Qwen3 the bytes that 0.10.0 gave them. It is off since it is slower. Turn it on
   // to make another copy of a folder that a cluster already serves. See journal/staged-products.md.
-  app.add_option("--arithmetic", options->encoding.arithmetic_version, "3 repeats an import made by 0.10.0 [4]")
+  app.add_option("--arithmetic", options->encoding.arithmetic_version,
+                 "3 repeats an import made by 0.10.0 [4]")
       ->check(CLI::IsMember({3, 4}));
   return [options] { return import_checkpoint(*options); };
 }

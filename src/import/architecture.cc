@@ -175,7 +175,8 @@ void settle_arithmetic(CheckpointSettings& settings, const Encoding& encoding, F
   ModelConfig& config = family.config;
   const RopeSettings rope = read_rope(settings, family.rope);
   const uint32_t expert_bits = encoding.expert_bits.value_or(family.mxfp4 ? 4 : 8);
-  if (rope.yarn || expert_bits == 4 || encoding.arithmetic_version == 4) config.arithmetic = Arithmetic::kWholeRow;
+  if (rope.yarn || expert_bits == 4 || encoding.arithmetic_version == 4)
+    config.arithmetic = Arithmetic::kWholeRow;
   if (rope.yarn) {
     const double stretched =
         std::min<double>(rope.yarn->factor * rope.yarn->trained_context, kLongestContext);
@@ -231,8 +232,7 @@ Result<Architecture> architecture_from_json(std::string_view text, const Encodin
 
 }  // namespace
 
-Result<Architecture> read_architecture(const std::filesystem::path& dir,
-                                       const Encoding& encoding) {
+Result<Architecture> read_architecture(const std::filesystem::path& dir, const Encoding& encoding) {
   const std::filesystem::path path = dir / "config.json";
   return read_file(path).and_then([&](const std::string& text) {
     return architecture_from_json(text, encoding).map_error([&](const Error& error) {

@@ -49,8 +49,7 @@ struct Architecture {
 };
 
 // Reads a checkpoint folder's config.json, and refuses by name any setting that would be computed wrongly.
-Result<Architecture> read_architecture(const std::filesystem::path& dir,
-                                       const Encoding& encoding = {});
+Result<Architecture> read_architecture(const std::filesystem::path& dir, const Encoding& encoding = {});
 // The end tokens of generation_config.json, if it has any, replace those of config.json.
 Result<> set_end_tokens(std::string_view text, ModelConfig& config);
 

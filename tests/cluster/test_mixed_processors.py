@@ -17,7 +17,9 @@ def restart_with(node, isa):
     node.restart()
 
 
-@pytest.mark.parametrize(("layout", "expert_bits"), [("spans", 4), ("mixed", 4), ("per-layer", 4), ("mixed", 8)])
+@pytest.mark.parametrize(
+    ("layout", "expert_bits"), [("spans", 4), ("mixed", 4), ("per-layer", 4), ("mixed", 8)]
+)
 def test_answers_equal_the_reference_while_nodes_die(start_cluster, tmp_path, layout, expert_bits):
     model = tmp_path / "model"
     moehub("synth", "--preset", "medium", "--expert-bits", expert_bits, "--no-weights", "--out", model)
