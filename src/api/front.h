@@ -6,6 +6,7 @@
 #include "api/keyring.h"
 #include "api/metrics.h"
 #include "api/options.h"
+#include "api/queue_places.h"
 #include "api/shapes/bodies.h"
 #include "api/shared_room.h"
 #include "api/token_sizes.h"
@@ -31,6 +32,8 @@ struct Front {
   ApiMetrics metrics{options.model.name};
   // For whatever a request makes this node hold, from its parsing until its client has taken the answer.
   const std::shared_ptr<SharedRoom> room = std::make_shared<SharedRoom>(options.listen.limits.readers_bytes);
+  const QueuePlaces slot_places{options.listen.limits.queued_for_slots};
+  const QueuePlaces flex_places{options.listen.limits.queued_flex};
   const Micros started_wall = SystemClock().wall();
 
   void send_error(HttpExchange& exchange, const ApiError& error) {

@@ -16,8 +16,10 @@ constexpr size_t kLoggedHashDigits = 8;
 constexpr Micros kSecondLook = 300 * kMillisecond;
 
 std::string terms_of(const KeyHolder& holder) {
-  return fmt::format("key={:?} role={} max_streams={} requests_per_minute={}", holder.name, holder.role(),
-                     holder.max_streams, holder.requests_per_minute);
+  return fmt::format("key={:?} role={} max_streams={} requests_per_minute={}{}{}", holder.name, holder.role(),
+                     holder.max_streams, holder.requests_per_minute,
+                     holder.flex_only ? " flex_only=true" : "",
+                     holder.team.empty() ? "" : " team=" + holder.team);
 }
 
 }  // namespace

@@ -35,6 +35,11 @@ bool is_valid_name(std::string_view name) {
   });
 }
 
+Result<> check_team(std::string_view team) {
+  if (team.empty() || is_valid_name(team)) return {};
+  return fail(fmt::format("a team's name is up to {} letters, digits or any of . _ - @", kMaxNameBytes));
+}
+
 Result<KeyEntry> read_entry(const fs::path& file, std::string_view name, const toml::node& node) {
   const auto mistake = [&](const toml::node& where, std::string_view what) {
     return fail(fmt::format("{}:{}: keys.{}: {}", file.string(), where.source().begin.line, name, what));
@@ -53,6 +58,12 @@ Result<KeyEntry> read_entry(const fs::path& file, std::string_view name, const t
       entry.holder.max_streams = *count;
     } else if (field == "requests_per_minute" && count) {
       entry.holder.requests_per_minute = *count;
+    } else if (field == "flex_only" && value.is_boolean()) {
+      entry.holder.flex_only = value.as_boolean()->get();
+    } else if (field == "team" && value.is_string()) {
+      entry.holder.team = value.as_string()->get();
+      if (const Result<> valid = check_team(entry.holder.team); !valid)
+        return mistake(value, valid.error().message);
     } else {
       return mistake(value, fmt::format("{} is unknown or has the wrong type", field.str()));
     }
@@ -162,8 +173,10 @@ std::string render(const KeysFile& file) {
                                          {"admin", holder.admin},
                                          {"max_streams", holder.max_streams},
                                          {"requests_per_minute", holder.requests_per_minute}});
-    // Only where set, since 0.6.0 refuses a file with this field.
+    // Only where set, since earlier releases refuse a file with these fields.
     if (holder.monitor) keys[holder.name].as_table()->insert("monitor", true);
+    if (holder.flex_only) keys[holder.name].as_table()->insert("flex_only", true);
+    if (!holder.team.empty()) keys[holder.name].as_table()->insert("team", holder.team);
   }
   toml::table root{{"version", kKeysFileVersion}, {"keys", keys}};
   if (file.unused) root.insert("unused", true);
@@ -217,6 +230,8 @@ KeyHolder KeyChange::applied_to(KeyHolder holder) const {
   holder.monitor = monitor.value_or(holder.monitor);
   holder.max_streams = max_streams.value_or(holder.max_streams);
   holder.requests_per_minute = requests_per_minute.value_or(holder.requests_per_minute);
+  holder.flex_only = flex_only.value_or(holder.flex_only);
+  holder.team = team.value_or(holder.team);
   return holder;
 }
 
@@ -281,6 +296,7 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool 
   if (!is_valid_name(holder.name)) {
     return fail(fmt::format("a key's name is 1 to {} letters, digits or any of . _ - @", kMaxNameBytes));
   }
+  if (const Result<> valid = check_team(holder.team); !valid) return tl::unexpected(valid.error());
   std::string key = "mh-" + secret_hex(24);
   const auto add = [&](KeysFile& keys) -> Result<> {
     if (keys.find(holder.name) != nullptr) {
@@ -303,10 +319,12 @@ Result<Micros> change_key(const fs::path& file, std::string_view name, const Key
     KeyEntry* entry = keys.find(name);
     if (entry == nullptr) return no_such_key(file, name);
     entry->holder = change.applied_to(entry->holder);
+    if (Result<> valid = check_team(entry->holder.team); !valid) return valid;
     wall = std::max(wall, std::ranges::max(entry->history.set_at) + 1);
-    const std::array<bool, kKeyTerms.size()> named{change.admin.has_value(), change.monitor.has_value(),
-                                                   change.max_streams.has_value(),
-                                                   change.requests_per_minute.has_value()};
+    const std::array<bool, kKeyTerms.size()> named{
+        change.admin.has_value(),       change.monitor.has_value(),
+        change.max_streams.has_value(), change.requests_per_minute.has_value(),
+        change.flex_only.has_value(),   change.team.has_value()};
     for (size_t term = 0; term < named.size(); ++term) {
       if (named[term]) entry->history.set_at[term] = wall;
     }

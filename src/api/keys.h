@@ -28,7 +28,9 @@ struct KeyHolder {
   bool admin = false;
   uint32_t max_streams = 0;  // open at once
   uint32_t requests_per_minute = 0;
-  bool monitor = false;  // may see what every key has used
+  bool monitor = false;    // may see what every key has used
+  bool flex_only = false;  // all its requests are flex, whatever they say
+  std::string team;        // as in Request
 
   // Follows from the name, so that a user whose key is replaced keeps their streams.
   OwnerId owner() const;
@@ -38,13 +40,15 @@ struct KeyHolder {
 };
 
 // The fields of a key's table that `moehub key set` changes.
-constexpr std::array kKeyTerms{"admin", "monitor", "max_streams", "requests_per_minute"};
+constexpr std::array kKeyTerms{"admin", "monitor", "max_streams", "requests_per_minute", "flex_only", "team"};
 
 struct KeyChange {
   std::optional<bool> admin;
   std::optional<bool> monitor;
   std::optional<uint32_t> max_streams;
   std::optional<uint32_t> requests_per_minute;
+  std::optional<bool> flex_only;
+  std::optional<std::string> team;
 
   KeyHolder applied_to(KeyHolder holder) const;
 };

@@ -29,7 +29,10 @@ struct HttpLimits {
             .stall_timeout = settings.stall_timeout,
             .reader_grace = settings.reader_grace,
             .deadline = settings.deadline,
-            .retention = settings.retention};
+            .retention = settings.retention,
+            .queued_for_slots = settings.max_queued_streams,
+            .queued_flex = settings.max_queued_flex,
+            .queue_timeout = settings.queue_timeout};
   }
 
   size_t body_bytes = size_t{Settings().max_body_kib}
@@ -47,6 +50,10 @@ struct HttpLimits {
   Micros reader_grace = Settings().reader_grace;
   Micros deadline = Settings().deadline;
   Micros retention = Settings().retention;
+  // The requests of one key that may wait at a node.
+  uint32_t queued_for_slots = Settings().max_queued_streams;
+  uint32_t queued_flex = Settings().max_queued_flex;
+  Micros queue_timeout = Settings().queue_timeout;
 };
 
 struct ListenOptions {

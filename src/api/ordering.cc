@@ -25,6 +25,14 @@ ApiError refusal_of_mention(const Mention& mention, const ApiError& error) {
           .retry_after_s = error.retry_after_s};
 }
 
+void add_what_the_body_lacks(Order& order, const KeyHolder& holder, const HttpRequest& posted) {
+  for (Submission& choice : order.choices) {
+    choice.request.precedence.flex |= holder.flex_only;
+    choice.request.team = holder.team;
+    choice.request.callers_id = posted.header("x-request-id").substr(0, kMaxCallersIdBytes);
+  }
+}
+
 // No wait would help.
 ApiResult<> check_against_limits(const Order& order, const KeyHolder& holder) {
   for (const auto& [limit, of_what] : {std::pair{holder.max_streams, "streams open at once"},
@@ -51,7 +59,9 @@ ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const Front&
     total += kCopiesOfANewRequest * bytes + bytes_to_read(choice.request);
   }
   auto share = std::make_shared<RoomShare>(front.room, owner);
-  if (!share->try_resize(total)) return tl::unexpected(no_room());
+  const bool is_flex = order.choices.at(0).request.precedence.flex;
+  if (!(is_flex ? share->try_resize_large(total) : share->try_resize(total)))
+    return tl::unexpected(no_room());
   return share;
 }
 
@@ -110,6 +120,7 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
                 ordering->reading,
                 {.body = json_text({{"object", "response.input_tokens"}, {"input_tokens", count}})});
           }
+          add_what_the_body_lacks(order, ordering->reading.caller->holder(), ordering->request);
           // Only a response has sources, and it has one choice.
           const ApiResult<> submitted = ordering->sources.give_to(order.choices.at(0).request).and_then([&] {
             return take_limits_and_submit(ordering->shape, ordering->reading, std::move(order));
@@ -163,6 +174,11 @@ ApiResult<> ApiServer::take_limits_and_submit(Shape shape, const Reading& readin
   // It was counted as one prompt on arrival, and now counts as all of its choices or as none.
   readers_.limits().give_back(reading.caller, reading.key, 1);
   if (auto fits = check_against_limits(order, reading.caller->holder()); !fits) return fits;
+  const Precedence precedence = order.choices.at(0).request.precedence;
+  if (precedence.flex &&
+      surroundings_.count_connections() > front_->options.listen.limits.connections / 4 * 3 + 3)
+    return refuse(429, "overloaded",
+                  "the last quarter of `max_connections` is kept for requests that are not flex");
   const auto room = take_room(order, *front_, reading.caller->owner());
   if (!room) return tl::unexpected(room.error());
   std::vector<StreamId> ids;
@@ -177,7 +193,7 @@ ApiResult<> ApiServer::take_limits_and_submit(Shape shape, const Reading& readin
     }
     readers_.submit(shape, std::move(readings), std::move(*order));
   };
-  within_limits(reading, ids, ids.size(), then);
+  within_limits(reading, ids, ids.size(), then, precedence);
   return {};
 }
 

@@ -76,6 +76,7 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
     reading.retry_runs_twice = choice.request.background && !choice.idempotent;
     const bool at_once = shape == Shape::kResponse && choice.request.background;
     if (!choice.streamed) reading.form = at_once ? Form::kSnapshot : Form::kWhole;
+    choice.request.queued_for = clock_.now() - reading.submitted_at;
     Submit submit{.id = choice.id,
                   .request = std::move(choice.request),
                   .idempotent = choice.idempotent,
@@ -136,6 +137,7 @@ void Readers::with_time(const Reading& reading, std::function<void(Micros wall)>
 }
 
 void Readers::fail_all(const std::string& message) {
+  slot_lines_.refuse_all({503, "unavailable", message});
   limits_.refuse_all({503, "unavailable", message});
   time_.give_up_waiting();
   for (const auto& [id, request] : requests_) request->give_up(message);
@@ -168,6 +170,7 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) { wake(reader)->on_m
 void Readers::on_opened(Opened opened, Micros as_of) {
   OpenRequest& request = *wake(opened.reader);
   request.on_opened(std::move(opened), as_of);
+  flex_line_.on_opened(request.item().id());
 }
 
 void Readers::on_delivered(const Delivered& delivered, Micros as_of) {
@@ -186,7 +189,10 @@ void Readers::on_ended(const Ended& ended, Micros as_of) {
 
 void Readers::on_erased(const EraseAnswer& answer) { wake(answer.reader)->reply().on_erased(answer); }
 
-void Readers::on_refused(const Refused& refused) { wake(refused.reader)->on_refused(refused); }
+void Readers::on_refused(const Refused& refused) {
+  OpenRequest& request = *wake(refused.reader);
+  if (!flex_line_.keeps(request, refused)) request.on_refused(refused);
+}
 
 bool Readers::is_awaited(ReaderId reader) { return !find(reader)->reading().exchange->may_have_left(); }
 
@@ -213,12 +219,13 @@ Micros Readers::poll() {
   note_freeze();
   const Micros time_due = time_.poll();
   const Micros requests_due = advance_requests();
+  const Micros lines_due = slot_lines_.poll();
   const Micros limits_due = limits_.poll();
   const Micros relay_due = relay_.poll();
   const Micros outbox_due = outbox_.send_waiting() ? clock_.now() + kLookForRoomInterval : kNever;
   report_open_answers();
   return agenda_.any_due() ? clock_.now()
-                           : std::min({time_due, requests_due, limits_due, relay_due, outbox_due});
+                           : std::min({time_due, requests_due, lines_due, limits_due, relay_due, outbox_due});
 }
 
 void Readers::report_open_answers() {
@@ -253,6 +260,7 @@ void Readers::sweep(Micros now) {
   }
   erasure_watch_.ask_about(held, relay_.table(), now);
   look_after_lists();
+  flex_line_.look();
 }
 
 void Readers::look_after_lists() {

@@ -7,8 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "api/keys/slot_lines.h"
 #include "api/outbox.h"
-#include "api/requests/open_request.h"
+#include "api/requests/flex_line.h"
 #include "api/requests/refusals.h"
 #include "groups/lane_time.h"
 
@@ -34,6 +35,7 @@ class Readers final : public Actor, private RelayListener {
   void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
   std::vector<GroupId> groups() const;
   KeyLimits& limits() { return limits_; }
+  SlotLines& slot_lines() { return slot_lines_; }
   // Calls `then` with the time by which to date a request, or gives back its one prompt and answers 503.
   void with_time(const Reading& reading, std::function<void(Micros wall)> then);
   // Tells every client to resume elsewhere.
@@ -74,10 +76,12 @@ class Readers final : public Actor, private RelayListener {
   Outbox outbox_;
   Relay relay_;
   KeyLimits limits_{front_.options.groups, clock_, transport_};
+  SlotLines slot_lines_{front_, clock_, limits_};
   ErasureWatch erasure_watch_{transport_};
   Agenda agenda_;
   RequestLane lane_{front_,  clock_,         relay_,
                     limits_, erasure_watch_, std::bind_front(&Readers::run_errand, this)};
+  FlexLine flex_line_{lane_, std::bind_front(&Readers::find, this)};
   // Flat, because every token looks here. Requests stay in place, since advancing one may add another.
   boost::unordered_flat_map<ReaderId, std::unique_ptr<OpenRequest>> requests_;
   // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.

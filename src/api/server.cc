@@ -29,15 +29,15 @@ void ApiServer::shut_down() {
 }
 
 void ApiServer::within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,
-                              std::function<void(std::vector<KeyLimits::Slot>)> then) {
+                              std::function<void(std::vector<KeyLimits::Slot>)> then, Precedence precedence) {
   const bool names_stream = reading.id != StreamId{};
-  readers_.limits().take(reading.caller, reading.key, std::move(streams), prompts,
-                         [this, names_stream, exchange = reading.exchange,
-                          then = std::move(then)](ApiResult<std::vector<KeyLimits::Slot>> slots) {
-                           if (slots) return then(std::move(*slots));
-                           slots.error().resumable = names_stream;
-                           front_->send_error(*exchange, slots.error());
-                         });
+  readers_.slot_lines().take(reading, precedence, std::move(streams), prompts,
+                             [this, names_stream, exchange = reading.exchange,
+                              then = std::move(then)](ApiResult<std::vector<KeyLimits::Slot>> slots) {
+                               if (slots) return then(std::move(*slots));
+                               slots.error().resumable = names_stream;
+                               front_->send_error(*exchange, slots.error());
+                             });
 }
 
 Micros ApiServer::poll() {
@@ -50,7 +50,7 @@ void ApiServer::on_message(const Envelope& envelope) {
   usage_.on_message(envelope);
   envelope.handle<Health>([this](const Health& health) {
     problem_ = health.reason.empty() ? "this node cannot serve" : health.reason;
-    if (health.serving) problem_.clear();
+    if (health.serving && !health.lags) problem_.clear();
   });
   envelope.handle<StatusReply>([this](const StatusReply& reply) {
     for (const auto& then : std::exchange(awaiting_status_, {})) then(reply.json);

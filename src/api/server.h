@@ -86,9 +86,11 @@ class ApiServer final : public Actor, public HttpHandler {
   void parse_and_submit(const std::shared_ptr<Ordering>& ordering);
   void recall_next(const std::shared_ptr<Ordering>& ordering);
   ApiResult<> take_limits_and_submit(Shape shape, const Reading& reading, Order order);
-  // Calls `then` with the slots if the key's limits allow that much, and otherwise refuses the request.
+  // Calls `then` with the slots once the key's limits allow that much, or else refuses the request. By
+  // default it goes ahead of those that wait.
   void within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,
-                     std::function<void(std::vector<KeyLimits::Slot>)> then);
+                     std::function<void(std::vector<KeyLimits::Slot>)> then,
+                     Precedence precedence = {.priority = INT32_MIN});
 
   ApiResult<> resume_stream(Call& call);
   ApiResult<> get_response(Call& call);

@@ -52,10 +52,16 @@ void UsageQueries::on_message(const Envelope& envelope) {
 }
 
 void UsageQueries::on_finished(const Finished& finished) {
-  spdlog::info("finished stream={} key={:?} reason={} prompt_tokens={} completion_tokens={} seconds={:.3f}",
-               finished.id.to_string(), name_of(finished.owner), moehub::name_of(finished.finish),
-               finished.prompt_tokens, finished.completion_tokens,
-               static_cast<double>(finished.took) / kSecond);
+  const auto seconds = [](Micros time) { return fmt::format("{:.3f}", static_cast<double>(time) / kSecond); };
+  const std::optional<Micros>& prompt = finished.prompt_took;
+  spdlog::info(
+      "finished stream={} key={:?} reason={} prompt_tokens={} completion_tokens={} seconds={} "
+      "cached_tokens={} queue_s={} prompt_s={} decode_s={} longest_gap_s={} tier={} request_id={:?}",
+      finished.id.to_string(), name_of(finished.owner), moehub::name_of(finished.finish),
+      finished.prompt_tokens, finished.completion_tokens, seconds(finished.took), finished.cached_tokens,
+      seconds(finished.queued_for), prompt ? seconds(*prompt) : "-",
+      prompt ? seconds(finished.took - *prompt) : "-", seconds(finished.longest_gap),
+      finished.flex ? "flex" : "default", finished.callers_id);
 }
 
 void UsageQueries::add_names(UsageReading& reading) {

@@ -88,6 +88,9 @@ struct Request {
   Micros refusable_for = 0;
   Precedence precedence;
   std::string team;  // if set, its prefixes are shared with all keys of that team instead of its owner
+  // These two are only for the log.
+  std::string callers_id;  // from X-Request-Id
+  Micros queued_for = 0;   // from its arrival until it was saved
 };
 
 // kStop (end token or stop string) and kLength follow from the tokens; the others need a majority's vote.

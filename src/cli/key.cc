@@ -20,11 +20,12 @@ struct KeyArguments {
 Result<> list_keys(const std::string& file) {
   const auto limit = [](uint32_t value) { return value == 0 ? "-" : std::to_string(value); };
   return read_keys(file).map([&](const std::vector<KeyEntry>& entries) {
-    constexpr const char* kRow = "{:<24} {:<7} {:>11} {:>19}\n";
-    fmt::print(kRow, "name", "role", "max streams", "requests per minute");
+    constexpr const char* kRow = "{:<24} {:<7} {:>11} {:>19}  {:<4}  {}\n";
+    fmt::print(kRow, "name", "role", "max streams", "requests per minute", "tier", "team");
     for (const auto& [holder, sha256, history] : entries) {
       fmt::print(kRow, holder.name, holder.role(), limit(holder.max_streams),
-                 limit(holder.requests_per_minute));
+                 limit(holder.requests_per_minute), holder.flex_only ? "flex" : "any",
+                 holder.team.empty() ? "-" : holder.team);
     }
   });
 }
@@ -54,6 +55,12 @@ CommandAction declare(CLI::App& app) {
                      "Streams open at once in the whole cluster; 0 is no limit");
     verb->add_option("--requests-per-minute", arguments->terms.requests_per_minute,
                      "Prompts a minute in the whole cluster; 0 is no limit");
+    verb->add_flag_function(
+        "--flex-only,!--no-flex-only", [=](int64_t count) { arguments->terms.flex_only = count > 0; },
+        "Run all of its requests as flex, on spare capacity");
+    verb->add_option_function<std::string>(
+        "--team", [=](const std::string& team) { arguments->terms.team = team; },
+        "Share cached prompts with this team's other keys; '' for none");
   }
   add->add_flag("--same-user", arguments->same_user, "Replace a revoked key; the new one gets its streams");
   std::map<const CLI::App*, std::shared_ptr<ClusterAddress>> addresses;

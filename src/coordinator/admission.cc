@@ -36,7 +36,7 @@ bool Admission::runs_less_than_its_share(OwnerId owner) const {
 
 void Admission::enqueue(OwnerId owner, const Waiting& request) {
   std::deque<Waiting>& waiting = owners_[owner].waiting;
-  const auto order = [](const Waiting& one) { return std::pair(one.priority, one.since); };
+  const auto order = [](const Waiting& one) { return std::pair(one.priority, one.turn()); };
   waiting.insert(std::ranges::upper_bound(waiting, order(request), {}, order), request);
   ++queued_;
 }
@@ -55,11 +55,11 @@ std::optional<ReaderKey> Admission::pop_next() {
     const auto next = std::ranges::find_if(
         use.waiting, [this, id = owner](const Waiting& one) { return has_room(id, one.prompt_positions); });
     if (next == use.waiting.end()) continue;
-    const std::tuple rank(use.running, next->since, owner, next->request);
+    const std::tuple rank(use.running, next->turn(), owner, next->request);
     first = std::min(first.value_or(rank), rank);
   }
   if (!first) return std::nullopt;
-  const auto [running, since, owner, request] = *first;
+  const auto [running, turn, owner, request] = *first;
   withdraw(owner, request);
   return request;
 }

@@ -31,6 +31,9 @@ class Admission {
     Micros since = 0;
     int32_t priority = 0;
     uint32_t prompt_positions = 0;
+    Micros head_start = 0;  // from earlier waits, which count towards no timeout
+
+    Micros turn() const { return since - head_start; }
   };
 
   Admission(uint32_t max_running, uint32_t max_queued, uint64_t max_prompt_positions)

@@ -63,10 +63,14 @@ float slack_of(const Policy& policy, const BareStep& bare, const HubLoad& load, 
   return std::max(1 - load.step_us / target, -1.0F);
 }
 
+uint32_t peoples_prompts(const HubLoad& load) {
+  return load.prompts[kShortPrompts].streams + load.prompts[kLongPrompts].streams;
+}
+
 // Where steps alone about miss the target, many prompts get up to half of the time.
 float slack_for_prompts(const Policy& policy, const BareStep& bare, const HubLoad& load) {
   const float missed = std::clamp(4 * bare.step_us / pace_target_us(policy.settings, load) - 3, 0.0F, 1.0F);
-  const float prompts = load.prompts[kShortPrompts].streams + load.prompts[kLongPrompts].streams;
+  const float prompts = peoples_prompts(load);
   return slack_of(policy, bare, load, std::min(kPromptsStretch + 2 * missed * prompts / load.decoding, 1.0F));
 }
 
@@ -79,6 +83,11 @@ bool holds_people_back(const HubLoad& load) {
 
 float peoples_rows(const HubLoad& load) {
   return load.prompts[kShortPrompts].rows_away + load.prompts[kLongPrompts].rows_away;
+}
+
+// Not those that wait for cache room, which paused flex streams may hold.
+uint32_t people_at_work(const HubLoad& load) {
+  return std::max<uint32_t>(load.decoding + peoples_prompts(load), peoples_rows(load) > 0);
 }
 
 BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoad& load) {
@@ -110,7 +119,7 @@ float next_flex_streams(const Policy& policy, const Budget& budget, const Member
   if (budget.period_us > 0) slack = -1;
   if (budget.bare.resting_us > 0) slack = std::min(slack, 0.0F);
   // With no step to time, people's prompts may be using everything.
-  if (load.step_us == 0 && group.people.running > 0) return 0;
+  if (load.step_us == 0 && people_at_work(load) > 0) return 0;
   const float streams =
       budget.flex_streams + kFlexGain * news_in(load) * slack * (budget.flex_streams + load.decoding + 4);
   const float used =
@@ -270,9 +279,8 @@ BudgetShare share_of(const Policy& policy, const Budget& budget, std::span<const
   const bool keeps_pace = settings.kept_tokens_per_s > 0;
   uint32_t flex = whole(budget.flex_streams);
   float flex_rows = kRowsPerFlexStream * flex;
-  if (group.people.running == 0 || !keeps_pace) {
-    flex =
-        std::max(flex, settings.planned_streams - std::min(settings.planned_streams, group.people.running));
+  if (const uint32_t people = people_at_work(group.hubs); people == 0 || !keeps_pace) {
+    flex = std::max(flex, settings.planned_streams - std::min(settings.planned_streams, people));
     flex_rows = std::max<float>(flex_rows, policy.prompts.window_rows * members.size() * hubs.size());
   }
 

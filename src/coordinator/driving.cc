@@ -33,6 +33,17 @@ uint32_t recent_losses(const Stream& stream, Micros now) {
   return now - stream.lost_at < kLossMemory ? stream.losses : 0;
 }
 
+// Earlier releases saved whatever a gateway sent, and a broken machine may have made any token.
+Result<> check_record(const RecordView& record, const TokenLimits& limits) {
+  const Generation& generation = record.request.generation;
+  return check_generation(generation, limits).and_then([&]() -> Result<> {
+    for (const Token token : AnswerLayout(generation).answer_in(record.saved)) {
+      if (token >= limits.vocabulary) return fail("its answer has a token that the model lacks");
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 Driving::Driving(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
@@ -71,7 +82,7 @@ Micros Driving::review_as_driver(Stream& stream, bool background) {
   if (stream.reading > 0) return next;
 
   NodeId heir = std::exchange(stream.drive.follower, 0);
-  if (background && condition_.draining) heir = fit_peer(stream.id);
+  if (background && condition_.hands_over()) heir = fit_peer(stream.id);
   if (heir != 0) transport_.send(Address::of(heir), DriverIntent{stream.id, false});
 
   if (background && !drain_over_) return next;
@@ -128,8 +139,7 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
 }
 
 Micros Driving::take_over(Stream& stream, const RecordView& found) {
-  // Earlier releases saved whatever a gateway sent.
-  if (const Result<> valid = check_generation(found.request.generation, options_.limits); !valid) {
+  if (const Result<> valid = check_record(found, options_.limits); !valid) {
     MOEHUB_PROBE("driving.invalid_request");
     if (!std::exchange(stream.cancelled_here, true))
       spdlog::error("cancelling stream {}: {}", stream.id.to_string(), valid.error().message);
@@ -226,11 +236,23 @@ void Driving::on_ended(const Stream& stream, const RecordView& record) {
                           : record.ending == Finish::kDeadline ? stream.overdue
                                                                : stream.drive.number != 0;
   if (!ended_here) return;
-  const AnswerLayout layout(record.request.generation);
-  transport_.send(Address::of(self_, kFirstApiLane),
-                  Finished{stream.id, stream.owner, record.ending, layout.prompt_length(),
-                           layout.shown_tokens_in(record.saved.size()),
-                           std::max<Micros>(0, replica_.wall() - record.request.created_wall)});
+  const Request& request = record.request;
+  const AnswerLayout layout(request.generation);
+  const auto age_at = [&](Micros wall) { return std::max<Micros>(0, wall - request.created_wall); };
+  Finished finished{stream.id,
+                    stream.owner,
+                    record.ending,
+                    layout.prompt_length(),
+                    layout.shown_tokens_in(record.saved.size()),
+                    age_at(replica_.wall()),
+                    request.cached_tokens.value_or(0),
+                    request.precedence.flex,
+                    request.callers_id,
+                    request.queued_for};
+  if (stream.first_token_wall || layout.answer_tokens_in(record.saved.size()) == 0)
+    finished.prompt_took = std::min(finished.took, age_at(stream.first_token_wall.value_or(kNever)));
+  finished.longest_gap = stream.longest_gap;
+  transport_.send(Address::of(self_, kFirstApiLane), finished);
 }
 
 void Driving::tell_hubs() {
@@ -272,7 +294,7 @@ bool Driving::on_intent(Stream& stream, NodeId from, const DriverIntent& intent)
 void Driving::announce_fitness() {
   for (const NodeId member : options_.members) {
     if (member == self_) continue;
-    transport_.send(Address::of(member), FitToDrive{condition_.can_drive && !condition_.draining});
+    transport_.send(Address::of(member), FitToDrive{condition_.can_drive && !condition_.hands_over()});
   }
 }
 

@@ -15,13 +15,17 @@ using Purpose = Reader::Purpose;
 using Twin = Reader::Unsaved::Twin;
 
 constexpr Micros kUsualRoomSearch = 100 * kMillisecond;
-// A request that has queued before keeps its turn and its timeout, but has this long to be given room.
+// A request that has queued before keeps its turn and its timeout, but has this long to be given room. A flex
+// one keeps only its turn.
 constexpr Micros kShortestWait = kSecond;
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
 
-const char* message_of(Admission::Limit limit) {
+const char* message_of(Admission::Limit limit, const Precedence& precedence) {
+  if (precedence.flex)
+    return "no capacity is spare for flex requests, and `max_queued_flex` and `deadline_s` let this one wait "
+           "no longer";
   if (limit == Admission::Limit::kStreams)
     return "this coordinator is serving as many streams as `max_running_streams`, `planned_streams` and "
            "`kept_tokens_per_s` allow";
@@ -71,7 +75,11 @@ void Intake::on_submit(Address from, Submit& submit) {
   // One that is sure to be sent back must not queue first.
   if (submit.sent_wall == 0 || (submit.only_copy && submit.boots_mark != replica_.boots_mark()))
     return readers_.send_back(reader.key);
-  const Micros queued = std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
+  for (Micros* told : {&submit.queued_for, &submit.request.queued_for})
+    *told = std::clamp<Micros>(*told, 0, options_.settings.deadline + options_.settings.queue_timeout);
+  const Micros queued = reader.precedence.flex
+                            ? 0
+                            : std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
   reader.unsaved = {std::move(submit), queued > 0 ? clock_.now() - queued : kNever};
   const bool starts_now =
       condition_.health.serving &&
@@ -196,7 +204,8 @@ void Intake::enqueue(Reader& reader) {
   first_queued_at = std::min(first_queued_at, clock_.now());
   Admission& admission = admissions_.of(reader.precedence);
   admission.enqueue(reader.owner,
-                    {reader.key, first_queued_at, reader.precedence.priority, prompt_length_of(reader)});
+                    {reader.key, first_queued_at, reader.precedence.priority, prompt_length_of(reader),
+                     reader.precedence.flex ? unsaved_of(reader).submit.queued_for : 0});
   admit_waiting();
   while (const auto excess = admission.pop_excess()) turn_away(readers_.at(*excess));
 }
@@ -274,6 +283,7 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     stream.has_reserved_room = true;
     driving_.hold_slot(stream, true);
     request.cached_tokens = cached_tokens;
+    request.queued_for = std::max(request.queued_for, submit.queued_for) + clock_.now() - reader.came_at;
     request.created_wall = wall;
     request.deadline_wall = request.created_wall + options_.settings.deadline;
     // A random id's first copy needs no vote: it counts as accepted below the ballots of any that follow.
@@ -292,9 +302,10 @@ void Intake::turn_away(Reader& reader) {
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
     const Micros retry_after = std::clamp(admission.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
     const bool was_let_in = reader.stage == RequestStage::kFindingRoom;
-    readers_.refuse(reader, Refusal::kOverloaded,
-                    message_of(was_let_in ? Admission::Limit::kCaches : admission.limit_reached()),
-                    retry_after / kSecond);
+    readers_.refuse(
+        reader, Refusal::kOverloaded,
+        message_of(was_let_in ? Admission::Limit::kCaches : admission.limit_reached(), reader.precedence),
+        retry_after / kSecond);
   } else {
     MOEHUB_PROBE("admission.not_serving");
     readers_.refuse(reader, Refusal::kUnavailable, condition_.health.reason);

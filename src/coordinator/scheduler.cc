@@ -15,9 +15,10 @@ TierLoad demand_of(const Admission& admission) { return {admission.running(), ad
 
 }  // namespace
 
-Scheduler::Scheduler(const StreamOptions& options, const AwakeClock& clock, Transport& transport,
-                     Admissions& admissions)
+Scheduler::Scheduler(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
+                     Transport& transport, Admissions& admissions)
     : options_(options),
+      condition_(condition),
       clock_(clock),
       transport_(transport),
       admissions_(admissions),
@@ -58,6 +59,8 @@ bool Scheduler::poll() {
   MemberLoad own = own_load();
   if (!is_busy(own)) std::ranges::fill(hubs_, HubLoad{});
   own.hubs = sum_of(hubs_);
+  // Its steps then say nothing about the workers.
+  if (condition_.health.lags) own.hubs.step_us = 0;
   is_settled_ = !is_busy(own) && peers_.empty();
   share_out(own);
   if (!std::exchange(was_busy_, is_busy(own)) && !was_busy_) return true;

@@ -6,6 +6,7 @@
 #include "coordinator/admission.h"
 #include "coordinator/awake_clock.h"
 #include "coordinator/budget.h"
+#include "coordinator/condition.h"
 #include "coordinator/stream.h"
 
 namespace moehub {
@@ -15,8 +16,8 @@ namespace moehub {
 // has one. Members that cannot hear each other still time the same workers. It is silent while idle.
 class Scheduler {
  public:
-  Scheduler(const StreamOptions& options, const AwakeClock& clock, Transport& transport,
-            Admissions& admissions);
+  Scheduler(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
+            Transport& transport, Admissions& admissions);
 
   void on_message(const Envelope& envelope);
   void on_link_down(NodeId peer) { peers_.erase(peer); }
@@ -34,6 +35,7 @@ class Scheduler {
   void share_out(const MemberLoad& own);
 
   const StreamOptions& options_;
+  const Condition& condition_;
   const AwakeClock& clock_;
   Transport& transport_;
   Admissions& admissions_;

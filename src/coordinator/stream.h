@@ -65,6 +65,10 @@ struct Stream {
   Micros last_read_at = 0;
   uint32_t saved = 0;
   Micros progress_at = 0;
+  // These three are for the log.
+  std::optional<Micros> first_token_wall;
+  Micros last_token_at = kNever;  // on the lane's clock, so that a freeze shows
+  Micros longest_gap = 0;
   uint32_t rows_computed = 0;  // the most since the last saved token, so that starting over is no progress
   Micros review_at = kNever;
 

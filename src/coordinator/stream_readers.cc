@@ -109,11 +109,24 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   }
 }
 
+// Its searches, its queueing and its votes each have a limit, but those must not add up.
+Micros StreamReaders::answer_by(const Reader& reader) const {
+  return reader.came_at + options_.settings.queue_timeout + 2 * kHoldTime;
+}
+
+void StreamReaders::time_out_openings() {
+  for (auto entry = readers_.begin(); entry != readers_.end();) {
+    Reader& reader = (entry++)->second;
+    if (reader.stage != RequestStage::kOpening || clock_.now() < answer_by(reader)) continue;
+    MOEHUB_PROBE("readers.not_opened_in_time");
+    refuse(reader, reader.submits() && !reader.unsaved ? Refusal::kOutcomeUnknown : Refusal::kUnavailable,
+           kTooFewKnow);
+  }
+}
+
 // Asks again, since a peer that is unsure says nothing. But not at each review, which a question can cause.
 void StreamReaders::seek_confirmation(Reader& reader) {
-  // Its waits for a vote between attempts must not add up with this one.
-  const Micros answer_by = reader.came_at + options_.settings.queue_timeout + 2 * kHoldTime;
-  if (clock_.now() >= std::min(reader.progress_at + kHoldTime, answer_by)) {
+  if (clock_.now() >= std::min(reader.progress_at + kHoldTime, answer_by(reader))) {
     MOEHUB_PROBE("readers.not_confirmed");
     return refuse(reader, reader.submits() ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
   }

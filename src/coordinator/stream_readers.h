@@ -48,6 +48,8 @@ class StreamReaders {
   void send_away(Stream& stream);
   // Refuses those that have waited too long, or are better served elsewhere.
   void time_out(Stream& stream, bool drain_over);
+  // The same for those whose streams are not open yet. Call a few times a second.
+  void time_out_openings();
   // Sends what has waited for room, as far as there is some.
   void serve_owed();
   Micros next_look_for_room() const;
@@ -58,6 +60,7 @@ class StreamReaders {
   void tell_it_is_gone(Stream& stream, const std::vector<Reader*>& readers);
   // Lets go of them at once.
   EraseDone not_found_once_saved(const std::vector<Reader*>& readers);
+  Micros answer_by(const Reader& reader) const;
   void seek_confirmation(Reader& reader);
   void begin_reading(Stream& stream, Reader& reader, const RecordView& record);
   void deliver(Reader& reader, const RecordView& record);

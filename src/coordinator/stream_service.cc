@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/answer_layout.h"
 #include "base/check.h"
 #include "base/probe.h"
 #include "coordinator/erase_orders.h"
@@ -32,7 +33,7 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       replica_(replica_options(options_.settings, options_.members, options_.takeover), clock, transport,
                store, *this, seed),
       admissions_{admission_for(options_), admission_for(options_)},
-      scheduler_(options_, clock_, transport, admissions_),
+      scheduler_(options_, condition_, clock_, transport, admissions_),
       driving_(options_, condition_, clock_, transport, replica_, admissions_),
       streams_(replica_, clock_),
       readers_(options_, condition_, clock_, transport, replica_, admissions_, driving_, streams_),
@@ -81,8 +82,8 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
   const auto answer = [this, from, reader = find.reader](FindOutcome outcome) {
     if (outcome.answered)
-      return transport_.send(from,
-                             KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ});
+      return transport_.send(from, KeyedFound{reader, outcome.id, outcome.may_be_unmarked,
+                                              outcome.epochs_differ, outcome.has_rival});
     const std::string why =
         condition_.health.serving
             ? "no majority of coordinators can say whether this Idempotency-Key has a stream"
@@ -205,6 +206,7 @@ void StreamService::on_opened(const StreamId& id) {
   stream.owner = record->request.owner;
   stream.precedence = record->request.precedence;
   stream.saved = record->saved.size();
+  if (stream.saved > 0) stream.last_token_at = record->active_at;
   readers_.on_opened(stream);
   review(stream);
 }
@@ -222,6 +224,7 @@ void StreamService::on_changed(const StreamId& id) {
   MOEHUB_CHECK(record.has_value());
   if (record->expired) return review(stream);
   if (record->saved.size() > stream.saved) {
+    time_token(stream, *record);
     stream.saved = record->saved.size();
     stream.progress_at = clock_.now();
     stream.rows_computed = 0;
@@ -234,6 +237,16 @@ void StreamService::on_changed(const StreamId& id) {
   if (record->ending != Finish::kNone || record->driver_number > std::max(known_driver, stream.lost_to)) {
     review(stream);
   }
+}
+
+void StreamService::time_token(Stream& stream, const RecordView& record) {
+  if (stream.last_token_at == kNever) {
+    // A prompt's scores are saved before its answer begins.
+    if (AnswerLayout(record.request.generation).answer_tokens_in(record.saved.size()) == 0) return;
+    stream.first_token_wall = replica_.wall();
+  }
+  const Micros now = lane_clock_.now();
+  stream.longest_gap = std::max(stream.longest_gap, now - std::exchange(stream.last_token_at, now));
 }
 
 void StreamService::on_restarted() {
@@ -287,6 +300,7 @@ void StreamService::tick() {
   driving_.announce_fitness();
   driving_.set_drain_over(drain_over());
   intake_.tick();
+  readers_.time_out_openings();
 
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;

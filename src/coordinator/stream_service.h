@@ -41,6 +41,7 @@ class StreamService final : public Actor, private RecordListener {
   void on_open_failed(const StreamId& id, OpenFailure why) override;
   void on_changed(const StreamId& id) override;
   void on_restarted() override;
+  void time_token(Stream& stream, const RecordView& record);
   void review(Stream& stream);
   void close(Stream& stream);
 

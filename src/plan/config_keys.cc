@@ -158,6 +158,7 @@ const std::vector<ConfigKey<NodeConfig>>& node_keys() {
           "spare", "true or false", &N::spare, [](const toml::node& n) { return n.value_exact<bool>(); },
           [](bool spare) { return fmt::to_string(spare); }),
       text_key("machine", &N::machine),
+      text_key("site", &N::site),
       endpoint_key("link", &N::link),
       endpoint_key("api", &N::api),
       text_key("data_dir", &N::data_dir),

@@ -16,6 +16,7 @@
   COUNT(max_running_streams, 2048, 1, 1'000'000)                                                       \
   COUNT(kept_tokens_per_s, 32, 0, 1'000'000)                                                           \
   COUNT(max_queued_streams, 512, 0, 1'000'000)                                                         \
+  COUNT(max_queued_flex, 8192, 0, 1'000'000)                                                           \
   DURATION(queue_timeout, 10, 0.1, 3600)                                                               \
   COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
   /* Commits that the token log holds; a start reads them all. */                                      \

@@ -28,6 +28,9 @@ enum class KeyTopic : uint8_t {
   kFirstKey = 5,
   // Of a coordinator. The stamp is odd while it may lack facts that other disks have.
   kDoubt = 6,
+  // Of a key, like its limits. A team is known by the hash of its name.
+  kFlexOnly = 7,
+  kTeam = 8,
 };
 
 // Of two facts on one topic and subject the greater wins, so they merge in any order and without a vote.

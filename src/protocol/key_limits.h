@@ -18,6 +18,15 @@ constexpr Micros kWarmUp = 3 * kUseRenewal;
 // How long a counter waits for other lanes to say what they still hold.
 constexpr Micros kRecountPatience = 500 * kMillisecond;
 
+// Orders the requests that wait for a key's slots. The lowest goes first.
+struct SlotTurn {
+  bool flex = false;
+  int32_t priority = INT32_MIN;
+  Micros came_wall = 0;
+
+  auto operator<=>(const SlotTurn&) const = default;
+};
+
 // More for a key, to be granted whole or not at all.
 struct KeyWant {
   uint64_t number = 0;
@@ -25,6 +34,8 @@ struct KeyWant {
   uint32_t prompts = 0;
   std::vector<StreamId> ended;  // these count no longer, although other lanes may not have heard yet
   bool insists = false;         // every counter has passed, so this one must decide on what it knows
+  SlotTurn turn;
+  bool waits = false;  // for kRecountPatience, in case slots come free
 };
 
 // All that one lane holds for one key. It replaces the lane's last, and lapses unless it is repeated.
@@ -40,6 +51,9 @@ struct KeyUse {
   uint64_t recount = 0;             // the latest that this answers
   bool wants_sign_of_life = false;  // the counter has been silent
   bool is_first = false;            // the lane's last report did not go to this counter
+  // Of the lane's first request that waits. So many slots are kept from later turns.
+  SlotTurn first_turn;
+  uint32_t first_streams = 0;
   std::optional<KeyWant> want;
   Itinerary itinerary;
 };
@@ -53,6 +67,7 @@ struct UseCounted {
   UseVerdict verdict = UseVerdict::kPass;
   // Each prompt costs a minute over the key's limit, and a minute's debt is allowed.
   Micros debt = 0;
+  Micros slots_granted_ago = kNever;  // to any lane
   Itinerary itinerary;
 };
 

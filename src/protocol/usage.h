@@ -63,7 +63,13 @@ struct Finished {
   Finish finish = Finish::kNone;
   uint32_t prompt_tokens = 0;
   uint32_t completion_tokens = 0;
-  Micros took = 0;
+  Micros took = 0;  // since it was saved
+  uint32_t cached_tokens = 0;
+  bool flex = false;
+  std::string callers_id;
+  Micros queued_for = 0;
+  std::optional<Micros> prompt_took;  // unknown if it came to this coordinator with tokens
+  Micros longest_gap = 0;
 };
 
 }  // namespace moehub

@@ -64,6 +64,7 @@ Result<> check_generation(const Generation& generation, const TokenLimits& limit
 Result<> check_new_request(const Request& request, const TokenLimits& limits) {
   if (encoded_bytes(request) > kMaxRequestBytes) return fail("it is too large to be saved");
   if (request.cache_salt.size() > kMaxCacheSaltBytes) return fail("its cache salt is too long");
+  if (request.callers_id.size() > kMaxCallersIdBytes) return fail("its X-Request-Id is too long");
   if (request.retention <= 0) return fail("it would be kept for no time");
   return check_generation(request.generation, limits);
 }

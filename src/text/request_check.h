@@ -15,6 +15,7 @@ namespace moehub {
 constexpr size_t kMaxRequestBytes = 13 << 20;
 
 constexpr size_t kMaxCacheSaltBytes = 1024;
+constexpr size_t kMaxCallersIdBytes = 128;
 
 size_t encoded_bytes(const Request& request);
 

@@ -69,7 +69,8 @@ def test_a_revoked_key_stops_working_and_its_replacement_keeps_the_streams(keyed
     assert node.resume(stream.stream_id, key=new).read().tokens == stream.tokens
 
 
-def test_a_key_at_its_limit_holds_up_nobody_else(keyed):
+def test_a_key_at_its_limit_holds_up_nobody_else(start_cluster):
+    keyed = start_cluster("--keys", set="queue_timeout_s=0.5")
     node = keyed.coordinators[0]
     limited = key_command(keyed, "add", "limited", "--max-streams", 1)
     held = node.stream(completion(3, max_tokens=30000), key=limited)

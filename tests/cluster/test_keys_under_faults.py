@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import completion, moehub, wait_until
 from test_revocations import add_key, first_status_at, unpushed_copy
 
@@ -73,8 +74,9 @@ def test_no_request_that_is_sent_after_a_confirmed_change_gets_past_it(start_clu
     assert load.wait() == 0
 
 
-def test_limits_hold_over_groups_and_gateways_whichever_coordinator_fails(start_cluster):
-    cluster = start_cluster("--keys", "--gateway", groups=2, rtt_ms=20)
+@pytest.mark.parametrize("queue", ["max_queued_streams=0", "queue_timeout_s=1"])
+def test_limits_hold_over_groups_and_gateways_whichever_coordinator_fails(start_cluster, queue):
+    cluster = start_cluster("--keys", "--gateway", groups=2, rtt_ms=20, set=queue)
     cluster.wait_calm()
     narrow = add_key(cluster.dir / "keys.toml", "narrow", "--max-streams", 3)
     slow = add_key(cluster.dir / "keys.toml", "slow", "--requests-per-minute", 1)

@@ -58,6 +58,8 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   if (is_new) account.may_lack_debt = use.requests_per_minute != 0 && now < awake_.since() + kMostDebt;
   Holder& holder = account.holders[from];
   holder.held = use.held;
+  holder.first_turn = use.first_turn;
+  holder.first_streams = use.first_streams;
   holder.recounted = std::max(holder.recounted, use.recount);
   holder.lapses_at = now + kSlotLease;
   const auto is_awaited = [&](uint64_t want) { return std::ranges::count(use.awaited, want) > 0; };
@@ -83,7 +85,7 @@ void UseCounter::consider(OwnerId owner, Account& account, Address from, KeyWant
   if (has_slots_for(account, want)) return decide(owner, account, from, want);
   const Recount recount{owner, ++last_recount_};
   for (auto& [lane, holder] : account.holders) {
-    if (lane == from || (holder.held.empty() && holder.granted.empty())) {
+    if (lane == from || (holder.held.empty() && holder.granted.empty() && holder.first_streams == 0)) {
       holder.recounted = recount.number;
     } else {
       multipath_.answer(lane, recount);
@@ -97,7 +99,7 @@ void UseCounter::consider(OwnerId owner, Account& account, Address from, KeyWant
 void UseCounter::settle_waiting(OwnerId owner, Account& account) {
   account.waiting.remove_if([&](const Waiting& one) {
     const auto has_answered = [&](const auto& holder) { return holder.second.recounted >= one.recount; };
-    if (clock_.now() < one.until && !std::ranges::all_of(account.holders, has_answered) &&
+    if (clock_.now() < one.until && (one.want.waits || !std::ranges::all_of(account.holders, has_answered)) &&
         !has_slots_for(account, one.want)) {
       return false;
     }
@@ -117,22 +119,26 @@ void UseCounter::decide(OwnerId owner, Account& account, Address from, const Key
   } else {
     account.paid_until = now + debt;
     account.holders[from].granted[want.number] = want.streams;
+    if (want.waits) account.slots_granted_at = now;
   }
-  multipath_.answer(from, UseCounted{owner, want.number, verdict, debt_of(account)});
+  multipath_.answer(from, UseCounted{owner, want.number, verdict, debt_of(account),
+                                     account.slots_granted_at ? now - *account.slots_granted_at : kNever});
 }
 
 // A stream counts once, however many read it, and one that counts already may be read past the limit.
 bool UseCounter::has_slots_for(const Account& account, const KeyWant& want) {
   if (want.streams.empty()) return true;
   std::set<StreamId> open;
+  size_t kept = 0;
   for (const auto& [lane, holder] : account.holders) {
+    if (holder.first_turn < want.turn) kept += holder.first_streams;
     open.insert(holder.held.begin(), holder.held.end());
     for (const auto& [number, streams] : holder.granted) open.insert(streams.begin(), streams.end());
   }
   for (const StreamId& id : want.ended) open.erase(id);
   const size_t before = open.size();
   open.insert(want.streams.begin(), want.streams.end());
-  return open.size() <= std::max<size_t>(before, account.max_streams);
+  return open.size() == before || open.size() + kept <= account.max_streams;
 }
 
 void UseCounter::on_link_down(Address peer) { on_lanes_lost(multipath_.on_link_down(peer)); }

@@ -26,10 +26,12 @@ class UseCounter final : public Actor {
     std::vector<StreamId> held;
     std::map<uint64_t, std::vector<StreamId>> granted;  // by want, until the lane has heard
     std::set<uint64_t> passed;                          // wants that another counter may be granting
+    SlotTurn first_turn;
+    uint32_t first_streams = 0;
     uint64_t recounted = 0;
     Micros lapses_at = 0;
   };
-  // It would be refused, unless the other lanes hold less than they last said.
+  // It would be refused, unless the other lanes hold less than they last said, or soon will.
   struct Waiting {
     Address from;
     KeyWant want;
@@ -40,6 +42,7 @@ class UseCounter final : public Actor {
     uint32_t max_streams = 0;
     uint32_t requests_per_minute = 0;
     Micros paid_until = 0;
+    std::optional<Micros> slots_granted_at;
     bool may_lack_debt = false;  // from before this counter started, so it leaves one want to the others
     Micros passes_until = 0;     // some lane has lately been asking the next counter, so all should
     std::map<Address, Holder> holders;

@@ -1,13 +1,22 @@
 #include "api/keys/facts.h"
 
+#include <algorithm>
+
+#include <xxhash.h>
+
 namespace moehub {
 namespace {
 
 // In the order of KeyHistory::set_at.
 constexpr std::array<KeyTopic, kKeyTerms.size()> kTermTopics{
-    KeyTopic::kAdmin, KeyTopic::kMonitor, KeyTopic::kMaxStreams, KeyTopic::kRequestsPerMinute};
+    KeyTopic::kAdmin,    KeyTopic::kMonitor, KeyTopic::kMaxStreams, KeyTopic::kRequestsPerMinute,
+    KeyTopic::kFlexOnly, KeyTopic::kTeam};
+
+uint64_t hash_of(const std::string& team) { return XXH3_64bits(team.data(), team.size()); }
 
 }  // namespace
+
+bool is_a_term(KeyTopic topic) { return std::ranges::count(kTermTopics, topic) > 0; }
 
 void KnownFacts::merge(std::span<const KeyFact> facts) {
   const std::lock_guard lock(mutex_);
@@ -43,8 +52,9 @@ std::vector<KeyFact> facts_of(const KeysFile& file) {
   for (const std::string& name : file.revoked)
     facts.push_back({KeyTopic::kFirstKey, KeyHolder{name}.owner()});
   for (const auto& [holder, sha256, history] : file.entries) {
-    const std::array<uint64_t, kKeyTerms.size()> values{!holder.admin, !holder.monitor, holder.max_streams,
-                                                        holder.requests_per_minute};
+    const std::array<uint64_t, kKeyTerms.size()> values{!holder.admin,      !holder.monitor,
+                                                        holder.max_streams, holder.requests_per_minute,
+                                                        holder.flex_only,   hash_of(holder.team)};
     for (size_t term = 0; term < values.size(); ++term) {
       if (const auto stamp = static_cast<uint64_t>(history.set_at[term]); stamp != 0)
         facts.push_back({kTermTopics[term], short_hash(sha256), stamp, values[term]});
@@ -66,6 +76,8 @@ KeyHolder terms_in_force(const KeyEntry& entry, const KnownFacts& known) {
     if (fact->stamp == in_file) continue;
     if (fact->topic == KeyTopic::kMaxStreams) holder.max_streams = fact->value;
     if (fact->topic == KeyTopic::kRequestsPerMinute) holder.requests_per_minute = fact->value;
+    if (fact->topic == KeyTopic::kFlexOnly) holder.flex_only = fact->value != 0;
+    if (fact->topic == KeyTopic::kTeam && fact->value != hash_of(holder.team)) holder.team.clear();
   }
   return holder;
 }

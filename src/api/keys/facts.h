@@ -46,4 +46,7 @@ bool takes_anothers_name(const KeyEntry& entry, const KnownFacts& known);
 // Says that the entry's key is the first with its name, unless one was seen before `wall`.
 KeyFact claim_of_name(const KeyEntry& entry, Micros wall);
 
+// One of those that `moehub key set` changes.
+bool is_a_term(KeyTopic topic);
+
 }  // namespace moehub

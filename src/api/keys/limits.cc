@@ -19,13 +19,16 @@ constexpr Micros kHandOver = 50 * kMillisecond;
 // So long after a key was used, the lane still looks out for the return of its counters.
 constexpr Micros kLongestLookOut = 60 * kSecond;
 
+// Nobody is told when a slot is freed, so while one is awaited the lane looks this often.
+constexpr Micros kLookForFreedSlots = 5 * kMillisecond;
+
 // A request that is passed to another group stays the same stream.
 StreamId counted_as(const StreamId& id) { return id.in_group(0); }
 
 ApiError refusal_of(const UseCounted& counted, uint32_t prompts, const KeyHolder& holder) {
   ApiError error{503, "unavailable", "the coordinator that counts this key's requests does not accept it"};
   if (counted.verdict == UseVerdict::kTooManyStreams) {
-    error = {429, "too_many_streams",
+    error = {429, KeyLimits::kTooManyStreams,
              fmt::format("this key may have {} streams open at once", holder.max_streams)};
   } else if (counted.verdict == UseVerdict::kTooManyPrompts) {
     error = {429, "rate_limit_exceeded",
@@ -33,7 +36,8 @@ ApiError refusal_of(const UseCounted& counted, uint32_t prompts, const KeyHolder
     error.retry_after_s =
         (counted.debt + cost_of_prompts(prompts, holder.requests_per_minute) - kMostDebt) / kSecond + 1;
   }
-  log_refused_key(holder.name, error.code);
+  // That one may still wait for a slot.
+  if (counted.verdict != UseVerdict::kTooManyStreams) log_refused_key(holder.name, error.code);
   return error;
 }
 
@@ -85,14 +89,18 @@ KeyLimits::Account& KeyLimits::account_of(const std::shared_ptr<Caller>& caller,
 }
 
 void KeyLimits::take(const std::shared_ptr<Caller>& caller, const std::string& key,
-                     std::vector<StreamId> streams, uint32_t prompts, Then then) {
+                     std::vector<StreamId> streams, uint32_t prompts, Then then, SlotTurn turn, bool waits) {
   const KeyHolder terms = caller->holder();
   if (terms.requests_per_minute == 0) prompts = 0;
   if (prompts == 0 && (terms.max_streams == 0 || streams.empty()))
     return then(std::vector<Slot>(streams.size()));
   Account& account = account_of(caller, key);
-  Asking& asking = account.asking[++last_want_] = {std::move(streams), prompts, std::move(then),
-                                                   clock_.now() + kLongestWait};
+  Asking& asking = account.asking[++last_want_] = {std::move(streams),          prompts, std::move(then),
+                                                   clock_.now() + kLongestWait, turn,    waits};
+  if (waits) {
+    account.awaited_until = clock_.now() + kCounterSilence;
+    poll_by(0);
+  }
   ask(account, last_want_, asking);
 }
 
@@ -102,6 +110,11 @@ void KeyLimits::give_back(const std::shared_ptr<Caller>& caller, const std::stri
   Account& account = account_of(caller, key);
   account.paid_until -= cost;
   report(account, -static_cast<int32_t>(prompts));
+}
+
+Micros KeyLimits::line_moved_at(OwnerId owner) const {
+  const auto account = accounts_.find(owner);
+  return account == accounts_.end() ? 0 : account->second.line_moved_at;
 }
 
 void KeyLimits::refuse_all(const ApiError& error) {
@@ -123,7 +136,12 @@ KeyUse KeyLimits::use_of(Account& account) const {
     use.held.push_back(counted_as(*slot));
     return false;
   });
-  for (const auto& [number, asking] : account.asking) use.awaited.push_back(number);
+  for (const auto& [number, asking] : account.asking) {
+    use.awaited.push_back(number);
+    if (!asking.waits || (use.first_streams > 0 && use.first_turn < asking.turn)) continue;
+    use.first_turn = asking.turn;
+    use.first_streams = asking.streams.size();
+  }
   return use;
 }
 
@@ -164,8 +182,11 @@ void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
     poll_by(from);
   }
   if (asking.asked == 0) return;
-  KeyWant& want =
-      use.want.emplace(KeyWant{.number = number, .prompts = asking.prompts, .insists = asking.insisted});
+  KeyWant& want = use.want.emplace(KeyWant{.number = number,
+                                           .prompts = asking.prompts,
+                                           .insists = asking.insisted,
+                                           .turn = asking.turn,
+                                           .waits = asking.waits});
   if (use.max_streams != 0 && !asking.streams.empty()) {
     std::ranges::transform(asking.streams, std::back_inserter(want.streams), counted_as);
     std::ranges::transform(account.caller->lately_ended(), std::back_inserter(want.ended), counted_as);
@@ -182,6 +203,7 @@ void KeyLimits::on_message(const Envelope& envelope) {
     const auto account = accounts_.find(recount.owner);
     if (account == accounts_.end()) return;
     account->second.recounts[from.node()] = recount.number;
+    account->second.awaited_until = clock_.now() + kCounterSilence;
     poll_by(0);
   });
 }
@@ -193,6 +215,8 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
   Account& account = found->second;
   const auto awaited = account.asking.find(counted.want);
   if (awaited == account.asking.end() || awaited->second.asked != counter) return;
+  account.line_moved_at =
+      std::max(account.line_moved_at, clock_.now() - std::max<Micros>(counted.slots_granted_ago, 0));
   // From the question, or the debt would grow by its time on the wire with each telling.
   const Micros paid_until = awaited->second.asked_at + counted.debt;
   account.paid_until =
@@ -212,8 +236,10 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
     account.caller->note_begun(asking.streams[i]);
     account.slots.emplace_back(slots[i] = std::make_shared<StreamId>(asking.streams[i]));
   }
+  // After a wait the report must name the next request in line, or a later one could take its slot.
+  if (asking.waits) asking.then(std::exchange(slots, {}));
   report(account, static_cast<int32_t>(asking.prompts), counter);
-  asking.then(std::move(slots));
+  if (!asking.waits) asking.then(std::move(slots));
 }
 
 void KeyLimits::on_link_down(Address peer) { on_counters_lost(multipath_.on_link_down(peer)); }
@@ -271,7 +297,10 @@ Micros KeyLimits::poll() {
     Account& account = at->second;
     look_after(account, given_up);
     const bool renews = now >= account.renew_at;
-    if (renews) report(account, 0);
+    const bool is_awaited = now < account.awaited_until && !account.slots.empty();
+    if (renews || (is_awaited && std::ranges::any_of(account.slots, &std::weak_ptr<StreamId>::expired)))
+      report(account, 0);
+    if (is_awaited) poll_by(now + kLookForFreedSlots);
     poll_by(account.renew_at);
     at = renews && is_idle(account) ? accounts_.erase(at) : std::next(at);
   }

@@ -18,6 +18,8 @@ namespace moehub {
 // are ready to. A key with no limits costs nothing.
 class KeyLimits final : public Actor {
  public:
+  static constexpr const char* kTooManyStreams = "too_many_streams";
+
   // The stream counts for as long as a copy of this lives. Assign through it if the stream's id changes.
   using Slot = std::shared_ptr<StreamId>;
   // One for each stream, each null if the key may have any number.
@@ -27,11 +29,14 @@ class KeyLimits final : public Actor {
   KeyLimits(const GroupTable& table, const Clock& clock, Transport& transport);
 
   // Counts those streams and that many prompts, or refuses them all with a 429, or a 503 if no coordinator
-  // answers. `then` is called once: at once if no limit applies, and otherwise from this actor.
+  // answers. `then` is called once: at once if no limit applies, and otherwise from this actor. The last two
+  // are as in KeyWant.
   void take(const std::shared_ptr<Caller>& caller, const std::string& key, std::vector<StreamId> streams,
-            uint32_t prompts, Then then);
+            uint32_t prompts, Then then, SlotTurn turn = {}, bool waits = false);
   // For prompts that were taken, and then found no room.
   void give_back(const std::shared_ptr<Caller>& caller, const std::string& key, uint32_t prompts);
+  // When a request that had waited was last given slots, on any lane.
+  Micros line_moved_at(OwnerId owner) const;
   // Answers every take() that still waits.
   void refuse_all(const ApiError& error);
 
@@ -46,6 +51,8 @@ class KeyLimits final : public Actor {
     uint32_t prompts = 0;
     Then then;
     Micros give_up_at = 0;
+    SlotTurn turn;
+    bool waits = false;
     NodeId asked = 0;  // 0 while there is nobody to ask
     Micros asked_at = 0;
     bool insisted = false;
@@ -61,6 +68,8 @@ class KeyLimits final : public Actor {
     std::vector<NodeId> reported_to;
     Micros renew_at = 0;
     Micros used_at = 0;
+    Micros line_moved_at = 0;
+    Micros awaited_until = 0;  // some lane may be waiting for one of its slots
   };
 
   Account& account_of(const std::shared_ptr<Caller>& caller, const std::string& key);

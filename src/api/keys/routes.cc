@@ -18,9 +18,10 @@ ApiResult<SaveKeyFacts> parse_order(const std::string& body) {
     const json given = json::parse(body);
     SaveKeyFacts order{.owner = given.at("owner")};
     for (const json& fact : given.at("facts")) {
-      if (fact.at(0).get<uint64_t>() > static_cast<uint64_t>(KeyTopic::kFirstKey))
+      const auto topic = static_cast<KeyTopic>(std::min<uint64_t>(fact.at(0).get<uint64_t>(), UINT8_MAX));
+      if (topic != KeyTopic::kRevoked && topic != KeyTopic::kFirstKey && !is_a_term(topic))
         return refuse(400, "invalid_value", "a fact has an unknown topic", "facts");
-      order.facts.push_back({fact.at(0), fact.at(1), fact.at(2), fact.at(3)});
+      order.facts.push_back({topic, fact.at(1), fact.at(2), fact.at(3)});
     }
     return order;
   } catch (const json::exception&) {
@@ -36,7 +37,7 @@ size_t own_group_size(const GroupTable& table) {
 uint64_t latest_stamp(const KnownFacts& known) {
   uint64_t latest = 0;
   for (const KeyFact& fact : known.all()) {
-    if (fact.topic < KeyTopic::kFirstKey) latest = std::max(latest, fact.stamp);
+    if (is_a_term(fact.topic)) latest = std::max(latest, fact.stamp);
   }
   return latest;
 }

@@ -17,9 +17,11 @@ ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order&
       line_(readings.size()) {
   const auto exchanges = merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt);
   const auto whole = streamed_ ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
-  // A streamed list begins or is refused within one stall timeout and the last attempt's waits.
+  // Unless it is flex, a streamed list begins or is refused within one stall timeout and the last attempt's
+  // waits.
   const HttpLimits& limits = lane.http_limits();
-  const Micros refusable_for = streamed_ ? 2 * limits.stall_timeout + kLongestHoldUp : limits.deadline;
+  const bool is_hurried = streamed_ && !order.choices[0].request.precedence.flex;
+  const Micros refusable_for = is_hurried ? 2 * limits.stall_timeout + kLongestHoldUp : limits.deadline;
   for (size_t i = 0; i < readings.size(); ++i) {
     readings[i].exchange = exchanges[i];
     readings[i].whole_choices = whole;

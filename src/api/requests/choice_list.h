@@ -21,6 +21,7 @@ class ChoiceList {
   void on_ended(OpenRequest& choice, Finish finish);
   // True if the choice now waits in line, or the whole list is refused with `error`.
   bool on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error);
+  bool refuse(const ApiError& error);
 
   // Then call look() a few times a second.
   bool is_streamed() const { return streamed_; }
@@ -32,7 +33,6 @@ class ChoiceList {
   void ask_again(std::optional<size_t> index);
   bool waits_in_line(OpenRequest& choice, const Refused& refused);
   ApiError explain_lack_of_room(ApiError error) const;
-  bool refuse(const ApiError& error);
 
   RequestLane& lane_;
   const bool streamed_;

@@ -88,6 +88,15 @@ void OpenRequest::on_refused(const Refused& refused) {
   refused.why == Refusal::kNotFound&& reply_.opened() ? lease_.end(std::move(error)) : fail(std::move(error));
 }
 
+void OpenRequest::stop_waiting(const Refused& refused) {
+  item_.wake();
+  const ApiError error = error_of(refused, /*is_new=*/true);
+  if (list_ && list_->refuse(error)) return;
+  lane_.relay.detach(trip_);
+  lane_.key_limits.give_back(reading().caller, reading().key, 1);
+  fail(error);
+}
+
 void OpenRequest::give_up(const std::string& cause) {
   fail(interruption(reply_.opened(), cause));
   if (lease_.awaits_word() && !reply_.answered()) lease_.end(interruption(reply_.opened(), cause));

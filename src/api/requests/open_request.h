@@ -46,6 +46,8 @@ class OpenRequest {
   }
   void on_ended(const Ended& ended, Micros as_of);
   void on_refused(const Refused& refused);
+  // For one that has waited in line since that refusal.
+  void stop_waiting(const Refused& refused);
   // Tells the client to go elsewhere.
   void give_up(const std::string& cause);
 

@@ -124,9 +124,10 @@ class CompletionWording final : public Wording {
 
  private:
   std::string object_start(std::string_view object) const {
-    return fmt::format(R"({{"id":"{}-{}","object":"{}","created":{},"model":{},)",
+    return fmt::format(R"({{"id":"{}-{}","object":"{}","created":{},"model":{},{})",
                        chat_ ? "chatcmpl" : "cmpl", subject_.id.to_string(), object,
-                       subject_.presentation.created, json_text(subject_.model_name));
+                       subject_.presentation.created, json_text(subject_.model_name),
+                       subject_.request.precedence.flex ? R"("service_tier":"flex",)" : "");
   }
 
   size_t shown(size_t tokens) const { return prompt_only_ ? 0 : tokens; }

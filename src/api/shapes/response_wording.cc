@@ -319,6 +319,7 @@ class ResponseWording final : public Wording {
                 {"tool_choice", "none"},
                 {"tools", json::array()},
                 {"text", {{"format", {{"type", "text"}}}}}};
+    if (request.precedence.flex) object["service_tier"] = "flex";
     if (const json echoed = json::parse(subject_.presentation.echoed, nullptr, false); echoed.is_object()) {
       object.update(echoed);
     }

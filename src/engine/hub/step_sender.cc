@@ -131,6 +131,8 @@ Micros StepSender::report_load() {
   // Slow to rise, so that it is the wire's own time and not that of queues in front of it.
   load_.wire_us = std::min(flights_.wire_us(), load_.wire_us == 0 ? kNever : load_.wire_us + 3);
   pieces_.report(load_, now_);
+  // The last report stands until the next stream comes.
+  if (streams_.size() == 0) load_ = {.wire_us = load_.wire_us, .sizes = load_.sizes};
   context_.transport.send(Address::of(context_.transport.self().node()), load_);
   excuse_held_streams();
   return report_at_ = streams_.size() == 0 ? kNever : now_ + kSchedulingPeriod;

@@ -170,7 +170,7 @@ TEST_F(AccessTest, PassesOnOnlyAnAdminsCommands) {
 
 TEST_F(AccessTest, CountsABackgroundStreamAgainstItsKeyUntilItEnds) {
   const HttpHeaders key = new_key({.name = "user", .max_streams = 1});
-  start(file_);
+  start(file_, {.queued_for_slots = 0});
   const ClientPtr background = call("POST", "/v1/responses", {{"input", "hello"}, {"background", true}}, key);
   const Submit submit = accept();
   EXPECT_EQ(background->json()["status"], "in_progress");

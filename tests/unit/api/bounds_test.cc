@@ -383,7 +383,7 @@ TEST_F(ApiBounds, RefusesToWordASavedRequestThatNoParserMade) {
 TEST_F(ApiBounds, ARefusedBackgroundRequestKeepsItsSlotOnlyIfItMayBeSaved) {
   HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
   key.emplace_back("idempotency-key", "");
-  start(file_);
+  start(file_, {.queued_for_slots = 0});
   for (const Refusal why : {Refusal::kUnavailable, Refusal::kOverloaded, Refusal::kOutcomeUnknown}) {
     key.back().second += "a";
     const ClientPtr client = ask(key, {{"background", true}});
@@ -398,7 +398,7 @@ TEST_F(ApiBounds, ARefusedBackgroundRequestKeepsItsSlotOnlyIfItMayBeSaved) {
 
 TEST_F(ApiBounds, ADrainingCoordinatorKeepsABackgroundStreamsSlotWithoutReadingIt) {
   const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
-  start(file_);
+  start(file_, {.queued_for_slots = 0});
   const ClientPtr client = ask(key, {{"background", true}, {"stream", false}});
   accept();
   ASSERT_TRUE(client->complete);
@@ -623,7 +623,7 @@ TEST_F(ApiBounds, AListPastAKeysLimitIsRefusedForGoodAndNoRefusedListIsCharged) 
 
 TEST_F(ApiBounds, APollKeepsAStreamComputingOnlyWithASlot) {
   const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
-  start(file_);
+  start(file_, {.queued_for_slots = 0});
   const ClientPtr leaver = ask(key);
   const Request request = accept().request;
   leaver->gone = true;
@@ -645,7 +645,7 @@ TEST_F(ApiBounds, APollKeepsAStreamComputingOnlyWithASlot) {
 
 TEST_F(ApiBounds, AReaderThatComesBackAndHangsUpKeepsItsSlotAsAPollDoes) {
   const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
-  start(file_);
+  start(file_, {.queued_for_slots = 0});
   const auto hang_up = [&](const ClientPtr& client) {
     client->gone = true;
     client->on_change();
@@ -688,7 +688,7 @@ TEST_F(ApiBounds, AReaderThatComesBackAndHangsUpKeepsItsSlotAsAPollDoes) {
 
 TEST_F(ApiBounds, AKeyedRetryOfSeveralChoicesKeepsThemComputingOnlyWithSlots) {
   HttpHeaders key = new_key({.name = "ann", .max_streams = 2});
-  start(file_);
+  start(file_, {.queued_for_slots = 0});
   key.emplace_back("idempotency-key", "again");
   for (const bool acknowledged : {false, true}) {
     control_.clear();
@@ -710,7 +710,7 @@ TEST_F(ApiBounds, AKeyedRetryOfSeveralChoicesKeepsThemComputingOnlyWithSlots) {
 
 TEST_F(ApiBounds, ABackgroundStreamKeepsItsSlotThroughAStallAndIsNoOpenAnswer) {
   const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
-  start(file_);
+  start(file_, {.queued_for_slots = 0});
   ask(key, {{"background", true}, {"stream", false}});
   const Submit submit = accept();
   EXPECT_FALSE(last<AnswersOpen>().any);

@@ -11,7 +11,7 @@ class ApiLists : public ServerFixture {
   void SetUp() override {
     const std::filesystem::path file = folder_.path() / "keys.toml";
     key_ = {{"authorization", "Bearer " + add_key(file, {.name = "ann", .max_streams = 2}).value()}};
-    start(file);
+    start(file, {.queued_for_slots = 0});
   }
   ClientPtr ask_for(int choices) {
     return call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", choices}, {"stream", true}}, key_);

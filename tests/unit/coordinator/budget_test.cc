@@ -185,6 +185,11 @@ TEST(BudgetShare, OnlyTheHardLimitIsLeftWithoutAPace) {
   EXPECT_EQ(streams_for({{0, 1}}, {.max_running_streams = 16})[0], 16);
 }
 
+TEST(BudgetShare, FlexGoesOnWhilePeopleOnlyWaitForTheRoomThatItHolds) {
+  const MemberLoad member{{.flex_paused = 1}, {.running = 3}, {.running = 1}};
+  EXPECT_GT(share_of({Settings()}, {}, {&member, 1}, 0, {&member.hubs, 1}).hubs[0].flex_decoding, 0);
+}
+
 TEST(HubLoad, OneHubWithSlowLinksHardlyCounts) {
   const std::vector<HubLoad> hubs{{.decoding = 200, .step_us = 10'000},
                                   {.decoding = 100, .step_us = 500'000}};

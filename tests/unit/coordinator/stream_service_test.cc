@@ -498,7 +498,7 @@ TEST_F(StreamServiceTest, ARetryOfAnErasedRequestNeedsNoCacheRoomToBeToldSo) {
   EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
 }
 
-TEST(StreamService, StartsNoMoreLongPromptsThanCanBeDoneWellBeforeTheirDeadline) {
+TEST(StreamService, StartsNoMoreLongPromptsThanItsBoundOnTheirPositions) {
   StreamOptions options{.members = {1}, .max_prompt_positions = 10'000};
   options.settings.hub_lanes = 1;
   SimNetwork network;
@@ -529,6 +529,34 @@ TEST(StreamService, APromptHoldsBackTheNextUntilItHasATokenOrEnds) {
   member.hub.stuck = false;
   network.run_for(kSecond);
   EXPECT_EQ(member.hub.running.size(), 2);
+}
+
+TEST(StreamService, ARequestsWaitsDoNotAddUpPastOneBound) {
+  StreamOptions options = StreamServiceTest::make_options();
+  options.settings.queue_timeout = kSecond;
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    SimNetwork network(seed);
+    std::deque<Member> members;
+    for (const NodeId id : options.members) members.emplace_back(network, id, options);
+    Member& first = members.front();
+    network.run_for(2 * kSecond);
+    first.submit(1, {9, 9});
+    network.run_for(kSecond);
+
+    // On slow links it looks for its twin, queues behind the first, and is then saved against a rival.
+    const auto within = [&](Micros time) { return static_cast<Micros>(network.random()() % time); };
+    network.set_delay({within(1500 * kMillisecond), 0});
+    const auto attempt = [](Token token) {
+      return Submit{2, kStream, {{.prompt = {token}, .max_tokens = kLength}, kOwner}, /*idempotent=*/true};
+    };
+    first.ask(attempt(1));
+    network.after(within(4 * kSecond), [&] { members.back().ask(attempt(2)); });
+    network.after(within(4 * kSecond), [&] { first.ask(Detach{1, /*with_grace=*/false}); });
+    network.run_for(options.settings.queue_timeout + 2 * kHoldTime + kSecond / 2);
+    EXPECT_TRUE(std::ranges::count(first.mail.all<Opened>(), 2, &Opened::reader) > 0 ||
+                std::ranges::count(first.mail.all<Refused>(), 2, &Refused::reader) > 0)
+        << seed;
+  }
 }
 
 TEST_F(StreamServiceTest, TakesOverAtOnceFromADeadDriver) {

@@ -13,8 +13,7 @@ TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
   // Through spans a whole window of the prompt can go round in the time of one step.
   const Layout spans = EngineCluster::spans_layout();
   for (const auto& [layout, most_positions_for_each_token] :
-       {std::pair(spans, Tuning(*find_preset("tiny"), spans).prompt_window),
-        std::pair(EngineCluster::per_layer_layout(), 256U)}) {
+       {std::pair(spans, 512U), std::pair(EngineCluster::per_layer_layout(), 256U)}) {
     EngineCluster cluster(layout, 6, 3);
     cluster.start_many(kRunning, 10, 2000);
     ASSERT_TRUE(cluster.run_to_token(20));

@@ -58,7 +58,9 @@ TEST(StoredValues, Origin) {
                         .prompt_is_dated = true,
                         .refusable_for = 23,
                         .precedence = {true, 28},
-                        .team = "d"};
+                        .team = "d",
+                        .callers_id = "e",
+                        .queued_for = 29};
   expect_stored_as(
       RecordOrigin{.request = request,
                    .boots = {19},
@@ -71,9 +73,9 @@ TEST(StoredValues, Origin) {
                    .counted_before = 25,
                    .usage_folded_before = 26,
                    .usage_era = 27},
-      "0a680a3f0a08010000000200000012080803100418052006180720012a2008f8ffffffffffffffff011009"
+      "0a6f0a3f0a08010000000200000012080803100418052006180720012a2008f8ffffffffffffffff011009"
       "180a200b2a04080c100d3000380140004a011b3201613200100e180f20012a01623010381140124a016350165a04"
-      "086510666001681772040801101c7a0164"
+      "086510666001681772040801101c7a01648201016588011d"
       "12081300000000000000180120142a060867106818693001381540184819501a581b");
 }
 
@@ -165,7 +167,7 @@ std::vector<size_t> field_counts() {
 TEST(StoredValues, EveryFieldHasACase) {
   using testing::ElementsAre;
   EXPECT_THAT((field_counts<Request, Generation, Sampling, Extras, LogitBias, Precedence>()),
-              ElementsAre(15, 6, 4, 9, 2, 2));
+              ElementsAre(17, 6, 4, 9, 2, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 9, 3, 3));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),

@@ -1,0 +1,90 @@
+#include "api/keys/slot_lines.h"
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kLookPeriod = 100 * kMillisecond;
+
+auto revocation() { return refuse(401, "invalid_api_key", "the API key has been revoked"); }
+
+}  // namespace
+
+// Each asks once as it comes, since a stream that counts already needs no slot.
+void SlotLines::take(const Reading& reading, Precedence precedence, std::vector<StreamId> streams,
+                     uint32_t prompts, KeyLimits::Then then) {
+  const Place place{
+      reading.caller->owner(), {precedence.flex, precedence.priority, clock_.wall()}, ++last_number_};
+  ask(place, waiters_[place] = {reading.exchange, reading.caller, reading.key, std::move(streams), prompts,
+                                std::move(then), clock_.now()});
+}
+
+void SlotLines::ask(const Place& place, Waiter& waiter) {
+  waiter.is_asking = true;
+  limits_.take(waiter.caller, waiter.key, waiter.streams, waiter.prompts,
+               std::bind_front(&SlotLines::on_answer, this, place), std::get<SlotTurn>(place),
+               /*waits=*/waiter.place != nullptr);
+}
+
+void SlotLines::on_answer(const Place& place, ApiResult<std::vector<KeyLimits::Slot>> slots) {
+  const auto found = waiters_.find(place);
+  if (found == waiters_.end()) return;
+  const OwnerId owner = std::get<0>(place);
+  Waiter& waiter = found->second;
+  waiter.is_asking = false;
+  if (waiter.place && waiter.caller->revoked()) slots = revocation();
+  const bool is_full = !slots && slots.error().code == KeyLimits::kTooManyStreams;
+  if (is_full && !waiter.place) waiter.place = front_.slot_places.take(owner);
+  if (is_full && waiter.place) {
+    MOEHUB_PROBE("api.waited_for_a_slot");
+    waiter.refusal = slots.error();
+  } else {
+    const Waiter done = std::move(waiters_.extract(found).mapped());
+    if (is_full) log_refused_key(done.caller->holder().name, slots.error().code);
+    if (!done.place || !done.exchange->closed()) done.then(std::move(slots));
+  }
+  let_first_ask(owner);
+}
+
+void SlotLines::let_first_ask(OwnerId owner) {
+  const auto first = waiters_.lower_bound({owner, {}, 0});
+  if (first != waiters_.end() && std::get<0>(first->first) == owner && !first->second.is_asking)
+    ask(first->first, first->second);
+}
+
+bool SlotLines::has_waited_enough(const Place& place, const Waiter& waiter) const {
+  const HttpLimits& limits = front_.options.listen.limits;
+  const Micros now = clock_.now();
+  const Micros moved_at = std::max(waiter.came_at, limits_.line_moved_at(std::get<0>(place)));
+  return now - waiter.came_at >= limits.deadline ||
+         (!std::get<SlotTurn>(place).flex && now - moved_at >= limits.queue_timeout);
+}
+
+void SlotLines::refuse_all(const ApiError& error) {
+  for (auto& [place, waiter] : std::exchange(waiters_, {})) waiter.then(tl::unexpected(error));
+}
+
+Micros SlotLines::poll() {
+  if (waiters_.empty()) return kNever;
+  if (clock_.now() < next_look_) return next_look_;
+  std::set<OwnerId> owners;
+  std::erase_if(waiters_, [&](const auto& entry) {
+    const auto& [place, waiter] = entry;
+    if (!waiter.place) return false;
+    if (waiter.caller->revoked()) {
+      waiter.then(revocation());
+    } else if (has_waited_enough(place, waiter)) {
+      log_refused_key(waiter.caller->holder().name, waiter.refusal.code);
+      waiter.then(tl::unexpected(waiter.refusal));
+    } else if (!waiter.exchange->closed()) {
+      return false;
+    }
+    owners.insert(std::get<0>(place));
+    return true;
+  });
+  for (const OwnerId owner : owners) let_first_ask(owner);
+  return next_look_ = clock_.now() + kLookPeriod;
+}
+
+}  // namespace moehub

@@ -1,0 +1,101 @@
+"""Who is computed first when there is not room for all."""
+
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import completion, moehub, wait_until
+from test_key_charges import new_key
+
+# No step is ever quick enough for this pace, so nothing is spare while a person is answered.
+NEVER_SPARE = "kept_tokens_per_s=1000000"
+
+
+def logged(cluster, request_id):
+    pattern = rf'finished (.*request_id="{request_id}")'
+    line = wait_until(lambda: re.search(pattern, cluster.logs(lines=1000)), "its log line")[1]
+    return dict(re.findall(r"(\w+)=(\S+)", line))
+
+
+def test_planned_streams_are_the_whole_groups(start_cluster):
+    cluster = start_cluster(
+        layout="per-layer", rtt_ms=2, set=[NEVER_SPARE, "planned_streams=9", "queue_timeout_s=1"]
+    )
+    doors = [cluster.coordinators[index] for index in (0, 1, 2, 0, 0, 0, 0, 0, 0)]
+    held = [node.stream(completion(seed, max_tokens=2000)).read(1) for seed, node in enumerate(doors)]
+    assert [answer.status for answer in held] == 9 * [200]
+    held[-1].read(20)
+    with ThreadPoolExecutor() as pool:
+        more = pool.map(lambda node: node.stream(completion(20)).status, cluster.coordinators)
+        assert list(more) == 3 * [429]
+
+
+def test_a_flood_of_flex_waits_and_people_pass_it(start_cluster):
+    limits = ["max_running_streams=4", "max_queued_streams=2", "queue_timeout_s=0.3"]
+    cluster = start_cluster("--gateway", rtt_ms=5, set=limits)
+    bodies = [completion(seed, max_tokens=60, service_tier="flex") for seed in range(60)]
+    with ThreadPoolExecutor(len(bodies)) as pool:
+        flood = [pool.submit(lambda body: cluster.gateway.stream(body).read(), body) for body in bodies]
+        wait_until(lambda: any(answer.done() for answer in flood), "a first answer")
+        assert cluster.gateway.stream(completion(99, max_tokens=5)).read().done
+        assert sum(answer.done() for answer in flood) < len(bodies) / 2
+    expected = [answer["token_ids"] for answer in cluster.reference(bodies)]
+    assert [answer.result().tokens for answer in flood] == expected
+
+
+def test_a_flex_stream_pauses_for_a_person_past_its_stall_timeout_and_keeps_its_rows(start_cluster):
+    cluster = start_cluster(
+        coordinators=1, rtt_ms=5, set=["kept_tokens_per_s=0", "planned_streams=1", "stall_timeout_s=1"]
+    )
+    node = cluster.coordinators[0]
+    body = completion(1, prompt_tokens=300, max_tokens=100, service_tier="flex")
+    flex = node.stream(body, headers={"X-Request-Id": "night"}).read(5)
+    person = node.stream(completion(2, max_tokens=2000))
+    time.sleep(2.5)
+    node.cancel(person.stream_id)
+    assert flex.read().tokens == cluster.expected(body)
+    line = logged(cluster, "night")
+    assert line["tier"] == "flex"
+    assert float(line["decode_s"]) > float(line["longest_gap_s"]) > 2
+    assert re.search(r"moehub_group_replays_total\S* 0\n", node.get("/metrics").text())
+
+
+def test_a_keys_requests_wait_by_priority_at_whichever_node(start_cluster):
+    cluster = start_cluster("--keys", "--gateway", rtt_ms=5)
+    cluster.wait_calm()
+    key = new_key(cluster, "ann", "--max-streams", 1)
+    held = cluster.gateway.stream(completion(0, max_tokens=2000), key=key).read(1)
+    served = []
+
+    def ask(node, priority):
+        answer = node.stream(
+            completion(1, priority=priority), key=key, headers={"X-Request-Id": f"p{priority}"}
+        )
+        served.append(priority)
+        assert answer.read().done
+
+    with ThreadPoolExecutor(8) as pool:
+        answers = pool.map(ask, 2 * [*cluster.coordinators, cluster.gateway], [5, 2, 7, 0, 3, 6, 1, 4])
+        time.sleep(1.5)
+        assert served == []
+        cluster.gateway.cancel(held.stream_id, key=key)
+        list(answers)
+    assert served == list(range(8))
+    line = logged(cluster, "p7")
+    assert float(line["queue_s"]) > 1.5 > float(line["prompt_s"])
+
+
+def test_a_key_can_be_limited_to_flex_while_it_is_in_use(start_cluster):
+    cluster = start_cluster("--keys", coordinators=1, workers=2)
+    key = new_key(cluster, "ann")
+
+    def tier():
+        body = {"input": "hello", "max_output_tokens": 16}
+        return cluster.coordinators[0].post("/v1/responses", body, key=key).json().get("service_tier")
+
+    assert tier() is None
+    moehub("key", "set", "--file", cluster.dir / "keys.toml", "ann", "--flex-only", "--team", "risk")
+    assert tier() == "flex"
+    assert re.search(
+        r"ann .* flex +risk\n", moehub("key", "list", "--file", cluster.dir / "keys.toml").stdout
+    )
