@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kLeastGroupWorthAWait = 8;
 // Streams that come later still catch up, which costs the others less than waiting on.
 constexpr Micros kMostLayersToComeRound = 8;
+// Far less than a pass of its own would cost.
+constexpr Micros kWaitForAMove = 2 * kMillisecond;
 
 }  // namespace
 
@@ -43,6 +45,10 @@ void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us
   }
 }
 
+void Gathering::expect_a_move(Micros now) {
+  if (spans_ == 1) move_awaited_until_ = std::min(now + kWaitForAMove, awaited_until_);
+}
+
 Micros Gathering::place_kept_until() const {
   return spans_ > 1 || expects_streams() ? awaited_until_ : finished_at_;
 }
@@ -62,7 +68,7 @@ Micros Gathering::begin_at(const std::deque<QueuedStep>& line, bool joins_a_roun
       return step.open->batch.hub == hub && (spans_ > 1 || step.open->arrived >= finished_at_);
     });
   };
-  if (std::ranges::all_of(expected_hubs_, is_back)) return 0;
+  if (std::ranges::all_of(expected_hubs_, is_back)) return move_awaited_until_;
   if (spans_ == 1) return awaited_until_;
   const size_t group = group_size(line);
   if (line.empty() || line.size() >= group || group < kLeastGroupWorthAWait) return 0;

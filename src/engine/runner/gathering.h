@@ -21,6 +21,8 @@ class Gathering {
   // `steps` are a pass's.
   void note_begun(std::span<const QueuedStep> steps, Micros now);
   void note_finished(std::span<const QueuedStep> steps, Micros layer_us, Micros now);
+  // A hub has asked about a stream that has rows here, whose step may follow the others' by a round trip.
+  void expect_a_move(Micros now);
   // Streams of an earlier pass are on their way back.
   bool expects_streams() const { return !expected_hubs_.empty(); }
 
@@ -44,6 +46,7 @@ class Gathering {
   UsualTime come_round_;  // to the hubs and back
   Micros finished_at_ = 0;
   Micros awaited_until_ = 0;
+  Micros move_awaited_until_ = 0;
   Micros overdue_if_before_ = 0;  // the middle of the last pass
   Micros begun_at_ = 0;
 };

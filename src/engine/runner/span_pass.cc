@@ -9,6 +9,8 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   began_ = advanced_at_ = now;
   busy_us_ = attention_.busy_us = shared_expert_.busy_us = 0;
   is_done = false;
+  // The whole team waits for it, and only this runner for the shared expert of another pass.
+  attention_.goes_first = true;
   batch_ = takes_team || welcomes_help ? &shared_ : &alone_;
   batch_->clear();
   exchange_ = {batch_, steps.front().open->batch.decoding};

@@ -221,7 +221,9 @@ class SpanRunner final : public Actor {
     caches_.keep_rows(step.cache, batch, step.step(), step.position, new_rows, now);
   }
 
-  void add_load(Located& answer) const {
+  void add_load(Located& answer) {
+    if (std::ranges::any_of(answer.offers, &SpanOffer::length))
+      gathering_.expect_a_move(context_.clock.now());
     answer.has_long_prompt =
         context_.layout.in_step ? queue_.has_pieces() : context_.clock.now() < long_prompt_until_;
     answer.pace = pace();
