@@ -32,10 +32,11 @@ struct Tuning {
         large_experts(has_large_experts(config)),
         gathers(large_experts || layout.in_step),
         remote_experts(!layout.shards.empty()),
+        runs_at_hubs(layout.kind == LayoutKind::kPerLayer),
         pass_prompt_rows(prompt_rows_in_a_pass(config)),
         prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows) {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
-    const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
+    const bool lanes_compute = remote_experts && (!layout.in_step || runs_at_hubs);
     if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
     // A prompt that is moved may have to begin again, which costs far more than half a layer on one core.
     if (is_paced(config, layout))
@@ -54,6 +55,7 @@ struct Tuning {
   // A pass costs nearly the same whatever its size, so streams wait for each other and prompts ride along.
   bool gathers;
   bool remote_experts;
+  bool runs_at_hubs;
   uint32_t pass_prompt_rows;
   // A prompt's positions that may be on their way: enough to keep every span busy.
   uint32_t prompt_window;

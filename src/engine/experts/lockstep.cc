@@ -45,11 +45,12 @@ bool Lockstep::goes_alone(const LayerExchange& pass, PartId span, Micros now) {
   return !state.needs_team && now >= state.others_need_team_until;
 }
 
-// A pass of few rows saves less by sharing reads than the exchange costs.
+// A pass of few rows saves less by sharing its work than the exchange costs.
 bool Lockstep::is_quicker_alone(PartId span, uint32_t rows) {
   const uint32_t team = holders_.team(span).size();
-  if (reads_saved_by_sharing(context_.config, rows, team) * read_us_ >= exchange_us(wire_us_, 0, team))
-    return false;
+  const double rows_passed_on = rows * context_.config.experts_per_token * (1 - 1.0 / team);
+  const double saved_ns = costs_.ns(reads_saved_by_sharing(context_.config, rows, team), rows_passed_on);
+  if (saved_ns / 1000 >= exchange_us(wire_us_, 0, team)) return false;
   MOEHUB_PROBE("engine.experts_read_alone");
   // It fades, so that a bad moment on the network is not believed for ever.
   wire_us_ -= wire_us_ / kWireMemoryPasses;
@@ -78,7 +79,7 @@ void Lockstep::note_pass_begun(PartId span, Micros now) {
 void Lockstep::on_report(const LayerExchange& pass, const TickReport& report, std::optional<Micros> wire_us) {
   Tick& front = spans_[context_.layout.span_of(pass.layer)].front;
   front = std::max(front, report.front);
-  read_us_ = report.costs.read_ns / 1000.0;
+  costs_ = report.costs;
   // Clipped, so that a stall does not pass for a slow network.
   if (wire_us)
     wire_us_ += (std::clamp<double>(*wire_us, 0, 4 * wire_us_ + kMillisecond) - wire_us_) / kWireSmoothing;

@@ -56,7 +56,7 @@ class Lockstep {
   ExpertHolders& holders_;
   Patience patience_;
   std::vector<SpanState> spans_;
-  double read_us_ = 0;  // of one expert
+  ExpertCosts costs_;
   double wire_us_ = 0;  // of a usual call and its reply
 };
 

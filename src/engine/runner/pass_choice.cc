@@ -18,6 +18,8 @@ constexpr uint32_t kQueuedPasses = 2;
 constexpr uint32_t kMostRemoteRows = 128;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr uint32_t kRemoteDecodingPasses = 3;
+// Their groups of streams take turns in the same places, so none has to wait for one.
+constexpr uint32_t kDecodingPassesAtAHub = 2;
 constexpr uint32_t kRemotePiecePasses = 6;
 
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
@@ -44,7 +46,8 @@ std::optional<PassChoice> split_rows(const RunnerLoad& load) {
 
 // One reading of the weights serves as many rows as have gathered.
 std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tuning) {
-  if (load.decoding.passes >= (tuning.remote_experts ? kRemoteDecodingPasses : 1)) return {};
+  const uint32_t remote_passes = tuning.runs_at_hubs ? kDecodingPassesAtAHub : kRemoteDecodingPasses;
+  if (load.decoding.passes >= (tuning.remote_experts ? remote_passes : 1)) return {};
   // Those that wait would take their place, and from then on some group would always be waiting.
   if (load.streams_are_returning) return {};
   const bool prompts_ride = tuning.remote_experts && tuning.heavy;

@@ -81,7 +81,7 @@ class SpanRunner final : public Actor {
   // Returns when to look again.
   Micros start_passes(Micros now) {
     const std::deque<QueuedStep>& line = queue_.ready_steps(true);
-    load_.streams_are_returning = context_.layout.kind == LayoutKind::kPerLayer && !line.empty() &&
+    load_.streams_are_returning = tuning_.runs_at_hubs && !line.empty() &&
                                   line.back().open->arrived < decoded_at_ &&
                                   now < decoded_at_ + kLongestReturn;
     for (;;) {

@@ -6,10 +6,12 @@
 #include <gtest/gtest.h>
 
 #include "engine/experts/cost_meter.h"
+#include "engine/experts/lockstep.h"
 #include "engine/experts/owners.h"
 #include "engine/experts/pace_meter.h"
 #include "engine/experts/rendezvous.h"
 #include "model/presets.h"
+#include "plan/planner.h"
 #include "support/sim_network.h"
 
 namespace moehub {
@@ -131,6 +133,30 @@ TEST(Ticks, APassCatchesUpALittleAndOtherwiseWaitsForTheNextRound) {
   EXPECT_EQ(tick_of(span, 11, front, true), front - 2);
   EXPECT_EQ(tick_of(span, 10, front, true), front + 3);
   EXPECT_EQ(tick_of({4, 1}, 4, 77, true), 78);
+}
+
+// Where arithmetic is the limit, a read is measured to cost next to nothing.
+TEST(Lockstep, OnlyAPassWithLittleWorkOfEitherKindGoesAlone) {
+  const ModelConfig model = *find_preset("slice");
+  const Layout layout = make_layout({LayoutKind::kMixed, 1, 2}, model);
+  const Settings settings;
+  SimNetwork network;
+  SimLane& lane = network.lane(Address::of(1));
+  LinkDelays delays(lane, lane);
+  const EngineContext context{model, layout, settings, lane, lane, delays};
+  std::vector<PartId> parts(layout.part_count());
+  std::iota(parts.begin(), parts.end(), 0);
+  ExpertHolders holders(context, kSecond);
+  holders.on_roster({{{1, 1, parts}, {2, 2, parts}}});
+  SpanCache cache(model, 0, 1, 32);
+  for (const uint32_t rows : {1, 27}) {
+    Batch batch(model, nullptr);
+    batch.add_rows(&cache, 0, rows, Bytes(rows * hidden_bytes(model)).data());
+    const LayerExchange pass{&batch};
+    Lockstep lockstep(context, holders);
+    for (int call = 0; call < 100; ++call) lockstep.on_report(pass, {.costs = {30'000, 30'000}}, 500);
+    EXPECT_EQ(lockstep.take_tick(pass, 0) == kNoTick, rows == 1);
+  }
 }
 
 class RendezvousTest : public testing::Test {
