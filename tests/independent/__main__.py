@@ -128,7 +128,8 @@ def judge(name: str, record: Record) -> bool:
 def run(name: str, arguments: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"moehub-independent-{name}-"))
     seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
-    trial = replace(TRIALS[name], earlier=arguments.upgrade_from if name == "cold" else None)
+    earlier = arguments.upgrade_from if name == "cold" else None
+    trial = replace(TRIALS[name], earlier=earlier, referee=arguments.upgrade_from)
     if arguments.faults:
         trial = replace(trial, faults=tuple(arguments.faults))
     record = trial.run(arguments.moehub.resolve(), folder, seed, arguments.seconds)
@@ -147,7 +148,7 @@ def main() -> int:
         "--upgrade-from",
         type=lambda path: Path(path).resolve(),
         metavar="MOEHUB",
-        help="an earlier release, with which the trial `cold` begins",
+        help="an earlier release, whose reference gives every answer, and with which the trial `cold` begins",
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")

@@ -46,6 +46,7 @@ class Trial:
     dated: bool = False  # whether the model is an imported one whose chats tell the second
     shape: dict | None = None  # changes to the config.json of `tiny`, which is then the model
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
+    referee: Path | None = None  # a release that only gives the reference's answers
 
     def run(self, program: Path, folder: Path, seed: int, seconds: float | None = None) -> Record:
         """Inflicts each fault once, or shuffled rounds of them for `seconds`. The seed fixes their order."""
@@ -64,7 +65,7 @@ class Trial:
             settings |= {"retention_s": self.retention_s, "max_clock_skew_s": 3}
         record = Record(settings, self.slack_s, self.patience_s)
         model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
-        record.answers = reference_answers(self.earlier or program, model, requests)
+        record.answers = reference_answers(self.earlier or self.referee or program, model, requests)
         return record
 
     async def _drive(self, program, folder, record, seed, seconds):
