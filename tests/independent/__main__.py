@@ -10,9 +10,13 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from .cache_faults import CACHE_FAULTS
 from .faults import FAULTS, PLAIN_FAULTS
+from .place_faults import LAG_FAULTS, SITE_FAULTS
+from .prompts import CALL, FORMAT
 from .record import Record
 from .rules import History, violations
+from .shapes import with_random_shape
 from .trial import Trial
 
 # Every stream is checked, and the reference is slow, so the 48-layer model gets a lighter load.
@@ -29,6 +33,41 @@ LARGE = {
     "longest_prompt": 384,
     "longest_answer": 60,
 }
+TALKS = {"users": 3, "talkers": 6, "longest_prompt": 900, "longest_answer": 200, "faults": CACHE_FAULTS}
+ROOMY_TALKS = TALKS | {"faults": (*CACHE_FAULTS, "remembered_prefix")}
+# A head of over 2^24 weights, and 4-bit experts of over 1 MiB, on a mix of instruction sets.
+SPLIT = {
+    "base": "--preset scale --expert-bits 4",
+    "shape": {
+        "num_hidden_layers": 3,
+        "full_attention_interval": 2,
+        "num_experts": 12,
+        "num_experts_per_tok": 2,
+        "moe_intermediate_size": 1920,
+        "shared_intermediate_size": 192,
+        "hidden_size": 384,
+    },
+    "users": 5,
+    "talkers": 1,
+    "longest_prompt": 256,
+    "longest_answer": 50,
+    "constraints": (FORMAT,),
+    "instruction_sets": ("", "avx2", "", "avx2", "portable"),
+    "opening": ("cold_restart",),
+    "faults": (
+        "one_worker",
+        "two_holders",
+        "succession",
+        "stutter",
+        "storm",
+        "no_layer",
+        "drain",
+        "lost_caches",
+    ),
+}
+THREADED = "--set workers.max_expert_share=1/1 --set workers.threads=3 --rtt-ms 1"
+WAITERS = {"users": 4, "waiters": 8, "longest_prompt": 400, "longest_answer": 100}
+FAR = {"users": 5, "sdk_users": 8, "talkers": 1, "longest_prompt": 600, "carries_workers": True}
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     # Enough streams for batches of many rows.
@@ -92,6 +131,60 @@ TRIALS = {
     "dated": Trial(
         "--workers 4 --gateway --rtt-ms 4", users=12, longest_prompt=256, longest_answer=100, dated=True
     ),
+    "tools": Trial(
+        "--workers 4 --gateway --rtt-ms 4",
+        users=10,
+        longest_prompt=256,
+        longest_answer=200,
+        dated=True,
+        constraints=(FORMAT, CALL, CALL),
+    ),
+    "talks": Trial(SMALL, **ROOMY_TALKS),
+    "talks-mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 1", **ROOMY_TALKS),
+    "talks-per-layer": Trial(
+        "--layout per-layer --preset tiny --workers 4 --rtt-ms 0.5", **TALKS | {"faults": FAULTS}
+    ),
+    "talks-groups": Trial(
+        "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4 --gateway", **TALKS
+    ),
+    # Every reuse is a read of the disk.
+    "talks-disk": Trial(f"{SMALL} --set prefix_memory_mib=0", **TALKS),
+    "talks-tight": Trial(
+        f"{SMALL} --worker-memory 2MiB --set planned_streams=1 --set checkpoint_disk_mib=2",
+        **TALKS | {"talkers": 12, "longest_prompt": 1500, "longest_answer": 1200},
+    ),
+    # Answers soon outgrow their first lease, and together the workers' memory.
+    "talks-outgrown": Trial(
+        "--layout spans --workers 4 --set spans=2 --rtt-ms 0.5 --worker-memory 1MiB --set planned_streams=1"
+        " --set checkpoint_disk_mib=2",
+        shape={"full_attention_interval": 1, "max_position_embeddings": 3072},
+        **TALKS | {"users": 6, "talkers": 8, "longest_prompt": 300, "longest_answer": 700},
+    ),
+    "any-shape": Trial(
+        "drawn by shapes.py",
+        **SPLIT | {"users": 2, "talkers": 2, "longest_prompt": 500, "longest_answer": 40},
+    ),
+    "split-mixed": Trial(f"--layout mixed --workers 5 --set spans=1 {THREADED}", **SPLIT),
+    "split-spans": Trial(f"--layout spans --workers 6 --set spans=2 {THREADED}", **SPLIT),
+    "flex": Trial(f"{SMALL} --set max_running_streams=4 --set max_queued_streams=24 --gateway", **WAITERS),
+    "flex-groups": Trial(
+        "--layout mixed --preset tiny --groups 2 --workers 8 --rtt-ms 1 --gateway"
+        " --set planned_streams=6 --set kept_tokens_per_s=200",
+        **WAITERS,
+    ),
+    "lag": Trial(SMALL, faults=LAG_FAULTS, **FAR),
+    "lag-mixed": Trial("--layout mixed --preset tiny --workers 5 --rtt-ms 1", faults=LAG_FAULTS, **FAR),
+    "sites": Trial(
+        "--layout mixed --preset tiny --workers 6 --sites 3 --rtt-ms 1", faults=SITE_FAULTS, **FAR
+    ),
+    "sites-groups": Trial(
+        "--layout spans --preset tiny --groups 2 --workers 12 --set spans=2 --sites 3 --rtt-ms 4",
+        faults=SITE_FAULTS,
+        **FAR,
+    ),
+    "refill": Trial(
+        SMALL, **TENANTS | {"faults": ("disks_in_turn", "one_coordinator", "forgotten_erasure", "everything")}
+    ),
 }
 
 
@@ -118,6 +211,10 @@ def judge(name: str, record: Record) -> bool:
     )
     if tenants := Counter(e.user.split("-")[0] for e in record.exchanges if e.user):
         lines.append(f"  tenants {dict(tenants)}, {len(record.periods_of('revoked', 'demoted'))} dismissed")
+    prompts = [
+        max(stated) for rs in history.streams.values() if (stated := [p for r in rs for p in r.prompts])
+    ]
+    lines.append(f"  {sum(c for _, c in prompts)} of {sum(n for n, _ in prompts)} prompt tokens were cached")
     lines.append(f"  the check stalled for {sum(p.end - p.start for p in record.periods_of('blind')):.1f} s")
     for rule, sentences in found.items():
         lines += [f"  {rule}: {len(sentences)} violations", *(f"    {s[:600]}" for s in sentences[:4])]
@@ -130,6 +227,8 @@ def run(name: str, arguments: argparse.Namespace) -> bool:
     seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
     earlier = arguments.upgrade_from if name == "cold" else None
     trial = replace(TRIALS[name], earlier=earlier, referee=arguments.upgrade_from)
+    if name == "any-shape":
+        trial = with_random_shape(trial, random.Random(seed))
     if arguments.faults:
         trial = replace(trial, faults=tuple(arguments.faults))
     record = trial.run(arguments.moehub.resolve(), folder, seed, arguments.seconds)
@@ -154,7 +253,10 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS))
     parser.add_argument(
-        "--faults", nargs="+", choices=sorted({*PLAIN_FAULTS, *CUT_TENANTS["faults"]}), help="only these"
+        "--faults",
+        nargs="+",
+        choices=sorted({f for t in TRIALS.values() for f in t.faults}),
+        help="only these",
     )
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="only apply the rules to a kept record")
     arguments = parser.parse_args()

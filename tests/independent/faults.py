@@ -66,6 +66,11 @@ UNNOTICED = (
     "stutter",
     "upgrade_coordinators",
     "rolling_restart",
+    "lagging_workers",
+    "lagging_coordinator",
+    "lost_site",
+    "cut_site",
+    "destroyed_site",
 )
 
 
@@ -242,6 +247,14 @@ class Faults:
         victim = self.rng.choice(self.cluster.coordinators)
         await self.strike([victim], "dead")
         victim.lose_disk(roll_back=self.rng.random() < 0.5)
+
+    async def disks_in_turn(self) -> None:
+        """Afterwards all that is saved has come through at least one catch-up."""
+        for victim in self.rng.sample(self.cluster.coordinators, len(self.cluster.coordinators)):
+            await self.strike([victim], "dead")
+            victim.lose_disk(roll_back=self.rng.random() < 0.5)
+            victim.revive()
+            await self.become_whole()
 
     async def everything(self) -> None:
         await self.strike(list(self.cluster.nodes.values()), "dead")

@@ -11,6 +11,7 @@ STATUS_OF_CODE = {
     "stream_not_found": 404,
     "cancelled": 409,
     "overloaded": 429,
+    "too_many_streams": 429,
     "unavailable": 503,
     "stalled": 503,
     "outcome_unknown": 503,

@@ -1,4 +1,4 @@
-"""Passes each coordinator's links through HAProxy. While that is stopped nothing passes or closes."""
+"""Passes nodes' links through HAProxy. While that is stopped nothing passes or closes."""
 
 import contextlib
 import re
@@ -15,15 +15,19 @@ DEFAULTS = "defaults\n mode tcp\n timeout connect 1h\n timeout client 1h\n timeo
 class Links:
     def __init__(self, cluster: Cluster, config: Path, cleanup: contextlib.AsyncExitStack):
         self.cluster, self.config, self.cleanup, self.text = cluster, config, cleanup, config.read_text()
-        self.links = {node["name"]: node["link"] for node in tomllib.loads(self.text)["node"]}
+        entries = tomllib.loads(self.text)["node"]
+        self.links = {entry["name"]: entry["link"] for entry in entries}
+        for entry in entries:
+            cluster.nodes[entry["name"]].site = entry.get("site")
 
-    def reroute(self) -> None:
-        """Every node and the gateway must then be restarted."""
+    def reroute(self, carried: list[Node]) -> None:
+        """Links within a site stay as they are. Every node and the gateway must then be restarted."""
         cluster, links = self.cluster, self.links
-        fronts = {node.name: self._carry(node, "nodes", links[node.name]) for node in cluster.entrances}
+        fronts = {node.name: self._carry(node, "nodes", links[node.name]) for node in carried}
         for node in cluster.nodes.values():
-            others = {name: fronts.get(name, link) for name, link in links.items() if name != node.name}
-            if node in cluster.entrances:
+            near = {n.name for n in cluster.nodes.values() if n is node or (n.site and n.site == node.site)}
+            others = {name: fronts.get(name, link) for name, link in links.items() if name not in near}
+            if node in carried:
                 others = dict(zip(others, self._carry_all(node, "nodes", list(others.values())), strict=True))
             self._configure(node, others)
         fronts = {node.name: self._carry(node, "gateway", links[node.name]) for node in cluster.entrances}

@@ -40,6 +40,8 @@ class Node:
         self.old_copy = self.data_dir.with_suffix(".old")
         self.record = record
         self.fault: Period | None = None
+        self.site: str | None = None
+        self.environment = dict(os.environ)  # for its next start
         self.child: subprocess.Popen | None = None
         self._watch(entry["pid"])
 
@@ -79,9 +81,9 @@ class Node:
     def cut_off(self, sides: list[str]) -> None:
         self._enter("cut")
         self.fault.note = " and ".join(sides)
-        self._signal_carriers(sides, signal.SIGSTOP)
+        self.signal_carriers(sides, signal.SIGSTOP)
 
-    def _signal_carriers(self, sides: list[str], number: int) -> None:
+    def signal_carriers(self, sides: list[str], number: int) -> None:
         for side in sides:
             for carrier in self.carriers[side]:
                 carrier.send_signal(number)
@@ -95,13 +97,15 @@ class Node:
 
     def revive(self) -> None:
         self.note_crash()
-        self._signal_carriers(list(self.carriers), signal.SIGCONT)
+        self.signal_carriers(list(self.carriers), signal.SIGCONT)
         if self.fault and self.fault.kind in ("frozen", "cut"):
             self._signal(signal.SIGCONT)
         elif self.fault:
             self.end()
             with self.log.open("ab") as log:
-                self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, cwd="/")
+                self.child = subprocess.Popen(
+                    self.argv, stdout=log, stderr=log, cwd="/", env=self.environment
+                )
             self._watch(self.child.pid)
         self._enter(None)
 

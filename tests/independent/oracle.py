@@ -10,6 +10,7 @@ from .reading import COMPLETE, read_choices
 from .record import Record
 
 SETTINGS = ("seed", "temperature", "top_p", "top_k", "stop", "ignore_eos", "max_tokens", *ADJUSTMENTS)
+SETTINGS += ("logprobs", "response_format")
 
 
 async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
@@ -26,6 +27,11 @@ async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
         request = {name: body.get(name) for name in SETTINGS}
         if path == COMPLETIONS:
             request["prompt"] = body["prompt"]
+        elif "tools" in body:
+            request |= {
+                name: body[name] for name in ("messages", "tools", "tool_choice", "parallel_tool_calls")
+            }
+            request["chat_template_kwargs"] = {"now": created[stream]}
         elif path == CHAT:
             request["prompt"] = await tokenize(body["messages"], created[stream])
         else:

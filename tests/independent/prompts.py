@@ -17,6 +17,22 @@ ADJUSTMENTS = {
     "min_p": 0.05,
     "logit_bias": {"100": 4, "2000": -100},
 }
+SCHEMA = {
+    "type": "object",
+    "properties": {
+        "unit": {"enum": ["day", "week", "東京"]},
+        "count": {"type": "integer", "minimum": -5, "maximum": 1200},
+        "notes": {"type": "array", "items": {"type": "string", "maxLength": 12}, "maxItems": 3},
+    },
+    "required": ["unit", "count", "notes"],
+    "additionalProperties": False,
+}
+FORMAT = {"response_format": {"type": "json_schema", "json_schema": {"name": "report", "schema": SCHEMA}}}
+CALL = {
+    "tools": [{"type": "function", "function": {"name": "report", "parameters": SCHEMA, "strict": True}}],
+    "tool_choice": "required",
+    "parallel_tool_calls": False,
+}
 
 
 @dataclass
@@ -31,6 +47,7 @@ class Prompts:
     def __init__(self, rng: random.Random, longest_prompt: int, longest_answer: int, adjusts: bool):
         self.rng, self.longest_prompt, self.longest_answer = rng, longest_prompt, longest_answer
         self.adjusts = adjusts
+        self.constraints: tuple[dict, ...] = ()  # FORMAT, CALL or both. With any come more kinds of draws
         self.shared_ids = self.ids(longest_prompt)
         self.shared_text = self.text(150)
 
@@ -64,6 +81,8 @@ class Prompts:
                 body["logprobs"] = 2
         if path != RESPONSES and rng.random() < 0.3:
             body["stream_options"] = {"include_usage": True}
+        if self.constraints:
+            self._vary_draws(path, body, endless)
         text = rng.choice(["", self.shared_text]) + self.text(rng.randint(1, 12))
         if path == COMPLETIONS:
             body["prompt"] = text if rng.random() < 0.3 else self._token_prompt()
@@ -72,6 +91,22 @@ class Prompts:
         else:
             body["input"] = text
         return Request(path, body, limit, self.key() if rng.random() < 0.5 else None)
+
+    def _vary_draws(self, path: str, body: dict, endless: bool) -> None:
+        rng = self.rng
+        body |= {
+            "top_p": rng.choice([None, 0.01, 0.5, 0.999]),
+            "top_k": rng.choice([None, None, 1, 40, 3000]),
+        }
+        if path == COMPLETIONS:
+            body["logprobs"] = rng.choice([None, 0, 1, 20])
+        constraint = rng.choice(self.constraints)
+        if (
+            not endless
+            and rng.random() < 0.5
+            and path in ((CHAT,) if constraint is CALL else (CHAT, COMPLETIONS))
+        ):
+            body |= constraint | {"ignore_eos": False, "stop": None}
 
     def key(self) -> str:
         """An Idempotency-Key: any text, or a UUID of version 4 or 7. Some clients' clocks are a day slow."""

@@ -22,6 +22,7 @@ class Token:
     ids: list[int]
     text: str
     event: str
+    scores: tuple | None = None  # a completion's logprob and alternatives
 
 
 @dataclass
@@ -42,6 +43,7 @@ class Reading:
     prompts: set[tuple[int, int]] = field(
         default_factory=set
     )  # the prompt's stated length, and cached tokens
+    arguments: str = ""  # of a chat's tool call
     error: dict | None = None
     done: bool = False
     flaws: list[str] = field(default_factory=list)
@@ -144,14 +146,21 @@ def _take_event(reading: Reading, time: float, event: str) -> None:
         if reading.ending:
             reading.flaws.append(f"a token after the finish reason: {event}")
         ids = (choice or data)["token_ids"]
-        reading.tokens.append(Token(time, data["token_index"], ids, _text(choice or data), event))
+        scores = scores_in(choice["logprobs"])[0] if choice.get("logprobs") else None
+        reading.tokens.append(Token(time, data["token_index"], ids, _text(choice or data), event, scores))
+        for call in choice.get("delta", {}).get("tool_calls", []):
+            reading.arguments += call["function"].get("arguments", "")
     if choice.get("finish_reason"):
-        reading.ending, reading.finished = choice["finish_reason"], time
+        reading.ending, reading.finished = choice["finish_reason"].replace("tool_calls", "stop"), time
     _take_usage(reading, data.get("usage"))
     if data.get("usage") and reading.ending:
         reading.length = data["usage"]["completion_tokens"]
     if "response" in data:
         _take_response(reading, data["response"])
+
+
+def scores_in(logprobs: dict) -> list[tuple]:
+    return list(zip(logprobs["token_logprobs"], logprobs["top_logprobs"], strict=True))
 
 
 def _take_usage(reading: Reading, usage: dict | None) -> None:
@@ -164,7 +173,7 @@ def _text(holder: dict) -> str:
     if "text" in holder:
         return holder["text"]
     part = holder["message"] if "message" in holder else holder["delta"]
-    return part if isinstance(part, str) else part.get("content", "")
+    return part if isinstance(part, str) else part.get("content") or ""
 
 
 def _take_error(reading: Reading, error: dict) -> None:
@@ -206,7 +215,7 @@ def _take_reply(reading: Reading, reply: dict) -> None:
         _take_usage(reading, reply["usage"])
         choice = reply["choices"][0]
         reading.ending, reading.text, reading.ids = (
-            choice["finish_reason"],
+            choice["finish_reason"].replace("tool_calls", "stop"),
             _text(choice),
             choice["token_ids"],
         )

@@ -38,6 +38,15 @@ class Exchange:
         return bool(self.body and not self.body.get("stream"))
 
     @property
+    def flex(self) -> bool:
+        return bool(self.body) and self.body.get("service_tier") == "flex"
+
+    @property
+    def in_line(self) -> bool:
+        """Its key may have only a few streams, so it waits for as long as that key's line moves."""
+        return self.user == "payer-queued"
+
+    @property
     def awaited(self) -> bool:
         """Its client waits for as long as it takes."""
         return self.unstreamed or self.plain
@@ -60,6 +69,10 @@ class Period:
     settled                  no request is sent any more, and each group is asked for its usage
     revoking, demoting       a command that takes away the key `note`, or its role, has been begun
     revoked, demoted         that command has succeeded
+    lagging                  the links of the nodes in `note` were slow
+    must-reuse               the prompts of `streams` were computed before, and there was room to keep them
+    rows-kept                from an erasure to the last sight of its rows on the disk of `node`
+    starved                  flex or queued requests still waited, long after everybody else had left
     crashed                  `node` exited unasked
     """
 

@@ -30,8 +30,8 @@ class Recorder:
             async with asyncio.timeout(self.silence_s) as silence:
                 reader, writer = await asyncio.open_connection(address.hostname, address.port)
                 writer.write(self._request(exchange, address.netloc))
-                if exchange.unstreamed:
-                    silence.reschedule(None)  # Faults.expect_answers sets its limit
+                if exchange.unstreamed or exchange.in_line or (exchange.flex and not resumes):
+                    silence.reschedule(None)  # Faults.expect_answers or the trial's end sets its limit
                     await self._read_head(exchange, reader)
                 elif exchange.body and not resumes:
                     await self._read_head_after_queueing(exchange, reader, silence)
@@ -41,7 +41,7 @@ class Recorder:
                     exchange.reply = (
                         await reader.readexactly(int(exchange.headers["content-length"]))
                     ).decode()
-                elif not await self._read_events(exchange, reader, stay, silence):
+                elif not stay("") or not await self._read_events(exchange, reader, stay, silence):
                     return exchange
                 exchange_outcome = "whole"
         except TimeoutError:

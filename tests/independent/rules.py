@@ -5,11 +5,15 @@ import re
 from collections import defaultdict
 from itertools import pairwise
 
+import jsonschema
+
+from .cache_rules import reused, wiped
 from .follow_up_rules import follow_ups
 from .history import ARRIVAL_S, STATUS_OF_CODE, History, reach
 from .key_rules import limits, revoked
-from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress
-from .record import Record
+from .prompts import SCHEMA
+from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, scores_in
+from .record import Exchange, Record
 from .usage_rules import cached, usage
 
 
@@ -46,11 +50,17 @@ def order(history: History):
 
 
 def reference(history: History):
-    """Tokens, text, length and finish reason are the reference's."""
+    """Tokens, logprobs, text, length and finish reason are the reference's."""
     for stream, answer in history.record.answers.items():
         ids, readings = answer["token_ids"], history.streams[stream]
         whole = {"ending": answer["finish_reason"], "length": len(ids), "text": answer["text"], "ids": ids}
+        calls = "tools" in (readings[0].exchange.body or {})  # the reference gives those as they were written
+        if calls:
+            del whole["text"]
+        scores = answer.get("logprobs") and scores_in(answer["logprobs"])
         for r in readings:
+            if scores and (off := [t for t in r.tokens if [t.scores] != scores[t.index : t.index + 1]]):
+                yield f"{r}: token {off[0].index} scores {off[0].scores}, not {scores[off[0].index :][:1]}"
             if r.exchange.returned not in (None, answer["text"]):
                 yield f"{r}: the SDK returned {r.exchange.returned!r}, not {answer['text']!r}"
             wrong = next((t for t in r.tokens if t.ids != ids[t.index : t.index + 1]), None)
@@ -62,8 +72,22 @@ def reference(history: History):
         pieces = {token.index: token.text for r in readings for token in r.tokens}
         known = next(index for index in range(len(pieces) + 1) if index not in pieces)
         text = "".join(pieces[index] for index in range(known))
-        if not answer["text"].startswith(text) or (known == len(ids) and text != answer["text"]):
+        differs = not answer["text"].startswith(text) or (known == len(ids) and text != answer["text"])
+        if differs and not calls:
             yield f"{stream}: the text is {text!r}, not {answer['text']!r}"
+
+
+def valid(history: History):
+    """An answer with a schema, or a forced call's arguments, are valid if the answer ends by itself."""
+    for readings in history.streams.values():
+        body = readings[0].exchange.body or {}
+        for r in readings if "tools" in body or "response_format" in body else []:
+            if r.ending == "stop" and r.tokens and r.first == 0:
+                text = r.arguments if "tools" in body else "".join(token.text for token in r.tokens)
+                try:
+                    jsonschema.validate(json.loads(text), SCHEMA)
+                except (ValueError, jsonschema.ValidationError):
+                    yield f"{r}: {text!r} does not fit its schema"
 
 
 def _extends(later, earlier) -> bool:
@@ -309,8 +333,9 @@ def never_silent(history: History):
         )
         further = [time for time, event in e.events if _is_further(record, r, time, event)]
         allowed = record.settings | {"patience_s": record.settings["stall_timeout_s"] + record.patience_s}
+        yields = history.streams[r.stream][0].exchange.flex
         for setting, times in (
-            ("patience_s", [*waiting_since, *data, e.closed]),
+            ("patience_s", [] if yields else [*waiting_since, *data, e.closed]),
             ("stall_timeout_s", [*waiting_since, *further, e.closed]),
             ("keep_alive_s", [e.answered, *(time for time, _ in e.events), e.closed]),
         ):
@@ -318,6 +343,21 @@ def never_silent(history: History):
             for start, end in pairwise(times):
                 if end - start > limit and _watched_s(record, e.node, start, end) > limit:
                     yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
+
+
+def queues(history: History):
+    """Unless it is flex, a request leaves its key's line once that has stood still for queue_timeout_s."""
+    record = history.record
+    line = [r for r in history.readings if r.exchange.in_line]
+    # A client sees a turn only when that request leaves the coordinator's own queue, as late again.
+    limit = 2 * record.settings["queue_timeout_s"] + record.slack_s
+    moves = sorted(r.exchange.answered for r in line if r.exchange.status in (200, 503))
+    for r in line:
+        e = r.exchange
+        until = e.answered or e.closed
+        for start, end in pairwise([e.sent, *(time for time in moves if e.sent < time < until), until]):
+            if not e.flex and end - start > limit and _watched_s(record, e.node, start, end) > limit:
+                yield f"{r}: waited on, though its line had not moved for {end - start:.1f} s"
 
 
 def progress(history: History):
@@ -336,6 +376,8 @@ def progress(history: History):
                 yield f"{stream} did not move {where}"
     for period in history.record.periods_of("unhealed"):
         yield f"the cluster did not become whole after {period.note}"
+    for period in history.record.periods_of("starved"):
+        yield f"requests still waited in an idle cluster at {period.start:.3f}"
 
 
 def undisturbed(history: History):
@@ -345,10 +387,17 @@ def undisturbed(history: History):
             if r.error and not r.ending and period.covers(r.exchange.closed):
                 spared = period.kind == "tolerated" or (r.cancels and period.covers(r.exchange.sent))
                 excused = history.sent_away(r) or history.struck(r.exchange, "draining")
+                excused |= r.exchange.in_line and r.error["code"] == "too_many_streams"
                 if spared and r.error["resumable"] and not excused:
                     yield f"{r}: {r.error} in {period.note}"
     for period in history.record.periods_of("undrained"):
         yield f"{period.node} would not drain from a whole cluster: {period.note}"
+
+
+def _queued_through_an_outage(record: Record, e: Exchange) -> bool:
+    mild = {p.start for p in record.periods_of("unnoticed")}
+    faults = record.periods_of("fault") if e.in_line else []
+    return any(p.start not in mild and p.overlap(e.sent, e.answered) for p in faults)
 
 
 def unnoticed(history: History):
@@ -360,7 +409,8 @@ def unnoticed(history: History):
         for r in history.readings + erasures:
             e = r.exchange
             failed = e.status == 503 or (r.error and r.error["resumable"] and e.status == 200)
-            if failed and e.node not in struck and period.covers(e.closed):
+            spared = failed and e.node not in struck and period.covers(e.closed)
+            if spared and not _queued_through_an_outage(history.record, e):
                 yield f"{r}: {r.error} {e.closed - period.start:.1f} s into {period.note}"
 
 
@@ -401,6 +451,7 @@ def no_crash(history: History):
 RULES = (
     order,
     reference,
+    valid,
     replay,
     saved,
     one_ending,
@@ -412,6 +463,7 @@ RULES = (
     experts,
     majority,
     never_silent,
+    queues,
     progress,
     undisturbed,
     unnoticed,
@@ -420,6 +472,8 @@ RULES = (
     no_crash,
     usage,
     cached,
+    reused,
+    wiped,
     follow_ups,
     revoked,
     limits,

@@ -5,6 +5,7 @@ import pytest
 from .record import Exchange, Period, Record
 from .rules import RULES, History, violations
 from .stories import IDS, chunk, data, exchange
+from .test_cache_rules import CASES
 from .test_tenant_rules import DOCTORINGS as TENANTS_DOCTORINGS
 
 TIMED_KEY = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
@@ -19,7 +20,7 @@ class Story:
         self.post = exchange("POST", "/v1/completions", 1, whole, body={"seed": 1}, idempotency_key="k")
         self.resume = exchange("GET", "/v1/streams/0000s?from=2", 10, whole[2:])
         self.record = Record(
-            {"stall_timeout_s": 3, "keep_alive_s": 1, "deadline_s": 60},
+            {"stall_timeout_s": 3, "keep_alive_s": 1, "deadline_s": 60, "queue_timeout_s": 10},
             slack_s=0.5,
             patience_s=2,
             exchanges=[self.post, self.resume],
@@ -188,6 +189,7 @@ DOCTORINGS = [
     ("progress", "no new request", lambda s: s.during("must-serve", 9, 11)),
     ("progress", "did not move", lambda s: s.during("must-serve", 3, 4, streams=["0000s"])),
     ("progress", "become whole", lambda s: s.during("unhealed", 20)),
+    ("progress", "still waited", lambda s: s.during("starved", 20)),
     ("undisturbed", "stalled", error_in_a_tolerated_fault),
     ("undisturbed", "would not drain", lambda s: s.during("undrained", 20, node="w0")),
     ("refusals", "Retry-After", lambda s: s.refuse(503)),
@@ -211,4 +213,4 @@ def test_a_doctored_record_fails(rule, words, doctor):
 
 
 def test_every_rule_has_a_doctored_record():
-    assert {rule for rule, _, _ in DOCTORINGS + TENANTS_DOCTORINGS} == {rule.__name__ for rule in RULES}
+    assert {rule for rule, *_ in DOCTORINGS + TENANTS_DOCTORINGS + CASES} == {rule.__name__ for rule in RULES}

@@ -58,3 +58,11 @@ def test_a_chat_has_the_date_of_its_created(tmp_path):
     record = trial.run(PROGRAM, tmp_path, seed=1)
     assert_no_violation(record, tmp_path)
     assert record.answers
+
+
+def test_shared_rows_stay_right_and_private_and_leave_with_their_streams(tmp_path):
+    faults = ("erased_rows", "damaged_checkpoints", "hung_disks", "succession")
+    record = replace(SHORT, users=1, talkers=3, waiters=2, faults=faults).run(PROGRAM, tmp_path, seed=1)
+    assert_no_violation(record, tmp_path)
+    assert record.periods_of("rows-kept")
+    assert any(cached for r in History(record).readings if r.exchange.user for _, cached in r.prompts)

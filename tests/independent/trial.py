@@ -11,11 +11,14 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from .cache_faults import CacheFaults
+from .dialogues import Dialogues
 from .faults import FAULTS, Faults
 from .links import Links
 from .nodes import running_cluster, until
 from .oracle import reference_answers, reference_requests
-from .prompts import Prompts, Request
+from .place_faults import PlaceFaults
+from .prompts import CALL, Prompts, Request
 from .reading import read_choices
 from .record import Period, Record
 from .recorder import Recorder
@@ -27,6 +30,11 @@ DATED_TEMPLATE = (
     "{{ now if now is defined else strftime_now('%s') }};"
     "{% for m in messages %}{{ m.role }}:{{ m.content }};{% endfor %}assistant:"
 )
+TOOLS_TEMPLATE = '{% if tools %}{{ tools | tojson }}<tool_call>"arguments"</tool_call>{% endif %}'
+
+
+class AllFaults(CacheFaults, PlaceFaults):
+    pass
 
 
 @dataclass(frozen=True)
@@ -44,7 +52,13 @@ class Trial:
     tenants: bool = False  # whether those of tenants.py are at work too
     retention_s: float | None = None  # only for tenants, since the other users expect nothing to expire
     dated: bool = False  # whether the model is an imported one whose chats tell the second
-    shape: dict | None = None  # changes to the config.json of `tiny`, which is then the model
+    shape: dict | None = None  # changes to the config.json of `base`, which is then the model
+    base: str = "--preset tiny"
+    talkers: int = 0  # users of dialogues.py who share prefixes
+    waiters: int = 0  # and those who wait, as flex or for their key's turn
+    constraints: tuple[dict, ...] = ()  # see prompts.py. Calls need the `dated` model
+    instruction_sets: tuple[str, ...] = ()  # dealt out to the nodes, for when they restart
+    carries_workers: bool = False  # whether workers' links can be cut and slowed too
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
     referee: Path | None = None  # a release that only gives the reference's answers
 
@@ -81,27 +95,41 @@ class Trial:
             urls = {node.name: node.url for node in cluster.entrances + cluster.gateways}
             rng = random.Random(f"users {seed}")
             prompts = Prompts(rng, self.longest_prompt, self.longest_answer, adjusts=not self.earlier)
+            prompts.constraints = self.constraints
             users = Users(cluster, Recorder(record, urls, cluster.key, cluster.strangers_key), prompts, rng)
-            faults = Faults(users, random.Random(f"faults {seed}"), self.patience_s)
+            faults = AllFaults(users, random.Random(f"faults {seed}"), self.patience_s)
             cleanup.callback(asyncio.create_task(self._note_own_stalls(record)).cancel)
             record.groups = cluster.groups
             tenants = Tenants(users, folder / "cluster", random.Random(f"tenants {seed}"))
             habits = tenants.move_in() if self.tenants else []
+            dialogues = Dialogues(users, folder / "cluster", random.Random(f"dialogues {seed}"))
+            talks = dialogues.move_in(self.talkers, self.waiters)
+            for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):
+                node.environment["MOEHUB_ISA"] = name
             if cluster.gateways:
                 await faults.strike(cluster.processes, "dead")
-                Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute()
+                carried = list(cluster.nodes.values()) if self.carries_workers else cluster.entrances
+                Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute(carried)
                 await faults.heal()
+            if "erased_rows" in self.faults:
+                await faults.plant_documents(2 if seconds else 1)
             async with asyncio.TaskGroup() as group:
                 load = [group.create_task(users.live(modern=not self.earlier)) for _ in range(self.users)]
                 load += [group.create_task(users.use_sdk()) for _ in range(self.sdk_users)]
                 lodgers = [group.create_task(tenants.live(habit)) for habit in habits]
+                talkers = [group.create_task(dialogues.live(habit)) for habit in talks]
                 await self._inflict(faults, random.Random(seed), seconds)
-                tenants.leaving = True
+                tenants.leaving = dialogues.leaving = True
                 await until(lambda: all(task.done() for task in lodgers), self.patience_s)
                 await faults.expect_answers(sent_before=time.monotonic())
                 for task in load + lodgers:
                     task.cancel()
+                if not await until(lambda: all(task.done() for task in talkers), 2 * self.patience_s):
+                    record.periods.append(Period("starved", time.monotonic()))
+                for task in talkers:
+                    task.cancel()
             await self._read_everything(users, faults)
+            await faults.await_wipes()
             if not self.earlier:  # whose counts were not exact
                 with faults.period("settled"):
                     async with faults.patiently():
@@ -126,19 +154,21 @@ class Trial:
                 record.periods.append(Period("blind", due, time.monotonic()))
 
     def _make_model(self, program: Path, folder: Path) -> Path:
-        command = [program, "synth", "--preset", "tiny", "--no-weights", "--out", folder]
+        command = [program, "synth", *self.base.split(), "--no-weights", "--out", folder]
         subprocess.run(command, check=True, capture_output=True)
-        config = folder / "config.json"
-        config.write_text(json.dumps(json.loads(config.read_text()) | self.shape))
+        version = {name: value for name, value in self.shape.items() if name == "arithmetic_version"}
+        for file, changes in ((folder / "config.json", self.shape), (folder / "manifest.json", version)):
+            file.write_text(json.dumps(json.loads(file.read_text()) | changes))
         return folder
 
-    @staticmethod
-    def _import_dated_model(program: Path, folder: Path) -> Path:
+    def _import_dated_model(self, program: Path, folder: Path) -> Path:
         write = runpy.run_path(Path(__file__).parents[1] / "trained/random_checkpoints.py")[
             "write_checkpoint"
         ]
         checkpoint = write(folder / "checkpoint", "granitemoe")
-        (checkpoint / "chat_template.jinja").write_text(DATED_TEMPLATE)
+        (checkpoint / "chat_template.jinja").write_text(
+            TOOLS_TEMPLATE * (CALL in self.constraints) + DATED_TEMPLATE
+        )
         subprocess.run(
             [program, "import", checkpoint, "--out", folder / "model"], check=True, capture_output=True
         )

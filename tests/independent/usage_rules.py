@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 from math import inf
 
+from .dialogues import TEAMS
 from .history import History
 from .reading import Reading
 from .record import Exchange
@@ -136,12 +137,16 @@ def _shared(prompt: list[int], earlier: dict) -> int:
     return common + earlier["max_tokens"] if common == len(earlier["prompt"]) else common
 
 
+def _scope(e: Exchange) -> tuple:
+    return ("team", TEAMS[e.user]) if e.user in TEAMS else e.user, e.body.get("cache_salt")
+
+
 def cached(history: History):
-    """A stream has one prompt's length and one `cached_tokens`, which only its own key and salt supply."""
+    """A stream has one prompt's length and `cached_tokens`, which only its key or team and salt supply."""
     posts = defaultdict(list)
     for e in history.record.exchanges:
         if e.body and isinstance(e.body.get("prompt"), list):
-            posts[e.user, e.body.get("cache_salt"), e.body["prompt"][0]].append(e)
+            posts[_scope(e), e.body["prompt"][0]].append(e)
     for stream, readings in history.streams.items():
         stated = {prompt for r in readings for prompt in r.prompts}
         if len(stated) > 1:
@@ -151,7 +156,7 @@ def cached(history: History):
                 yield f"{stream} cannot have had {count} of {length} tokens cached"
             post = readings[0].exchange
             if count and isinstance(prompt := post.body.get("prompt"), list):
-                alike = posts[post.user, post.body.get("cache_salt"), prompt[0]]
+                alike = posts[_scope(post), prompt[0]]
                 told = min(r.exchange.closed for r in readings if r.prompts)
                 held = [_shared(prompt, e.body) for e in alike if e is not post and e.sent < told]
                 if count > max(held, default=0):

@@ -1,0 +1,134 @@
+"""Faults that aim at the rows which workers keep."""
+
+import asyncio
+import contextlib
+import fcntl
+import signal
+import time
+from pathlib import Path
+
+from .damage import files_in
+from .faults import Faults
+from .nodes import Node
+from .prompts import COMPLETIONS, Request
+from .record import Period
+from .users import Stream
+
+CACHE_FAULTS = (
+    "one_worker",
+    "two_holders",
+    "succession",
+    "stutter",
+    "storm",
+    "lost_caches",
+    "damaged_checkpoints",
+    "rotting_blocks",
+    "hung_disks",
+    "empty_worker_disks",
+    "erased_rows",
+    "one_coordinator",
+)
+ERASURE_LIMIT_S = 300
+MARK_BYTES = 64  # several rows, since one row of the first layer depends on its token alone
+
+
+class CacheFaults(Faults):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.documents: list[tuple[Stream, set[bytes]]] = []  # each with pieces of its rows
+        self.erased: list[tuple[float, set[bytes]]] = []
+
+    @staticmethod
+    def blocks_of(workers: list[Node]) -> list[Path]:
+        return [path for node in workers for path in files_in(node.data_dir / "checkpoints")]
+
+    def on_disks(self, workers: list[Node]) -> bytes:
+        contents = []
+        for path in self.blocks_of(workers):
+            with contextlib.suppress(FileNotFoundError):
+                contents.append(path.read_bytes())
+        return b"".join(contents)
+
+    async def ask_about(self, prompt: list[int]) -> Stream:
+        body = {"prompt": prompt, "max_tokens": 2, "seed": 1, "logprobs": 1, "return_token_ids": True}
+        return (await self.users.post(Request(COMPLETIONS, body, 2, self.users.prompts.key())))[0]
+
+    async def plant_documents(self, count: int) -> None:
+        """In an idle cluster, whatever is new on the disks is the latest prompt's. That needs no format."""
+        for _ in range(count):
+            before, marks = self.on_disks(self.cluster.workers), set()
+            stream = await self.ask_about(self.users.prompts.ids(520))
+            async with asyncio.timeout(self.patience_s):
+                while not marks:
+                    await asyncio.sleep(1)
+                    after = self.on_disks(self.cluster.workers)
+                    pieces = (
+                        after[at : at + MARK_BYTES] for at in range(0, len(after), len(after) // 200 + 1)
+                    )
+                    marks = {p for p in pieces if len(set(p)) > MARK_BYTES * 0.6 and p not in before}
+            self.documents.append((stream, marks))
+
+    async def erased_rows(self) -> None:
+        """A coordinator and some workers miss an erasure. await_wipes() looks for its rows."""
+        if not self.documents:
+            return
+        stream, marks = self.documents.pop(self.rng.randrange(len(self.documents)))
+        async with asyncio.timeout(2 * self.patience_s):
+            follower = await self.ask_about(stream.request.body["prompt"] + [5])
+            await self.strike(self.some_coordinators(majority=False))
+            await self.strike(self.rng.sample(self.cluster.workers, self.rng.randint(0, 4)))
+            await self.users.erase(stream)
+            await self.users.erase(follower)
+        self.erased.append((time.monotonic(), marks))
+
+    async def await_wipes(self) -> None:
+        for erased_at, marks in self.erased:
+            for node in self.cluster.workers:
+                period = Period("rows-kept", erased_at, erased_at, node.name)
+                self.record.periods.append(period)
+                while period.end - erased_at <= ERASURE_LIMIT_S:
+                    looked_at, contents = time.monotonic(), self.on_disks([node])
+                    if not any(mark in contents for mark in marks):
+                        break
+                    period.end = looked_at
+                    await asyncio.sleep(1)
+
+    async def remembered_prefix(self) -> None:
+        """For clusters with room to spare: a finished turn's rows outlast every worker's process."""
+        prompt = self.users.prompts.ids(520)
+        async with asyncio.timeout(2 * self.patience_s):
+            await self.ask_about(prompt)
+            await asyncio.sleep(2)
+            await self.strike(self.cluster.workers, "dead")
+            await self.heal()
+            await asyncio.sleep(2)
+            with self.period("must-reuse") as period:
+                period.streams = [(await self.ask_about([*prompt, 5])).id]
+
+    async def rotting_blocks(self) -> None:
+        """Files go bad under running workers, and may get another worker's contents."""
+        with self.period("tolerated"):
+            for _ in range(10):
+                node = self.rng.choice(self.cluster.workers)
+                if files := self.blocks_of([node]):
+                    self.harm(node, self.rng.choice(files), self.blocks_of(self.cluster.workers))
+                await asyncio.sleep(0.2)
+
+    async def hung_disks(self) -> None:
+        """While this process has a lease on a file, a worker's open() of it waits."""
+        signal.signal(signal.SIGIO, signal.SIG_IGN)
+        with contextlib.ExitStack() as leases:
+            for path in self.blocks_of(self.cluster.workers):
+                with contextlib.suppress(FileNotFoundError, BlockingIOError):  # or it is open just now
+                    fcntl.fcntl(leases.enter_context(path.open("rb")), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            with self.period("tolerated"):
+                await asyncio.sleep(self.rng.uniform(1, 5))
+                await self.expect_service()
+            if self.rng.random() < 0.5:
+                await self.strike(self.cluster.workers, "dead")
+                await self.heal()
+
+    async def empty_worker_disks(self) -> None:
+        await self.strike(self.cluster.workers, "dead")
+        for path in self.blocks_of([node for node in self.cluster.workers if self.rng.random() < 0.6]):
+            path.unlink()
