@@ -8,8 +8,8 @@ namespace moehub {
 namespace {
 
 constexpr size_t kMostSpareBatches = 32;
-// So that no piece waits for ever.
-constexpr uint32_t kMostTimesPassed = 4;
+// So that no piece waits for ever. One late in a long prompt costs as much as twenty early ones.
+constexpr uint32_t kMostTimesPassed = 32;
 
 // Closes the gaps in the steps and their rows.
 void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_rows_only, size_t row_bytes) {
