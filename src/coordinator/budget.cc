@@ -7,10 +7,12 @@ namespace moehub {
 namespace {
 
 constexpr float kPeriodUs = kSchedulingPeriod;
-// Steps must end well before the next beat of the kept pace, or the slower ones would miss it.
-constexpr float kTargetOfBeat = 0.7;
+// Steps must end well before the clock's next turn, or the slower ones would miss it.
+constexpr float kTargetOfPeriod = 0.8;
+// With no clock nothing is in hand for a late step, and the p99 gap is about 1.8 times the mean.
+constexpr float kUnclockedTargetOfBeat = 0.65;
 // The clock is a little quick, so that late steps and smoothing leave the pace kept.
-constexpr float kClockOfBeat = 0.875;
+constexpr float kClockOfBeat = 0.85;
 // Where steps miss that target by themselves, prompts and flex work may still lengthen them so much.
 constexpr float kPromptsStretch = 0.4;
 constexpr float kFlexStretch = 0.125;
@@ -23,10 +25,15 @@ constexpr float kClockGain = 0.15;
 constexpr float kFlexGain = 0.1;
 
 // A piece is away for longer than a step, and an answer is often twice as long as its prompt.
-constexpr float kRowsPerFlexStream = 1.5;
+constexpr float kRowsPerFlexStream = 2;
 // What a stream costs shows only after its prompt, so only so many more are let in than are decoding.
 constexpr float kLeastNewcomers = 16;
 constexpr uint32_t kFlexNewcomers = 32;
+
+// Percentages of a busy runner's time. More prompts than the last are a backlog.
+constexpr float kBacklogShare = 66;
+constexpr float kMostShare = 90;
+constexpr float kUsualPrompts = 8;
 
 MemberLoad sum_of(std::span<const MemberLoad> members) {
   MemberLoad group;
@@ -47,9 +54,12 @@ uint32_t whole(float count) { return count >= 1 ? static_cast<uint32_t>(std::min
 float beat_us(const Settings& settings) { return static_cast<float>(kSecond) / settings.kept_tokens_per_s; }
 
 // A step that is mostly wire says nothing about how full the workers are.
-float pace_target_us(const Settings& settings, const HubLoad& load) {
-  return std::max(kTargetOfBeat * beat_us(settings), 1.5F * load.wire_us);
+float target_us(const Settings& settings, const HubLoad& load, float period_us) {
+  return std::max(
+      {kUnclockedTargetOfBeat * beat_us(settings), kTargetOfPeriod * period_us, 1.5F * load.wire_us});
 }
+
+float longest_period_us(const Settings& settings) { return kClockOfBeat * beat_us(settings); }
 
 // 1 up to `planned_streams`, which are owed their prompts at any pace, and 0 from a quarter more.
 float owed_part(const Settings& settings, const HubLoad& load) {
@@ -57,9 +67,9 @@ float owed_part(const Settings& settings, const HubLoad& load) {
 }
 
 // Above 0 while steps have time to spare.
-float slack_of(const Policy& policy, const BareStep& bare, const HubLoad& load, float stretch) {
-  const float target = std::max(pace_target_us(policy.settings, load),
-                                bare.step_us * (1 + stretch) * owed_part(policy.settings, load));
+float slack_of(const Policy& policy, const Budget& budget, const HubLoad& load, float stretch) {
+  const float target = std::max(target_us(policy.settings, load, budget.period_us),
+                                budget.bare.step_us * (1 + stretch) * owed_part(policy.settings, load));
   return std::max(1 - load.step_us / target, -1.0F);
 }
 
@@ -68,10 +78,13 @@ uint32_t peoples_prompts(const HubLoad& load) {
 }
 
 // Where steps alone about miss the target, many prompts get up to half of the time.
-float slack_for_prompts(const Policy& policy, const BareStep& bare, const HubLoad& load) {
-  const float missed = std::clamp(4 * bare.step_us / pace_target_us(policy.settings, load) - 3, 0.0F, 1.0F);
+float slack_for_prompts(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  const float missed = std::clamp(
+      4 * budget.bare.step_us / target_us(policy.settings, load, longest_period_us(policy.settings)) - 3,
+      0.0F, 1.0F);
   const float prompts = peoples_prompts(load);
-  return slack_of(policy, bare, load, std::min(kPromptsStretch + 2 * missed * prompts / load.decoding, 1.0F));
+  return slack_of(policy, budget, load,
+                  std::min(kPromptsStretch + 2 * missed * prompts / load.decoding, 1.0F));
 }
 
 // Slow steps bring news less often than once a period.
@@ -106,15 +119,16 @@ BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoa
   if (bare.resting_us >= longest_rest) return {.step_us = bare.step_us, .decoding = load.decoding};
   const bool load_differs = 4 * std::abs(1.0F * load.decoding - bare.decoding) > bare.decoding;
   const bool is_outdated = bare.decoding == 0 || bare.age_us > (load_differs ? 1 : 8) * longest_rest;
-  const bool matters = (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
-                       budget.usual_step_us > kAdmissionMargin * pace_target_us(policy.settings, load);
+  const bool matters =
+      (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
+      budget.usual_step_us > kAdmissionMargin * target_us(policy.settings, load, budget.period_us);
   if (bare.resting_us > 0 || (is_outdated && matters)) bare.resting_us += kPeriodUs;
   return bare;
 }
 
 float next_flex_streams(const Policy& policy, const Budget& budget, const MemberLoad& group) {
   const HubLoad& load = group.hubs;
-  float slack = slack_of(policy, budget.bare, load, kFlexStretch);
+  float slack = slack_of(policy, budget, load, kFlexStretch);
   // Time that a clock takes from people is not spare.
   if (budget.period_us > 0) slack = -1;
   if (budget.bare.resting_us > 0) slack = std::min(slack, 0.0F);
@@ -129,7 +143,7 @@ float next_flex_streams(const Policy& policy, const Budget& budget, const Member
 
 float next_prompt_rows(const Policy& policy, const Budget& budget, const HubLoad& load) {
   if (load.decoding == 0 || policy.prompts.ride_along) return kUnlimitedRows;
-  float slack = slack_for_prompts(policy, budget.bare, load);
+  float slack = slack_for_prompts(policy, budget, load);
   // That much would be spare without flex streams, which are giving way.
   slack += (1 - slack) * load.flex_decoding / (load.flex_decoding + load.decoding);
   const float used = peoples_rows(load);
@@ -144,22 +158,23 @@ float next_prompt_rows(const Policy& policy, const Budget& budget, const HubLoad
 float next_period_us(const Policy& policy, const Budget& budget, const HubLoad& load) {
   const float beat = beat_us(policy.settings);
   if (load.decoding == 0 || budget.usual_step_us > 2 * beat) return 0;
-  const float slack = slack_for_prompts(policy, budget.bare, load);
+  const float slack = slack_for_prompts(policy, budget, load);
   const bool prompts_wait = load.prompts[kShortPrompts].is_held;
   const bool is_crowd =
       load.decoding > policy.settings.planned_streams && !load.prompts[kLongPrompts].is_held;
   if (slack < 0 && load.flex_decoding == 0 && (prompts_wait || is_crowd))
-    return std::min(kClockOfBeat * beat,
+    return std::min(longest_period_us(policy.settings),
                     std::max<float>(budget.period_us, load.step_us) * (1 - kClockGain * slack));
   if (prompts_wait) return budget.period_us;
   const float period = budget.period_us * (1 - kClockGain * std::max(slack, is_crowd ? 0.0F : 0.1F));
-  return period < std::min(budget.usual_step_us, kTargetOfBeat * beat) ? 0 : period;
+  return period < std::min(budget.usual_step_us, kUnclockedTargetOfBeat * beat) ? 0 : period;
 }
 
 uint32_t next_streams(const Policy& policy, const Budget& budget, const HubLoad& load) {
   if (load.step_us == 0) return 0;
   const float at_pace = (load.decoding + load.flex_decoding) * kAdmissionMargin *
-                        pace_target_us(policy.settings, load) / budget.usual_step_us;
+                        target_us(policy.settings, load, longest_period_us(policy.settings)) /
+                        budget.usual_step_us;
   const float newcomers = kLeastNewcomers + std::min(budget.prompts_done, 32 + load.decoding / 32.0F);
   // Long prompts would keep the newcomers' places for long, and short ones out.
   return whole(std::min(at_pace, load.decoding + newcomers)) +
@@ -206,7 +221,7 @@ std::array<float, kPromptKinds> rows_of(const Policy& policy, const Budget& budg
       std::max({budget.prompt_rows - load.prompts[kShortPrompts].rows_away, budget.prompt_rows / 4, least});
   // Where the pace is out of reach anyway, a lone prompt is not slowed for it.
   const bool is_slow =
-      std::max(budget.usual_step_us, budget.bare.step_us / kTargetOfBeat) > beat_us(policy.settings);
+      std::max(budget.usual_step_us, budget.bare.step_us * (1 + kPromptsStretch)) > beat_us(policy.settings);
   std::array rows{std::max<float>(budget.prompt_rows, is_slow ? policy.prompts.window_rows : 0), for_long,
                   flex_rows};
   for (size_t kind = 0; kind < kPromptKinds; ++kind) {
@@ -216,12 +231,13 @@ std::array<float, kPromptKinds> rows_of(const Policy& policy, const Budget& budg
   return rows;
 }
 
-// A prompt need not spare the flex steps on its runner.
-uint8_t prompt_share_of(const Policy& policy, const HubLoad& load) {
-  constexpr uint32_t kMostShare = 80;
-  if (load.flex_decoding == 0 || (policy.prompts.ride_along && load.decoding > 0)) return kUsualPromptShare;
-  return kUsualPromptShare + uint64_t{kMostShare - kUsualPromptShare} * load.flex_decoding /
-                                 (uint64_t{load.flex_decoding} + load.decoding);
+// A backlog gets more while streams have the time, and no prompt need spare the flex steps on its runner.
+uint8_t prompt_share_of(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  if (policy.prompts.ride_along && load.decoding > 0) return kUsualPromptShare;
+  const bool has_backlog = load.prompts[kLongPrompts].streams > 0 || peoples_prompts(load) > kUsualPrompts;
+  const bool has_time = budget.usual_step_us * policy.settings.kept_tokens_per_s < kSecond;
+  const float flex_part = load.flex_decoding / std::max(1.0F, 1.0F * load.flex_decoding + load.decoding);
+  return whole(std::lerp(has_backlog && has_time ? kBacklogShare : kUsualPromptShare, kMostShare, flex_part));
 }
 
 }  // namespace
@@ -300,7 +316,7 @@ BudgetShare share_of(const Policy& policy, const Budget& budget, std::span<const
   for (size_t hub = 0; hub < hubs.size(); ++hub) {
     share.hubs.push_back({whole(budget.period_us), part_of(flex_decoding, hubs, hub, answers),
                           rows_of(policy, budget, group.hubs, flex_rows),
-                          prompt_share_of(policy, group.hubs)});
+                          prompt_share_of(policy, budget, group.hubs)});
   }
   return share;
 }
