@@ -105,6 +105,16 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
   return client;
 }
 
+Result<Target> ClusterClient::target() const {
+  Target target = credentials_;
+  for (const std::string& url : urls_) {
+    const Result<ApiEndpoint> endpoint = resolve_endpoint(url);
+    if (!endpoint) return tl::unexpected(endpoint.error());
+    target.endpoints.push_back(*endpoint);
+  }
+  return target;
+}
+
 Result<json> ClusterClient::fetch(const std::string& url, const std::string& path, ClientMethod method,
                                   Micros timeout, std::string_view body) const {
   return resolve_endpoint(url).and_then([&](const ApiEndpoint& endpoint) {

@@ -27,6 +27,8 @@ class ClusterClient {
  public:
   static Result<ClusterClient> connect(const ClusterAddress& address);
 
+  // Every address, for a client of its own.
+  Result<Target> target() const;
   // From the first coordinator that serves, or else the one that sees the most nodes.
   Result<nlohmann::json> status() const;
   // Nothing, or why the node is not up. A coordinator must also have merged from every peer, and answer

@@ -1,0 +1,145 @@
+#include "admin/batch_run.h"
+
+#include <unistd.h>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "admin/batch_files.h"
+#include "base/files.h"
+#include "load/http_client.h"
+#include "load/run_clock.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kLookPeriod = 100 * kMillisecond;
+constexpr Micros kRetryPause = kSecond;
+// A connection may be dead unnoticed, and a new one joins the same stream.
+constexpr Micros kLongestSilence = 1800 * kSecond;
+constexpr uint32_t kMostStreamsOfARequest = 10;
+
+enum class Next : uint8_t { kRecord, kAskAgain, kBeginAnotherStream, kStop };
+
+Next next_after(unsigned status, const std::string& body) {
+  if (status == 200) return Next::kRecord;
+  nlohmann::json reply = nlohmann::json::parse(body, nullptr, false);
+  const nlohmann::json code =
+      reply.is_object() && reply["error"].is_object() ? reply["error"]["code"] : nullptr;
+  if (code == "stream_not_found" || code == "deadline_exceeded" || code == "wrong_model" ||
+      code == "diverged")
+    return Next::kBeginAnotherStream;
+  if (status == 408 || status == 429 || status >= 500) return Next::kAskAgain;
+  return status == 401 || status == 403 || code.is_null() ? Next::kStop : Next::kRecord;
+}
+
+class BatchRun {
+ public:
+  BatchRun(const Target& target, const BatchOptions& options, std::vector<BatchRequest> requests,
+           BatchOutput output)
+      : options_(options), requests_(std::move(requests)), output_(std::move(output)), loop_(target) {
+    for (const BatchRequest& request : requests_) count(output_.status_of(request));
+  }
+
+  Result<> run() {
+    for (size_t client = 0; client < std::min<size_t>(options_.streams, requests_.size() - done_); ++client)
+      loop_.spawn(be_client(client));
+    loop_.spawn(watch());
+    loop_.run();
+    stop_unless(output_.sync());
+    show_progress("\n");
+    if (!outcome_ || refused_ == 0) return outcome_;
+    return fail(fmt::format("{} of the requests were refused; their lines in {} say why", refused_,
+                            options_.output.string()));
+  }
+
+ private:
+  asio::awaitable<void> be_client(size_t client) {
+    ClientConnection connection(loop_);
+    while (outcome_ && next_ < requests_.size()) {
+      const BatchRequest& request = requests_[next_++];
+      if (output_.status_of(request) == 0) co_await ask(request, connection, client);
+    }
+  }
+
+  // Every attempt at a stream has the same Idempotency-Key, in this run or a later one.
+  asio::awaitable<void> ask(const BatchRequest& request, ClientConnection& connection, size_t door) {
+    for (uint32_t stream = 1; outcome_; ++door) {
+      const std::string key = fmt::format("{}-{}", output_.id_of(request), stream);
+      const ClientRequest call{
+          loop_.choose_endpoint(door, door), true, request.url, request.body, loop_.target().key(), key,
+          run_time() + kLongestSilence};
+      const bool answered = co_await connection.fetch(call);
+      if (!outcome_) break;
+      const Next next = answered ? next_after(connection.status(), connection.body()) : Next::kAskAgain;
+      if (next == Next::kBeginAnotherStream && stream++ < kMostStreamsOfARequest) continue;
+      if (next == Next::kRecord || next == Next::kBeginAnotherStream) co_return record(request, connection);
+      problem_ = fmt::format(
+          "{}: {:.200}", loop_.target().endpoints[call.endpoint].url,
+          answered ? fmt::format("{} {}", connection.status(), connection.body()) : connection.problem());
+      if (next == Next::kStop || run_time() - recorded_at_ > options_.patience_s * kSecond)
+        co_return stop_unless(fail(problem_ + "\nThe same command goes on from here"));
+      co_await loop_.sleep(kRetryPause);
+    }
+  }
+
+  void record(const BatchRequest& request, ClientConnection& connection) {
+    stop_unless(
+        output_.add(request, connection.status(), connection.header("X-Stream-Id"), connection.body()));
+    count(output_.status_of(request));
+    recorded_at_ = run_time();
+    problem_.clear();
+  }
+
+  void count(unsigned status) {
+    done_ += status != 0;
+    refused_ += status != 0 && status != 200;
+  }
+
+  void stop_unless(const Result<>& result) {
+    if (result || !outcome_) return;
+    outcome_ = result;
+    loop_.hang_up_all();
+  }
+
+  asio::awaitable<void> watch() {
+    const bool is_terminal = isatty(STDERR_FILENO) != 0;
+    for (Micros passed = kLookPeriod; outcome_ && done_ < requests_.size(); passed += kLookPeriod) {
+      co_await loop_.sleep(kLookPeriod);
+      if (passed % kSecond == 0) stop_unless(output_.sync());
+      if (passed % (is_terminal ? kSecond : 10 * kSecond) == 0)
+        show_progress(is_terminal && problem_.empty() ? "\r" : "\n");
+    }
+    problem_.clear();
+  }
+
+  void show_progress(const char* end) {
+    if (options_.quiet) return;
+    fmt::print(stderr, "{} of {} done, {} refused{}{}", done_, requests_.size(), refused_,
+               problem_.empty() ? "" : "; trying again after " + std::exchange(problem_, {}), end);
+  }
+
+  const BatchOptions& options_;
+  const std::vector<BatchRequest> requests_;
+  BatchOutput output_;
+  ClientLoop loop_;
+  size_t next_ = 0;
+  size_t done_ = 0;
+  size_t refused_ = 0;
+  Micros recorded_at_ = run_time();
+  std::string problem_;  // since progress was last shown
+  Result<> outcome_;
+};
+
+}  // namespace
+
+Result<> run_batch(const Target& target, const BatchOptions& options) {
+  raise_descriptor_limit();
+  return read_batch(options.input).and_then([&](std::vector<BatchRequest> requests) {
+    return BatchOutput::open(options.output).and_then([&](BatchOutput output) {
+      return BatchRun(target, options, std::move(requests), std::move(output)).run();
+    });
+  });
+}
+
+}  // namespace moehub
