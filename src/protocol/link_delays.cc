@@ -21,7 +21,8 @@ LinkDelays::Reading LinkDelays::read(Address peer) const {
   const auto found = links_.find(peer);
   if (found == links_.end()) return {.is_known = is_local(peer)};
   const Link& link = found->second;
-  return {link.delay.is_known(), link.delay.value(), link.delay.latest(), link.silence};
+  return {link.delay.is_known(), link.delay.value(), link.delay.least(),
+          std::max(link.delay.median(), link.delay.latest()), link.silence};
 }
 
 std::optional<Micros> LinkDelays::usual(std::span<const Address> peers, Measure measure) const {
@@ -35,7 +36,28 @@ std::optional<Micros> LinkDelays::usual(std::span<const Address> peers, Measure 
   return known[(known.size() - 1) / 4];
 }
 
+bool LinkDelays::is_quicker_through_here(Address from, Address to, Micros now) {
+  Hearsay& link = others_links_[{from, to}];
+  if (now >= link.ask_at) {
+    link.ask_at = now + 2 * kRoundPeriod;
+    transport_.send(from, AskDelay{to});
+  }
+  return is_far_slower(link.round_trip_us, read(from).at_worst() + read(to).at_worst());
+}
+
 void LinkDelays::on_message(const Envelope& envelope) {
+  envelope.handle<AskDelay>([&](const AskDelay& ask) {
+    if (!ask.peer || is_local(ask.peer)) return;
+    watch(ask.peer, clock_.now());
+    links_[ask.peer].askers.insert(envelope.from);
+    tell(envelope.from, ask.peer);
+  });
+  envelope.handle<DelayTold>([&](const DelayTold& told) {
+    const auto found = others_links_.find({envelope.from, told.peer});
+    if (found == others_links_.end()) return;
+    found->second.round_trip_us = told.round_trip_us;
+    ++version_;
+  });
   answer_sounding(envelope, clock_, transport_);
   envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) {
     if (links_.contains(envelope.from)) add_sample(envelope.from, echo.sent_at);
@@ -44,13 +66,28 @@ void LinkDelays::on_message(const Envelope& envelope) {
 
 void LinkDelays::add_sample(Address peer, Micros asked_at) {
   const Micros now = clock_.now();
-  if (asked_at <= 0 || asked_at > now) return;
+  if (asked_at <= 0 || asked_at > now || is_local(peer)) return;
   Link& link = links_[peer];
   // The transport leaves out the time for which either lane was busy.
-  link.delay.add(std::min(now - asked_at, transport_.round_trip(peer).value_or(kNever)), now);
+  const Micros sample = std::min(now - asked_at, transport_.round_trip(peer).value_or(kNever));
+  // It speaks for the probes behind it too, or work would come back on the first late answer.
+  const bool is_proof = link.silence > 0 && link.unanswered >= SteadyDelay::kSamples &&
+                        is_far_slower(sample, link.delay.value());
+  const Micros before = link.delay.value();
+  for (size_t times = is_proof ? SteadyDelay::kSamples : 1; times > 0; --times) link.delay.add(sample, now);
+  if (is_far_slower(link.delay.value(), before) || is_far_slower(before, link.delay.value())) {
+    for (const Address asker : std::exchange(link.askers, {})) tell(asker, peer);
+  }
+  link.surprises = link.delay.is_known() && link.delay.may_move(now) ? link.surprises + 1 : 0;
+  // It will be compared with the others, so they need samples of the same moments.
+  if (link.surprises > 1) next_round_ = std::min(next_round_, probed_at_ + kDoubtPeriod);
   link.silence = link.unanswered = 0;
   ++version_;
   next_look_ = now;
+}
+
+void LinkDelays::tell(Address asker, Address peer) {
+  transport_.send(asker, DelayTold{peer, static_cast<uint32_t>(of(peer))});
 }
 
 void LinkDelays::probe(Address peer, Link& link, Micros now) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "protocol/delays.h"
@@ -17,12 +18,13 @@ class LinkDelays final : public Actor {
   struct Reading {
     bool is_known = false;
     Micros steady = 0;
-    Micros latest = 0;
+    Micros least = 0;    // of the last few samples
+    Micros lately = 0;   // their median, or the latest if that is more
     Micros silence = 0;  // for which an echo has been awaited, if that is far longer than usual
 
-    Micros at_best() const { return std::min(steady, latest); }
+    Micros at_best() const { return least; }
     Micros lasting() const { return std::max(steady, silence); }
-    Micros at_worst() const { return std::max(lasting(), latest); }
+    Micros at_worst() const { return std::max(lasting(), lately); }
   };
 
   using Measure = Micros (Reading::*)() const;
@@ -46,6 +48,9 @@ class LinkDelays final : public Actor {
   Micros of(Address peer) const { return read(peer).steady; }
   // The lower quartile of those that are known: the delay of this site, and not of this machine.
   std::optional<Micros> usual(std::span<const Address> peers, Measure measure) const;
+  // Whether the link between two other lanes is far slower than their links to this one, as `from` last told
+  // it. Asking keeps that up to date.
+  bool is_quicker_through_here(Address from, Address to, Micros now);
   // Changes whenever a reading does.
   uint32_t version() const { return version_; }
 
@@ -57,17 +62,25 @@ class LinkDelays final : public Actor {
     SteadyDelay delay;
     Micros watched_until = 0;
     Micros awaited_since = 0;
+    uint32_t surprises = 0;   // samples in a row
     uint32_t unanswered = 0;  // probes since the last echo
     Micros silence = 0;
+    std::set<Address> askers;  // to be told of its next large change
+  };
+  struct Hearsay {
+    Micros round_trip_us = 0;
+    Micros ask_at = 0;
   };
 
   bool is_local(Address peer) const { return peer.node() == transport_.self().node(); }
+  void tell(Address asker, Address peer);
   void probe(Address peer, Link& link, Micros now);
   static Micros doubted_from(const Link& link, Micros now);
 
   const Clock& clock_;
   Transport& transport_;
   std::map<Address, Link> links_;
+  std::map<std::pair<Address, Address>, Hearsay> others_links_;
   uint32_t version_ = 0;
   Micros next_round_ = 0;
   Micros probed_at_ = 0;

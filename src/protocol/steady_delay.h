@@ -31,8 +31,9 @@ class SteadyDelay {
   void add(Micros sample, Micros now) {
     samples_[count_++ % kSamples] = sample;
     if (!is_known()) return;
-    const auto [least, most] = std::ranges::minmax(samples_);
-    const Micros value = std::clamp(value_, least, most);
+    sorted_ = samples_;
+    std::ranges::sort(sorted_);
+    const Micros value = std::clamp(value_, sorted_.front(), sorted_.back());
     if (is_far_slower(value_, value)) {
       if (now < rose_at_ + hold_) return;
       fell_at_ = now;
@@ -47,6 +48,8 @@ class SteadyDelay {
   // 0 until it is known.
   Micros value() const { return value_; }
   Micros latest() const { return samples_[(count_ + kSamples - 1) % kSamples]; }
+  Micros least() const { return sorted_.front(); }
+  Micros median() const { return sorted_[kSamples / 2]; }
   // More samples like the latest would move it enough to matter.
   bool may_move(Micros now) const {
     return !is_known() || is_far_slower(latest(), value_, true) ||
@@ -60,6 +63,7 @@ class SteadyDelay {
   static constexpr Micros kLongestHold = 16 * kSecond;
 
   std::array<Micros, kSamples> samples_{};
+  std::array<Micros, kSamples> sorted_{};
   size_t count_ = 0;
   Micros value_ = 0;
   Micros rose_at_ = 0;

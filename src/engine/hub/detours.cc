@@ -27,10 +27,17 @@ void Detours::suspect(const Route& route, Micros now) {
   }
 }
 
+bool Detours::is_suspected(Address from, Address to, Micros now) const {
+  if (now >= last_until_) return false;
+  const auto link = links_.find({from, to});
+  return link != links_.end() && now < link->second.until;
+}
+
 void Detours::divert(Route& route, Micros now) const {
-  for (size_t span = 1; span < route.size() && now < last_until_; ++span) {
-    const auto link = links_.find({route[span - 1].primary, route[span].primary});
-    if (link == links_.end() || now >= link->second.until) continue;
+  for (size_t span = 1; span < route.size(); ++span) {
+    const Address from = route[span - 1].primary;
+    const Address to = route[span].primary;
+    if (!is_suspected(from, to, now) && !delays_.is_quicker_through_here(from, to, now)) continue;
     MOEHUB_PROBE("engine.step_diverted");
     route[span].via_hub = true;
   }

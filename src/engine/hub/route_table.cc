@@ -23,6 +23,12 @@ constexpr uint64_t kMostPaceRatio = 4;
 constexpr double kPaceExponent = 1.5;
 constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
 constexpr Micros kNegligibleUs = 200;
+// It doubles each time that the runner is still slow.
+constexpr Micros kFirstRest = 2 * kSecond;
+constexpr uint32_t kMostRestDoublings = 4;
+constexpr uint32_t kStrikesBeforeRest = 3;
+// A request waits no longer than this for room at a holder that lags.
+constexpr Micros kLongestDelayForRoom = 200 * kMillisecond;
 
 }  // namespace
 
@@ -44,10 +50,24 @@ RouteTable::RouteTable(const EngineContext& context)
       laggards_(context.delays),
       random_(context.seed) {}
 
+// A coordinator runs spans on its hub lanes, each for the streams of the same lane everywhere.
+Lane RouteTable::own_lane() const {
+  return context_.layout.kind == LayoutKind::kPerLayer ? context_.transport.self().lane() : kControlLane;
+}
+
+void RouteTable::add_runners(const Holder& holder) {
+  const bool are_hubs = context_.layout.kind == LayoutKind::kPerLayer;
+  const Lane last =
+      std::max<Lane>(own_lane(), are_hubs ? kFirstHubLane + context_.settings.hub_lanes - 1 : 0);
+  for (Lane lane = are_hubs ? kFirstHubLane : kControlLane; lane <= last; ++lane) {
+    Runner& runner = by_address_[runners_.emplace_back(Address::of(holder.node, lane))];
+    runner.holder = holder;
+    runner.in_roster = true;
+    runner.times.node = holder.node;
+  }
+}
+
 void RouteTable::on_roster(const Roster& roster) {
-  // A coordinator runs spans on its hub lanes, each for the streams of the same lane everywhere.
-  const Lane lane =
-      context_.layout.kind == LayoutKind::kPerLayer ? context_.transport.self().lane() : kControlLane;
   for (auto& [address, runner] : by_address_) {
     // Coming back into the roster outweighs a link that broke before.
     if (!std::exchange(runner.in_roster, false)) runner.standing = Standing::kSound;
@@ -57,12 +77,8 @@ void RouteTable::on_roster(const Roster& roster) {
   const auto is_span = [this](PartId part) { return context_.layout.is_span(part); };
   for (const Holder& holder : roster.holders) {
     holders_.push_back(holder.node);
-    if (std::ranges::none_of(holder.parts, is_span) && std::ranges::none_of(holder.leaving, is_span))
-      continue;
-    Runner& runner = by_address_[runners_.emplace_back(Address::of(holder.node, lane))];
-    runner.holder = holder;
-    runner.in_roster = true;
-    runner.times.node = holder.node;
+    if (std::ranges::any_of(holder.parts, is_span) || std::ranges::any_of(holder.leaving, is_span))
+      add_runners(holder);
   }
   bool is_whole = true;
   for (PartId span = 0; span < places_.size(); ++span) is_whole &= update_places(span);
@@ -90,13 +106,23 @@ void RouteTable::list_candidates() {
   laggards_.set_holders(candidates);
 }
 
-void RouteTable::follow_delays() {
+Micros RouteTable::reach_us() const {
+  Micros reach = 0;
+  for (const Hop& hop : tracks_.front().route) reach = std::max(reach, context_.delays.of(hop.primary));
+  return reach;
+}
+
+void RouteTable::follow_delays(Micros now) {
+  if (std::exchange(delays_version_, context_.delays.version()) == context_.delays.version()) return;
   if (laggards_.judge(unfelt_us_)) deal_all();
+  if (!runners_.empty() && find_who_needs_detours(now)) deal_all();
 }
 
 // False if the span has no holder.
 bool RouteTable::update_places(PartId span) {
-  const auto holds_span = [&](Address address) { return is_holder(address, span); };
+  const auto holds_span = [&](Address address) {
+    return address.lane() == own_lane() && is_holder(address, span);
+  };
   std::vector<Place>& places = places_[span];
   for (const Address address : runners_) {
     if (!holds_span(address) || std::ranges::count(places, address, &Place::runner) > 0) continue;
@@ -137,13 +163,17 @@ bool RouteTable::is_holder(Address address, PartId span) const {
   return runner.in_roster && (holds(runner.holder.parts, span) || holds(runner.holder.leaving, span));
 }
 
+bool RouteTable::lags(Address runner, PartId span) const {
+  return laggards_.lags(span, Address::of(runner.node(), own_lane()));
+}
+
 bool RouteTable::is_gone(Address runner, PartId span) const {
   return standing(runner) == Standing::kUnlinked || !is_holder(runner, span);
 }
 
 bool RouteTable::is_fit(Address runner, PartId span) const {
   return standing(runner) == Standing::kSound && holds(by_address_.at(runner).holder.parts, span) &&
-         !laggards_.lags(span, runner);
+         !lags(runner, span);
 }
 
 bool RouteTable::is_dead_end(Address runner, PartId span) const {
@@ -193,22 +223,15 @@ std::vector<Address> RouteTable::best_holders(uint32_t track, PartId span) const
   const Hop& hop = wanted(track)[span];
   std::vector<Address> holders;
   const auto add = [&](Address runner) {
-    if (!is_gone(runner, span) && is_fit(runner, span) == is_fit(hop.primary, span) &&
-        standing(runner) == standing(hop.primary) && std::ranges::count(holders, runner) == 0) {
+    const bool is_as_fit =
+        is_fit(runner, span) == is_fit(hop.primary, span) && standing(runner) == standing(hop.primary);
+    const bool lags_a_little = standing(runner) <= Standing::kLagging && lags(runner, span) &&
+                               context_.delays.of(runner) < kLongestDelayForRoom;
+    if (!is_gone(runner, span) && (is_as_fit || lags_a_little) && std::ranges::count(holders, runner) == 0)
       holders.push_back(runner);
-    }
   };
   for (const Address runner : {hop.primary, hop.mirrors[0], hop.mirrors[1]}) add(runner);
   for (const Place& place : places_[span]) add(place.runner);
-  return holders;
-}
-
-std::vector<Address> RouteTable::lagging_holders(PartId span) const {
-  std::vector<Address> holders;
-  for (const Place& place : places_[span]) {
-    if (laggards_.lags(span, place.runner) && standing(place.runner) <= Standing::kLagging)
-      holders.push_back(place.runner);
-  }
   return holders;
 }
 
@@ -232,9 +255,9 @@ void RouteTable::set_quotas(PartId span) {
   std::vector<Place>& places = places_[span];
   const auto fitness = [&](const Place& place) {
     const Address runner = place.runner;
-    return std::tuple(is_holder(runner, span), !laggards_.lags(span, runner),
-                      standing(runner) == Standing::kSound, !is_gone(runner, span), is_fit(runner, span),
-                      runner == context_.transport.self());
+    return std::tuple(is_holder(runner, span), !lags(runner, span), standing(runner) == Standing::kSound,
+                      !is_gone(runner, span), is_fit(runner, span), place.rests_until == 0,
+                      !place.needs_detours, runner == context_.transport.self());
   };
   const auto best = fitness(std::ranges::max(places, {}, fitness));
   std::vector<Place*> sharing;
@@ -265,7 +288,7 @@ Hop RouteTable::hop_for(PartId span, size_t track, Address primary) const {
       others.push_back(runner);
   }
   std::ranges::stable_sort(others, {}, [&](Address runner) {
-    return std::pair(by_address_.at(runner).holder.machine == machine, laggards_.lags(span, runner));
+    return std::pair(by_address_.at(runner).holder.machine == machine, lags(runner, span));
   });
   std::copy_n(others.begin(), std::min(others.size(), most_mirrors), hop.mirrors.begin());
   return hop;
@@ -285,10 +308,10 @@ void RouteTable::deal(PartId span) {
 void RouteTable::deal_all() {
   ++version_;
   for (auto& [address, runner] : by_address_) {
-    const auto lags = [&, holder = address](PartId part) { return laggards_.lags(part, holder); };
-    const auto is_quick_span = [&](PartId part) { return context_.layout.is_span(part) && !lags(part); };
+    const auto lags_in = [&, holder = address](PartId part) { return lags(holder, part); };
+    const auto is_quick_span = [&](PartId part) { return context_.layout.is_span(part) && !lags_in(part); };
     const std::vector<PartId>& parts = runner.holder.parts;
-    runner.lags = std::ranges::any_of(parts, lags) && std::ranges::none_of(parts, is_quick_span);
+    runner.lags = std::ranges::any_of(parts, lags_in) && std::ranges::none_of(parts, is_quick_span);
   }
   for (PartId span = 0; span < places_.size() && !runners_.empty(); ++span) deal(span);
 }
@@ -304,6 +327,7 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
     if (place == places_[span].end()) continue;
     // A slow link cannot be told from the others of its route, so all of its runners answer for it.
     place->total_us += (wire_us + times[span].queue_us + times[span].compute_us) * steps;
+    place->total_inside_us += (Micros{times[span].queue_us} + times[span].compute_us) * steps;
     place->steps += steps;
   }
   if (now < balance_at_) return;
@@ -313,7 +337,10 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
   const Micros period = std::max(kLeastBalancingPeriod, 6 * step_us);
   balance_at_ = now + period + static_cast<Micros>(random_() % period);
   bool moved = false;
-  for (std::vector<Place>& places : places_) moved |= balance(places, step_us);
+  for (std::vector<Place>& places : places_) {
+    moved |= balance(places, step_us);
+    moved |= rest_the_slowest(places, step_us, now);
+  }
   if (moved) deal_all();
 }
 
@@ -323,7 +350,8 @@ bool RouteTable::balance(std::vector<Place>& places, Micros step_us) {
   for (Place& place : places) {
     // One that gets no steps looks ever quicker, so in time it is tried again.
     place.cost_us = place.steps == 0 ? place.cost_us / 2 : place.total_us / place.steps;
-    place.total_us = place.steps = 0;
+    place.inside_us = place.steps == 0 ? 0 : place.total_inside_us / place.steps;
+    place.total_us = place.total_inside_us = place.steps = 0;
     if (place.quota > 0) running.push_back(&place);
   }
   if (running.size() < 2) return false;
@@ -341,14 +369,57 @@ bool RouteTable::balance(std::vector<Place>& places, Micros step_us) {
   return true;
 }
 
+bool RouteTable::find_who_needs_detours(Micros now) {
+  bool changed = false;
+  for (PartId span = 0; span + 1 < places_.size(); ++span) {
+    for (Place& place : places_[span]) {
+      if (!is_fit(place.runner, span)) continue;
+      const bool needs = std::ranges::all_of(places_[span + 1], [&](const Place& next) {
+        return next.quota == 0 || context_.delays.is_quicker_through_here(place.runner, next.runner, now);
+      });
+      changed |= std::exchange(place.needs_detours, needs) != needs;
+    }
+  }
+  return changed;
+}
+
+// No probe shows that a runner computes slowly or is far from its experts, so one track tries it now and
+// then.
+bool RouteTable::rest_the_slowest(std::vector<Place>& places, Micros step_us, Micros now) {
+  Micros quickest = kNever;
+  for (const Place& place : places) {
+    if (place.inside_us > 0 && place.quota > 1) quickest = std::min(quickest, place.inside_us);
+  }
+  bool changed = false;
+  for (Place& place : places) {
+    if (place.rests_until != 0) {
+      if (now < place.rests_until) continue;
+      place.rests_until = 0;
+      changed = true;
+    } else if (place.inside_us > 0 && quickest != kNever) {
+      const bool is_slow = place.quota == 1 && is_far_slower(place.inside_us, quickest, false, step_us / 2);
+      place.strikes = is_slow ? place.strikes + 1 : 0;
+      if (place.strikes < kStrikesBeforeRest) continue;
+      MOEHUB_PROBE("engine.runner_rested");
+      place.rests_until =
+          now + (kFirstRest << std::min(place.strikes - kStrikesBeforeRest, kMostRestDoublings));
+      changed = true;
+    }
+  }
+  return changed;
+}
+
 std::vector<RunnerTimes> RouteTable::times() const {
   std::vector<RunnerTimes> times;
   for (const auto& [address, runner] : by_address_) {
-    bool avoided = runner.in_roster && standing(address) != Standing::kSound;
+    // A node is avoided if all its lanes are, and other lanes are never wanted.
+    bool avoided =
+        address.lane() != own_lane() || (runner.in_roster && standing(address) != Standing::kSound);
     for (const std::vector<Place>& places : places_) {
       const auto place = std::ranges::find(places, address, &Place::runner);
-      avoided |=
-          place != places.end() && place->quota > 0 && -place->extra_tracks > static_cast<int>(place->quota);
+      if (place == places.end()) continue;
+      avoided |= place->rests_until != 0 ||
+                 (place->quota > 0 && -place->extra_tracks > static_cast<int>(place->quota));
     }
     times.emplace_back(runner.times).avoided = avoided;
   }

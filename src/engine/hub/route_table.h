@@ -37,7 +37,9 @@ class RouteTable {
   Standing standing(Address runner) const;
   // Call it whenever there is work, which keeps the runners' delays measured.
   void watch_delays(Micros now) { laggards_.watch(now); }
-  void follow_delays();
+  void follow_delays(Micros now);
+  // The round trip within which some holder of every span can answer.
+  Micros reach_us() const;
   // Whether runners tell their pace.
   bool is_paced() const;
   void set_pace(Address runner, RunnerPace pace);
@@ -46,7 +48,8 @@ class RouteTable {
   }
   // Of any part.
   bool is_holder(NodeId node) const { return std::ranges::count(holders_, node) > 0; }
-  // Everyone in the roster with a span, or nobody if some span has no holder.
+  // Everyone in the roster with a span, or nobody if some span has no holder. A coordinator's other hub lanes
+  // are among them, since they may have a prompt's rows, but are on no wanted route.
   const std::vector<Address>& runners() const { return runners_; }
   bool is_gone(Address runner, PartId span) const;
   // Neither gone, lagging, silent nor leaving.
@@ -61,10 +64,8 @@ class RouteTable {
   const Route& wanted(uint32_t track) const { return tracks_[track].route; }
   // The same, but by the quickest holders if every runner is idle.
   Route quickest(uint32_t track) const;
-  // The span's holders of the fittest kind, those of the track's route first.
+  // The span's holders of the fittest kind and any that lag a little, those of the track's route first.
   std::vector<Address> best_holders(uint32_t track, PartId span) const;
-  // Those that answer but lag, for a stream that finds no room at the best.
-  std::vector<Address> lagging_holders(PartId span) const;
   // Changes whenever a route or a runner's fitness does.
   uint32_t version() const { return version_; }
 
@@ -91,12 +92,20 @@ class RouteTable {
     Micros total_us = 0;   // that its steps have taken since the last balancing
     uint32_t steps = 0;
     Micros cost_us = 0;
+    Micros total_inside_us = 0;  // the same two without the wire
+    Micros inside_us = 0;
+    uint32_t strikes = 0;        // balancings in a row at which its last track was far too slow
+    Micros rests_until = 0;      // 0 unless it has lost that track too
+    bool needs_detours = false;  // to each runner of the next span
   };
   struct Track {
     Route route;
     uint32_t streams = 0;
   };
 
+  Lane own_lane() const;
+  void add_runners(const Holder& holder);
+  bool lags(Address runner, PartId span) const;
   bool is_holder(Address address, PartId span) const;
   bool update_places(PartId span);
   std::vector<double> speeds_of(const std::vector<Place*>& places) const;
@@ -105,6 +114,8 @@ class RouteTable {
   Hop hop_for(PartId span, size_t track, Address primary) const;
   void deal_all();
   void list_candidates();
+  bool find_who_needs_detours(Micros now);
+  bool rest_the_slowest(std::vector<Place>& places, Micros step_us, Micros now);
   bool balance(std::vector<Place>& places, Micros step_us);
 
   EngineContext context_;
@@ -114,6 +125,7 @@ class RouteTable {
   std::vector<std::vector<Place>> places_;  // by span, then address
   std::vector<Track> tracks_;
   Laggards laggards_;
+  uint32_t delays_version_ = 0;
   Micros unfelt_us_ = 0;
   bool has_all_experts_ = false;
   uint32_t version_ = 1;

@@ -41,6 +41,7 @@ void RunnerWatch::on_state(Address runner, const RunnerState& state, Micros now)
   Watched& watched = runners_[runner];
   if (std::exchange(watched.owes_since, kNever) != kNever && routes_.standing(runner) != Standing::kLagging)
     note_round_trip(now - state.asked_at);
+  if (routes_.standing(runner) == Standing::kSilent) context_.delays.add_sample(runner, state.asked_at);
   watched.answered_at = now;
   if (state.is_stuck) MOEHUB_PROBE("engine.runner_stuck");
   const Standing unless_stuck =
@@ -69,7 +70,7 @@ Micros RunnerWatch::answered_at(Address runner) const {
 }
 
 void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
-  routes_.follow_delays();
+  routes_.follow_delays(now);
   if (now < next_look_) return;
   const Micros usual_limit = std::max({usual_silence_us, 2 * round_trip_us_, least_silence_us_});
   const Micros common_limit = budget_spent_until_ - now < kBudget ? usual_limit : 4 * usual_limit;
@@ -87,7 +88,7 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
     if (!answers || watched.owes_since == kNever) continue;
     // Holders that all lag must not fall silent by turns, and hand each batch to and fro.
     const LinkDelays::Reading delay = context_.delays.read(runner);
-    const Micros limit = std::max({common_limit, 2 * delay.steady, 2 * delay.latest});
+    const Micros limit = std::max({common_limit, 2 * delay.steady, 2 * delay.lately});
     if (now < watched.owes_since + limit) {
       next = std::min(next, watched.owes_since + limit);
     } else {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/engine/engine_cluster.h"
 
 namespace moehub {
@@ -114,11 +112,13 @@ TEST(SlowWorkers, StreamsLeaveAHolderThatStillLagsOnceTheOtherIsQuickAgain) {
   cluster.expect_reference_answers();
 }
 
-// Expected to fail: a search for a stream's caches does not wait this long for its answers.
-TEST(SlowWorkers, StreamsShouldGoOnWhileEveryHolderOfASpanLagsBySeconds) {
+TEST(SlowWorkers, StreamsGoOnWhileEveryHolderOfASpanLagsBySeconds) {
   EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
   start_streams_then_delay_both_holders(cluster, 2500 * kMillisecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_to_token(25)), "run_to_token");
+  EXPECT_TRUE(cluster.run_to_token(25));
+  EXPECT_LT(cluster.control().longest_pause, Settings().stall_timeout);
+  cluster.network.set_delay(kUsualDelay);
+  cluster.expect_reference_answers();
 }
 
 TEST(SlowWorkers, OneWhoseLinksLagHoldsUpNoStreamWithItsExperts) {

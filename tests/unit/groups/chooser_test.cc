@@ -107,6 +107,20 @@ TEST(Chooser, PassesOverGroupsThatAreFullSilentBrokenOrTried) {
   EXPECT_EQ(chooser.group_with_room({3, 4}), std::nullopt);
 }
 
+TEST(Chooser, KeepsToTheNearGroupsWhileAnyHasRoom) {
+  for (const bool gateway : {false, true}) {
+    GroupTable table{.gateway = gateway,
+                     .groups = {serving_group(0, 100), serving_group(1, 50), serving_group(2)}};
+    table.distances = {{coordinator(1), 300}, {coordinator(3), 2000}, {coordinator(6), 20'000}};
+    std::ranges::sort(table.distances, {}, &Distance::node);
+    const Address self = Address::of(coordinator(0), kFirstApiLane);
+    EXPECT_EQ(Chooser(table, self, 1).group_with_room({}), 1);
+    table.groups[1].full = true;
+    EXPECT_EQ(Chooser(table, self, 1).group_with_room({}), 0);
+    EXPECT_EQ(Chooser(table, self, 1).group_with_room({0}), 2);
+  }
+}
+
 TEST(Chooser, TakesADoubtedCoordinatorLast) {
   const Chooser chooser = chooser_of({serving_group(0), serving_group(1)});
   const NodeId usual = chooser.coordinator_in(1, {}, never);
