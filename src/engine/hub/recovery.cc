@@ -155,7 +155,7 @@ bool Recovery::is_lone_prompt(const HubStream& stream) const {
 // At first for every sound runner, then only for those that it wants. If it might do better, for all.
 bool Recovery::awaits_answers(const HubStream& stream, bool might_do_better, Micros now) const {
   const Micros waited = now - stream.search.since;
-  if (routes_.runners().empty() || waited >= waits::kLocateLimit) return false;
+  if (routes_.runners().empty() || waited >= waits::kLocateLimit + routes_.reach_us()) return false;
   const Micros wait_for_all = is_lone_prompt(stream) ? waits::kPacesHeard : waits::kLocateRepeat;
   return std::ranges::any_of(stream.search.unanswered, [&](Address runner) {
     if (might_do_better) return routes_.is_in_roster(runner);
