@@ -54,7 +54,7 @@ class StepSender {
   Departures departures_;
   PieceQueue pieces_;
   FlexTurns flex_;
-  Detours detours_;
+  Detours detours_{context_.delays};
   StepBatch batch_;
 
   HubLoad load_;
