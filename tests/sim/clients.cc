@@ -83,6 +83,7 @@ void Clients::add_user(bool of_leaving_owner) {
   user.dated = user.idempotent && !dice_.one_in(4);
   user.unstored = cluster_.scenario.short_retention && dice_.one_in(2);
   user.background = dice_.one_in(4);
+  user.precedence = {cluster_.scenario.has_flex_users && dice_.one_in(2), dice_.pick({0, 0, -1, 1})};
   user.owner = dice_.pick({1U, 1U, 1U, 2U});
   user.large = cluster_.scenario.large_requests && user.owner == 1;
   const uint32_t length = samples[user.sample].answer.tokens.size();
@@ -253,6 +254,7 @@ Submit Clients::submit_of(User& user, ReaderId reader) {
   Request request{cluster_.workload.samples()[user.sample].generation, user.owner, 1, user.background,
                   presentation.encode()};
   request.sources = user.sources;
+  request.precedence = user.precedence;
   if (user.unstored) request.retention = kShortRetention;
   return {.reader = reader,
           .id = user.id,
@@ -519,9 +521,10 @@ void Clients::on_refused(const Refused& refused) {
 void Clients::note_token_made(const TokenMade& made) {
   MOEHUB_PROBE("sim.tokens_made");
   User& user = users_.at(made.id);
-  // The choices of a list wait for each other.
+  // The choices of a list wait for each other, and a flex request for anybody.
   for (auto& [reader, connection] : connections_) {
-    if (connection.in_list || (connection.silent_until_the_end && connection.task.user == &user))
+    const User* waiter = connection.task.user;
+    if (connection.in_list || waiter->precedence.flex || (connection.silent_until_the_end && waiter == &user))
       connection.heard_at = cluster_.network.now();
   }
   // Nobody may be reading a background stream, yet others rightly wait for its room. Each index counts once.

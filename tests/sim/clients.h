@@ -55,6 +55,7 @@ class Clients final : public ApiClient {
     std::optional<int64_t> shown;  // the `created` that a reader got
     std::optional<std::optional<uint32_t>> cached_tokens;  // likewise
     bool background = false;
+    Precedence precedence;
     bool large = false;
     bool unstored = false;
     Micros began = kNever;

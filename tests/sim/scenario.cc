@@ -55,7 +55,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   scenario.erase_one_in = dice.pick({2, 10, 1000, 1000});
   scenario.conversation_one_in = dice.pick({2, 10, 1000, 1000});
   scenario.api_call_one_in = dice.pick({1, 2, 5, 1000});
-  scenario.most_users_in_a_burst = dice.pick({2, 4, 4, 10});
+  scenario.most_users_in_a_burst = dice.one_in(40) ? 40 : dice.pick({2, 4, 4, 10});
+  scenario.has_flex_users = dice.one_in(3);
   scenario.tight_memory = dice.one_in(5);
   scenario.short_deadline = dice.one_in(4);
   scenario.short_retention = dice.one_in(6);
@@ -87,6 +88,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   settings.drain_time = dice.duration(10 * kMillisecond, 3 * kSecond);
   settings.rebalance_interval = dice.pick({kSecond, 30 * kSecond});
   settings.planned_streams = 1;
+  // Few steps are quick enough for the last, so prompts and flex work are held back.
+  settings.kept_tokens_per_s = dice.pick({0, 32, 32, 5000});
   settings.token_log_commits = dice.pick({4, 64, 4096});
   settings.max_unfinished_mib = 5;
   if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);

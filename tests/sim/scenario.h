@@ -26,6 +26,7 @@ struct Scenario {
   uint32_t conversation_one_in = 0;
   uint32_t api_call_one_in = 0;  // the rest speak protocol/reading.h themselves
   uint32_t most_users_in_a_burst = 0;
+  bool has_flex_users = false;
   bool tight_memory = false;
   bool small_workers = false;  // none can hold every expert
   bool short_deadline = false;
