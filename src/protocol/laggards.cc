@@ -57,11 +57,11 @@ bool Laggards::judge_all() {
   readings_.clear();
   for (const Address peer : peers_) readings_.push_back(delays_.read(peer));
   // Nobody is held to less, or a holder on this very machine would get all the work.
-  const Micros usual_lasting = delays_.usual(peers_, &Reading::lasting).value_or(0);
+  const Micros usual = delays_.usual(peers_, &Reading::as_a_rule).value_or(0);
   const Micros usual_at_worst = delays_.usual(peers_, &Reading::at_worst).value_or(0);
   bool changed = false;
   for (std::vector<Verdict>& holders : parts_) {
-    const Micros lasting = std::max(usual_lasting, quickest(holders, &Reading::lasting));
+    const Micros lasting = std::max(usual, quickest(holders, &Reading::lasting));
     const Micros at_worst = std::max(usual_at_worst, quickest(holders, &Reading::at_worst));
     for (Verdict& verdict : holders) {
       const Reading& reading = readings_[verdict.peer];

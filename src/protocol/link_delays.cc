@@ -3,7 +3,7 @@
 namespace moehub {
 namespace {
 
-// For a link whose delay seems to have changed.
+// For a link whose delay seems to have changed, if most links are quicker.
 constexpr Micros kDoubtPeriod = 10 * kMillisecond;
 constexpr Micros kWatchTime = 2 * kSecond;
 
@@ -22,7 +22,7 @@ LinkDelays::Reading LinkDelays::read(Address peer) const {
   if (found == links_.end()) return {.is_known = is_local(peer)};
   const Link& link = found->second;
   return {link.delay.is_known(), link.delay.value(), link.delay.least(),
-          std::max(link.delay.median(), link.delay.latest()), link.silence};
+          std::max(link.delay.second_longest(), link.delay.latest()), link.silence};
 }
 
 std::optional<Micros> LinkDelays::usual(std::span<const Address> peers, Measure measure) const {
@@ -38,6 +38,7 @@ std::optional<Micros> LinkDelays::usual(std::span<const Address> peers, Measure 
 
 bool LinkDelays::is_quicker_through_here(Address from, Address to, Micros now) {
   Hearsay& link = others_links_[{from, to}];
+  if (now >= link.ask_at + kWatchTime) link.round_trip_us = 0;
   if (now >= link.ask_at) {
     link.ask_at = now + 2 * kRoundPeriod;
     transport_.send(from, AskDelay{to});
@@ -48,9 +49,10 @@ bool LinkDelays::is_quicker_through_here(Address from, Address to, Micros now) {
 void LinkDelays::on_message(const Envelope& envelope) {
   envelope.handle<AskDelay>([&](const AskDelay& ask) {
     if (!ask.peer || is_local(ask.peer)) return;
+    Link& link = links_[ask.peer];
+    link.askers.insert(envelope.from);
+    if (clock_.now() < link.watched_until) tell(envelope.from, ask.peer);
     watch(ask.peer, clock_.now());
-    links_[ask.peer].askers.insert(envelope.from);
-    tell(envelope.from, ask.peer);
   });
   envelope.handle<DelayTold>([&](const DelayTold& told) {
     const auto found = others_links_.find({envelope.from, told.peer});
@@ -80,7 +82,7 @@ void LinkDelays::add_sample(Address peer, Micros asked_at) {
   }
   link.surprises = link.delay.is_known() && link.delay.may_move(now) ? link.surprises + 1 : 0;
   // It will be compared with the others, so they need samples of the same moments.
-  if (link.surprises > 1) next_round_ = std::min(next_round_, probed_at_ + kDoubtPeriod);
+  if (link.surprises > 1) next_round_ = std::min(next_round_, probed_at_ + spacing_);
   link.silence = link.unanswered = 0;
   ++version_;
   next_look_ = now;
@@ -106,20 +108,32 @@ Micros LinkDelays::doubted_from(const Link& link, Micros now) {
   return link.unanswered == 0 ? kNever : link.awaited_since + 2 * link.delay.value() + kDoubtPeriod;
 }
 
+// Probes within one usual round trip wait in the same queues, so together they are only one sample.
+Micros LinkDelays::least_spacing(Micros now) const {
+  std::vector<Address> watched;
+  for (const auto& [peer, link] : links_) {
+    if (now < link.watched_until) watched.push_back(peer);
+  }
+  return std::clamp(usual(watched, &Reading::at_worst).value_or(0), kDoubtPeriod, kWatchTime / 4);
+}
+
 Micros LinkDelays::poll() {
   if (next_look_ == kNever) return kNever;
   const Micros now = clock_.now();
   if (now < next_look_) return next_look_;
   const uint32_t version_before = version_;
   const bool is_round = now >= next_round_;
-  const bool may_probe = now >= probed_at_ + kDoubtPeriod;
-  if (is_round) next_round_ = now + kRoundPeriod;
+  const bool may_probe = now >= probed_at_ + spacing_;
+  if (is_round) {
+    spacing_ = least_spacing(now);
+    next_round_ = now + std::max(kRoundPeriod, spacing_);
+  }
   next_look_ = kNever;
   for (auto& [peer, link] : links_) {
     if (now >= link.watched_until) continue;
     if (is_round || (may_probe && now >= doubted_from(link, now))) probe(peer, link, now);
     next_look_ =
-        std::min({next_look_, next_round_, std::max(doubted_from(link, now), probed_at_ + kDoubtPeriod)});
+        std::min({next_look_, next_round_, std::max(doubted_from(link, now), probed_at_ + spacing_)});
   }
   // The lane's other actors have been polled already.
   return version_ == version_before ? next_look_ : now;

@@ -19,9 +19,10 @@ class LinkDelays final : public Actor {
     bool is_known = false;
     Micros steady = 0;
     Micros least = 0;    // of the last few samples
-    Micros lately = 0;   // their median, or the latest if that is more
+    Micros lately = 0;   // their second longest, or the latest if that is more
     Micros silence = 0;  // for which an echo has been awaited, if that is far longer than usual
 
+    Micros as_a_rule() const { return steady; }
     Micros at_best() const { return least; }
     Micros lasting() const { return std::max(steady, silence); }
     Micros at_worst() const { return std::max(lasting(), lately); }
@@ -40,6 +41,7 @@ class LinkDelays final : public Actor {
 
   // Has it probed for the next two seconds.
   void watch(Address peer, Micros now);
+  void probe_all_now() { next_round_ = next_look_ = 0; }
   void stop_watching(Address peer) { links_[peer].watched_until = 0; }
   // For the answer, just received, to another question that is answered at once.
   void add_sample(Address peer, Micros asked_at);
@@ -75,6 +77,7 @@ class LinkDelays final : public Actor {
   bool is_local(Address peer) const { return peer.node() == transport_.self().node(); }
   void tell(Address asker, Address peer);
   void probe(Address peer, Link& link, Micros now);
+  Micros least_spacing(Micros now) const;
   static Micros doubted_from(const Link& link, Micros now);
 
   const Clock& clock_;
@@ -84,6 +87,7 @@ class LinkDelays final : public Actor {
   uint32_t version_ = 0;
   Micros next_round_ = 0;
   Micros probed_at_ = 0;
+  Micros spacing_ = 0;
   Micros next_look_ = kNever;
 };
 

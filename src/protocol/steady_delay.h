@@ -49,7 +49,7 @@ class SteadyDelay {
   Micros value() const { return value_; }
   Micros latest() const { return samples_[(count_ + kSamples - 1) % kSamples]; }
   Micros least() const { return sorted_.front(); }
-  Micros median() const { return sorted_[kSamples / 2]; }
+  Micros second_longest() const { return sorted_[kSamples - 2]; }
   // More samples like the latest would move it enough to matter.
   bool may_move(Micros now) const {
     return !is_known() || is_far_slower(latest(), value_, true) ||

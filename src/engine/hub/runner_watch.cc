@@ -98,6 +98,7 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
       watched.probation =
           relapsed ? std::clamp(2 * watched.probation, waits::kUnsoundCheck, waits::kLongestProbation) : 0;
       watched.silent_at = now;
+      context_.delays.probe_all_now();
       routes_.set_standing(runner, Standing::kSilent);
       next = now;
     }
