@@ -178,7 +178,8 @@ TRIALS = {
         "--layout mixed --preset tiny --workers 6 --sites 3 --rtt-ms 1", faults=SITE_FAULTS, **FAR
     ),
     "sites-groups": Trial(
-        "--layout spans --preset tiny --groups 2 --workers 12 --set spans=2 --sites 3 --rtt-ms 4",
+        "--layout spans --preset tiny --groups 2 --workers 12 --set spans=2 --sites 3 --rtt-ms 4"
+        " --set workers.max_expert_share=1/2",
         faults=SITE_FAULTS,
         **FAR,
     ),
