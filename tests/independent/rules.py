@@ -345,6 +345,16 @@ def never_silent(history: History):
                     yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
 
 
+def sent_on(history: History):
+    """A coordinator that is cut off from peers that still serve lets its readers go after 3 s."""
+    record = history.record
+    for cut in (p for p in record.periods_of("cut") if "nodes" in p.note):
+        for r in (r for r in history.readings if r.streamed and r.exchange.node == cut.node):
+            start, end = max(cut.start, r.exchange.answered), min(cut.end, r.exchange.closed)
+            if _watched_s(record, cut.node, start, end) > 3 + 2 * record.slack_s:  # it must notice first
+                yield f"{r}: kept for {end - start:.1f} s by a coordinator that was cut off"
+
+
 def queues(history: History):
     """Unless it is flex, a request leaves its key's line once that has stood still for queue_timeout_s."""
     record = history.record
@@ -463,6 +473,7 @@ RULES = (
     experts,
     majority,
     never_silent,
+    sent_on,
     queues,
     progress,
     undisturbed,

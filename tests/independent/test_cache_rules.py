@@ -1,4 +1,4 @@
-"""The rules about kept rows, teams, logprobs, schemas and queues, on doctored records."""
+"""The rules about kept rows, teams, logprobs, schemas, queues and cuts, on doctored records."""
 
 import pytest
 
@@ -52,6 +52,11 @@ def queued(story: Tenancy, seconds: float) -> None:
     story.second.sent -= seconds
 
 
+def cut_off(story: Tenancy, seconds: float) -> None:
+    story.during("cut", 3, node="c0", note="nodes")
+    story.second.closed = 3 + seconds
+
+
 # The rule, a change to the record, and arguments with which that passes and fails.
 CASES = [
     ("cached", asked_by, ["payer-t1", "payer-t2"], ["payer-d", "payer-u"]),
@@ -59,6 +64,7 @@ CASES = [
     ("valid", formatted, [REPORT], [REPORT[:-1]]),
     ("valid", called, [REPORT], [REPORT.replace("3", "3000")]),
     ("queues", queued, [20], [21]),
+    ("sent_on", cut_off, [3.5], [5]),
     ("wiped", rows_kept, [299], [301]),
     ("reused", must_reuse, ["0000b"], ["0000a"]),
 ]
