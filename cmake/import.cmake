@@ -1,6 +1,3 @@
 # A fused multiply-add rounds differently, and an import must give the same bytes on every machine.
 target_compile_options(moehub_import PRIVATE -ffp-contract=off -O3)
 target_link_libraries(moehub moehub_import)
-
-add_executable(model_logits bench/logits.cc)
-target_link_libraries(model_logits moehub_model)

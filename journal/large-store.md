@@ -24,7 +24,7 @@ Three coordinators, four workers and 24 busy users shared three cores of a Zen 5
 
 | | Memory after a restart, MiB | A restart, s | An empty disk, s | All three restart, s |
 |---|---|---|---|---|
-@OLD@
+| 0.9.0 (368 MiB before the restart) | 903 | 24.4 | 214.4 | 13.4 |
 | Packed endings, bucket sums for records, fetches of up to 256 | 678 | 26.8 | 106.5 | 23.8 |
 | Also packed ledger rows, and bucket sums for those | 368 | 11.3 | 89.1 | 8.9 |
 

@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/model_writing.h"
 #include "import/converted_weights.h"
+#include "import/trial.h"
 
 namespace moehub {
 namespace {
@@ -41,7 +42,12 @@ Result<> import_checkpoint(const ImportOptions& options) {
           "docs/trained-models.md says what that costs\n",
           100 * *error);
     }
-    return print_written(options.out);
+    return open_model(options.out)
+        .and_then([](const ModelFolder& model) { return check_saturation(*model.weights); })
+        .and_then([&](const std::string& verdict) {
+          fmt::print(stderr, "{}\n", verdict);
+          return print_written(options.out);
+        });
   });
 }
 

@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-from pathlib import Path
 
 import numpy as np
 from harness import MOEHUB, moehub
@@ -38,7 +37,7 @@ def read_folder(model):
 
 
 def program_logits(model):
-    argv = [Path(MOEHUB).with_name("model_logits"), model]
+    argv = [MOEHUB, "logits", "--model", model]
     output = subprocess.check_output(argv, input=" ".join(map(str, PROMPT)).encode())
     return np.frombuffer(output, np.int32).reshape(len(PROMPT), -1)
 

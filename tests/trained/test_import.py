@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -32,7 +31,7 @@ def model(request, tmp_path_factory):
 
 
 def test_logits_are_close_to_those_of_float32_transformers(model):
-    argv = [Path(MOEHUB).with_name("model_logits"), model]
+    argv = [MOEHUB, "logits", "--model", model]
     output = subprocess.check_output(argv, input=" ".join(map(str, PROMPT)).encode())
     ours = recorded_part(np.frombuffer(output, np.int32).reshape(len(PROMPT), -1)) / 1024
     theirs = np.load(RECORDED)[model.name].astype(float)

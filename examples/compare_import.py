@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Compares an imported model's next-token distributions with those of float32 transformers.
+"""Compares an imported model's next-token distributions with those of transformers.
 
-It needs the packages in requirements-peers.txt, and `cmake --build build --target model_logits`.
+It needs `pip install torch transformers accelerate`, and memory for the checkpoint in --dtype.
 """
 
 import argparse
@@ -33,7 +33,7 @@ def default_texts() -> dict[str, str]:
         "prose, manual": pydoc_data.topics.topics["execmodel"] + pydoc_data.topics.topics["compound"],
         "prose, unseen": (REPOSITORY / "journal/simulator.md").read_text(),
         "code, Python": Path(statistics.__file__).read_text(),
-        "code, unseen C++": (REPOSITORY / "tests/support/sim_network.h").read_text(),
+        "code, unseen": Path(__file__).read_text(),
     }
 
 
@@ -56,11 +56,11 @@ def chat(model: Any, tokenizer: Any) -> list[int]:
 
 def score(model: Any, ids: list[int], options: argparse.Namespace) -> Scores:
     """By position: the rise in surprise, the KL divergence, and 1 if the best tokens agree."""
-    argv = [options.logits, options.model]
+    argv = [options.moehub, "logits", "--model", options.model]
     output = subprocess.run(argv, input=" ".join(map(str, ids)).encode(), stdout=subprocess.PIPE, check=True)
     logits = np.frombuffer(output.stdout, np.int32).reshape(len(ids), -1).astype(np.float32) / 1024
     ours = torch.from_numpy(logits)[:-1].log_softmax(-1)
-    exact = model(torch.tensor([ids])).logits[0, :-1].log_softmax(-1)
+    exact = model(torch.tensor([ids])).logits[0, :-1].float().log_softmax(-1)
     rise = (exact - ours)[torch.arange(len(ids) - 1), ids[1:]]
     divergence = (exact.exp() * (exact - ours)).sum(-1)
     return np.stack([rise, divergence, exact.argmax(-1) == ours.argmax(-1)], axis=1, dtype=np.float64)
@@ -77,13 +77,20 @@ def main() -> None:
     parser.add_argument("model", type=Path, help="what `moehub import` made of it")
     parser.add_argument("--texts", type=Path, nargs="+", help="instead of the usual prose, code and chat")
     parser.add_argument("--tokens", type=int, default=2500, help="the most from each text")
-    parser.add_argument("--logits", type=Path, default=REPOSITORY / "build/model_logits")
+    parser.add_argument("--moehub", default="moehub", help="the program")
+    parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32")
     options = parser.parse_args()
     torch.set_grad_enabled(False)
-    model = AutoModelForCausalLM.from_pretrained(options.checkpoint, dtype=torch.float32)
+    model = AutoModelForCausalLM.from_pretrained(options.checkpoint, dtype=options.dtype)
     tokenizer = AutoTokenizer.from_pretrained(options.checkpoint, padding_side="left")
-    texts = {path.name: path.read_text() for path in options.texts} if options.texts else default_texts()
+    texts = (
+        {str(path): path.read_text("utf-8-sig") for path in options.texts}
+        if options.texts
+        else default_texts()
+    )
     samples = {name: tokenizer(text)["input_ids"][: options.tokens] for name, text in texts.items()}
+    if short := [name for name, ids in samples.items() if len(ids) < 2]:
+        parser.error(f"{short[0]} has fewer than two tokens")
     if not options.texts:
         samples["chat"] = chat(model, tokenizer)
 
