@@ -3,8 +3,8 @@
 file(GLOB fuzz_sources CONFIGURE_DEPENDS tests/fuzz/*_fuzz.cc)
 if(MOEHUB_FUZZ)
   # Clang ignores their target pragmas. No fuzzer runs them.
-  set_source_files_properties(src/kernels/vector/avx2.cc src/kernels/vector/avx512.cc PROPERTIES
-    COMPILE_OPTIONS -march=icelake-server)
+  set_source_files_properties(src/kernels/vector/avx2.cc src/kernels/vector/avx512.cc src/kernels/vector/amx.cc
+    PROPERTIES COMPILE_OPTIONS -march=icelake-server)
   add_custom_target(fuzzers)
   foreach(source ${fuzz_sources})
     cmake_path(GET source STEM name)

@@ -8,8 +8,8 @@
 namespace moehub {
 namespace {
 
-// A TLS record and the kernels' rows are the largest things there.
-constexpr size_t kUsedStackBytes = 96 << 10;
+// Attention's sheets are the largest things there, at up to 125 KB.
+constexpr size_t kUsedStackBytes = 192 << 10;
 
 std::atomic<bool> wiping = false;
 thread_local std::vector<std::function<void()>> emptiers;

@@ -26,7 +26,7 @@ struct Slot {
   uint8_t* value_exponent;
 };
 
-Slot locate(const HeadCache& cache, uint32_t position) {
+inline Slot locate(const HeadCache& cache, uint32_t position) {
   const HeadPage page = cache.page_of(position);
   const uint32_t slot = position % kBlockRows;
   const size_t tile = slot / kTile * cache.tile_bytes();

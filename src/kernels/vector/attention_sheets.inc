@@ -60,7 +60,7 @@ MOEHUB_INLINE void for_each_vector(const Chunk& chunk, const Attention& attentio
     }
     const Vec slots = lane_numbers() + static_cast<int32_t>(slot);
     body(slot, [&](Vec scores) __attribute__((always_inline)) {
-      return (slots < first) | (slots >= end) ? splat(kMaskedScore) : scores;
+      return ((slots < first) | (slots >= end)) ? splat(kMaskedScore) : scores;
     });
   }
 }

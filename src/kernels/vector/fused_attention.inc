@@ -134,7 +134,7 @@ MOEHUB_INLINE Vec score_keys(const Attention& attention, const int32_t* queries,
       Vec bonus = value_exponents(exponents);
       if (tile - 1 >= inner_tiles) {
         const Vec positions = lane_numbers() + static_cast<int32_t>(tile * kTile + lane);
-        bonus = (positions < first) | (positions > last) ? splat(kMaskedScore) : bonus;
+        bonus = ((positions < first) | (positions > last)) ? splat(kMaskedScore) : bonus;
       }
       MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
         const Vec score =

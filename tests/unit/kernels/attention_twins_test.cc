@@ -1,7 +1,10 @@
 // Attention's kernels against their plain twins, in every arithmetic and on every instruction set.
 
+#include <pthread.h>
+
 #include <deque>
 
+#include "base/wiping.h"
 #include "kernels/attention_parts.h"
 #include "kernels/pages.h"
 #include "kernels/whole_row.h"
@@ -175,6 +178,39 @@ TEST_P(AttentionTwinsTest, AttendAcrossPages) {
     for (const SomePrompt& prompt : prompts) prompt.expect_plain_outputs();
   });
 }
+
+#ifndef __SANITIZE_ADDRESS__
+// A sheet is the largest thing on a worker's stack.
+TEST_P(AttentionTwinsTest, WipingAThreadReachesAllOfItsStack) {
+  Dice dice(1, arithmetic_);
+  const auto shape = HeadShape::of(arithmetic_, arithmetic_ == Arithmetic::kNarrow ? 64 : 128,
+                                   arithmetic_ == Arithmetic::kWholeRow ? 12 : 8);
+  const SomePrompt prompt(dice, arithmetic_, kernel_, shape, 64);
+  std::function<void()> work = [&] {
+    Values scratch(prompt.attentions[0].scratch_values());
+    kernel_.attend(prompt.attentions, scratch.data());
+    wipe_thread();
+  };
+
+  constexpr size_t kStackBytes = 1 << 20;
+  const Pages stack = allocate_lazy_pages(kStackBytes);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstack(&attributes, stack.get(), kStackBytes);
+  pthread_t thread{};
+  const auto call = [](void* function) -> void* {
+    (*static_cast<std::function<void()>*>(function))();
+    return nullptr;
+  };
+  ASSERT_EQ(pthread_create(&thread, &attributes, call, &work), 0);
+  pthread_join(thread, nullptr);
+  pthread_attr_destroy(&attributes);
+
+  // The thread's own beginning is left, and below the wiped part, the frames of what wiped it.
+  const std::span below(stack.get(), kStackBytes - (16 << 10));
+  EXPECT_LT(below.size() - std::ranges::count(below, 0), 2048);
+}
+#endif
 
 TEST(AttentionPartsTest, OnlyALoneRowsLongContextIsCut) {
   const int32_t sinks[8] = {};
