@@ -16,7 +16,8 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kRounds = 10'000'000;
+// About 0.2 s, since a busy machine keeps up its best pace only for moments.
+constexpr size_t kRounds = 80'000'000;
 
 // Twelve independent sums, as assembly so that the compiler can neither fold nor reorder them.
 #define MOEHUB_SPIN(instructions)                                                                      \
@@ -61,7 +62,7 @@ void keep_to_one_processor(size_t index) {
 
 double best_seconds(size_t threads, const std::function<void(size_t)>& task) {
   double best = 1e9;
-  for (int trial = 0; trial < 5; ++trial) best = std::min(best, mean_seconds(threads, task));
+  for (int trial = 0; trial < 3; ++trial) best = std::min(best, mean_seconds(threads, task));
   return best;
 }
 
