@@ -1,0 +1,38 @@
+# One store of shared blocks
+
+## The problem
+
+0.9.0 computed 2.1 times the prompt positions that conversations need, and 2.8 times for agents. A runner had three kinds of
+rows: a cache for each stream, prefixes that were copies of caches, and checkpoint files named by stream. A prefix was copied only where
+a prompt ended or where one hub had seen it twice, so requests that arrived together, choices, forks and abandoned prompts shared nothing.
+A stream also leased its whole `max_tokens`.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How attention reads shared rows | Through a table of pages: one layer of 128 positions. All pages of a model have one size, so freed memory always fits | Copying blocks into a contiguous cache needs no new kernel, but eight choices of a 100,000-token prompt then take eight times the room, and a cache cannot grow |
+| A repeated step writes to a full block | It gets a copy, which is dropped when the block is full again | Writing the same bytes over shared ones is a data race, and the disk's thread reads them without a lock |
+| Window layers, seven eighths of a `fernhollow` block | Kept for long only at landmarks; the rest get an eighth of the room, at the primary | All of them leave room for an eighth of the tokens. Only the last makes a fork start from 0 |
+| The disk | Slots in four files a span, with holes | A file for each block costs 400 us to create, which was [5% of a light model's time](lost-caches.md). Files of several blocks cannot lose an erased stream's part without a rewrite |
+| Requests that arrive together | They are saved, and then wait at an usher | Waiting unsaved keeps `cached_tokens` exact, but ends in 429 after 10 s, and long prompts take minutes. A hub alone cannot see the other eleven |
+| Erasure | Runners ask about streams, and a tree of references finds the blocks | Coordinators that list blocks would have to read and hash every kept prompt every few minutes. Telling runners of erasures misses those that are away |
+| Room | Stretches of 2,048, and the oldest displaces the youngest | Doubling takes room that is not needed yet. Without displacing, two streams can each hold one span's room and wait for the other's |
+| `per-layer`, where each hub lane has rows of its own | A hub may start a prompt on any lane, and moves it home afterwards | Choosing the lane by the first block puts everybody with one system prompt on one thread |
+
+A promise of room is a lease of blocks that need not exist yet. That one type replaced promises, held prefixes and leases, and is why
+choices pay for their prompt once even before it is computed.
+
+## What went wrong
+
+- The kernel benchmark showed no cost for pages, because its caches are allocated in one go. In a cluster a stream's pages are
+  taken seconds apart, and lay in as many huge pages as it had blocks. A quarter of attention's samples were on one prefetch, and
+  a tenth on the load of the page's address.
+- The first lease covered every block that a window and its slack can touch: five for `full`, against a ring of three and a half. A planner test then found that
+  400 streams no longer fitted a 9 GiB coordinator. Three are enough, since a prompt that must step back further has its kept outputs.
+- A request waited no longer for the usher than for any runner. On an overloaded machine 11 of 16 simultaneous requests then gave
+  up on it and computed their prompts whole. It now waits eight times as long for the usher, and not at all for the others once one span is known to have nothing.
+
+## Not built
+
+Rows do not move away from holders that are full of running streams, or between groups. Coordinators in `per-layer` have no disk for blocks.
