@@ -64,7 +64,7 @@ template <typename Multiplier>
 void multiply_staged(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
   const StagedRows& rows = staged_rows_of(product, stage_blocks<Multiplier>);
-  const Lookahead lookahead(matrix, upcoming, kFetchDistance<Multiplier>);
+  const Lookahead lookahead(matrix, upcoming, fetch_distance<Multiplier>(product.row_count));
   Multiplier multiplier(rows);
   for (uint32_t first = 0; first < matrix.outputs; first += kPanelOutputs) {
     const uint8_t* const header = matrix.slice(first, kPanelOutputs).data;

@@ -67,9 +67,11 @@ class Lookahead {
   size_t distance_;
 };
 
-// The first rows to meet a run read all of it, so fetching starts beyond it.
+// Where rows pass over a run several times, the first read all of it, so fetching starts beyond it.
 template <typename Multiplier>
-constexpr size_t kFetchDistance = Multiplier::kBlocksAtOnce * kBlockBytes + kPrefetchBytes / 2;
+constexpr size_t fetch_distance(size_t rows) {
+  return rows <= kRowsAtOnce ? kPrefetchBytes : Multiplier::kBlocksAtOnce * kBlockBytes + kPrefetchBytes / 2;
+}
 
 // One segment of a group's rows, which are kBlockSize bytes apart.
 struct SegmentInputs {

@@ -168,7 +168,7 @@ void multiply_whole_rows(const Product& product, const uint8_t* upcoming) {
   const StagedRows& rows = staged_rows_of(product, stage_whole_rows<Multiplier>);
   const auto sum = matrix.form == MatrixForm::kFourBits ? sum_panel<Multiplier, MatrixForm::kFourBits>
                                                         : sum_panel<Multiplier, MatrixForm::kEightBits>;
-  const Lookahead lookahead(matrix, upcoming, kFetchDistance<Multiplier>);
+  const Lookahead lookahead(matrix, upcoming, fetch_distance<Multiplier>(product.row_count));
   Multiplier multiplier(rows);
   alignas(kCacheLine) PanelSums sums[RowGroup::kMostRows];
   for (uint32_t first = 0; first < matrix.outputs; first += kPanelOutputs) {
