@@ -147,7 +147,7 @@ TokenLimits limits_for_new_requests(const ModelConfig& model, bool allows_outdat
 
 Result<> answer_lines(const ModelFolder& model, std::istream& in, std::ostream& out,
                       const AnswerLinesOptions& options) {
-  const ReferenceModel reference(*model.weights, ReferenceModel::kDefaultMemoryLimit, options.threads);
+  const ReferenceModel reference(*model.weights, options.memory_limit, options.threads);
   RequestReader reader(*model.tokenizer, limits_for_new_requests(model.config, options.allows_outdated_model),
                        in);
   OrderedWriter writer(out);

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "model/model_folder.h"
+#include "model/reference.h"
 
 namespace moehub {
 
@@ -11,6 +12,7 @@ struct AnswerLinesOptions {
   unsigned threads = 1;
   bool checksums = false;  // add each token's hidden-state checksum
   bool allows_outdated_model = false;
+  size_t memory_limit = ReferenceModel::kDefaultMemoryLimit;
 };
 
 // What a new request must keep within, here and in a cluster. Saved streams go on under the model's own
