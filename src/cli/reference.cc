@@ -33,7 +33,8 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--threads", options->threads, "Threads, shared by the lines that are being answered")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
-  app.add_option("--memory", options->memory_limit, "Weights to keep, such as 20GiB; the rest are read at each use")
+  app.add_option("--memory", options->memory_limit,
+                 "Weights to keep, such as 20GiB; the rest are read at each use")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
       ->check(CLI::Range(size_t{0}, size_t{1} << 50).description(""))
       ->default_str("8GiB");
