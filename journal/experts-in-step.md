@@ -1,5 +1,7 @@
 # Large experts: one read for all streams
 
+*[A round without waiting](waiting-in-a-round.md) has replaced the choice of owners and the fixed waits.*
+
 ## The problem
 
 Each batch in flight reads nearly all of a layer's experts. `spans` had 15 batches and `per-layer` three. A design study's
