@@ -16,6 +16,8 @@ constexpr float kClockOfBeat = 0.85;
 // Where steps miss that target by themselves, prompts and flex work may still lengthen them so much.
 constexpr float kPromptsStretch = 0.4;
 constexpr float kFlexStretch = 0.125;
+// More flex streams than this may only double a step, and so a first token's time, or take it to a third of the target, which nearly fills the workers.
+constexpr float kFlexPerPerson = 2;
 // Above the target, so that streams are kept out only once nothing else is left to give way.
 constexpr float kAdmissionMargin = 1.1;
 
@@ -119,9 +121,9 @@ BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoa
   if (bare.resting_us >= longest_rest) return {.step_us = bare.step_us, .decoding = load.decoding};
   const bool load_differs = 4 * std::abs(1.0F * load.decoding - bare.decoding) > bare.decoding;
   const bool is_outdated = bare.decoding == 0 || bare.age_us > (load_differs ? 1 : 8) * longest_rest;
-  const bool matters =
-      (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
+  const bool sets_target = (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
       budget.usual_step_us > kAdmissionMargin * target_us(policy.settings, load, budget.period_us);
+  const bool matters = sets_target || load.flex_decoding > 2 * kFlexPerPerson * load.decoding;
   if (bare.resting_us > 0 || (is_outdated && matters)) bare.resting_us += kPeriodUs;
   return bare;
 }
@@ -129,6 +131,10 @@ BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoa
 float next_flex_streams(const Policy& policy, const Budget& budget, const MemberLoad& group) {
   const HubLoad& load = group.hubs;
   float slack = slack_of(policy, budget, load, kFlexStretch);
+  if (budget.bare.step_us > 0 && load.flex_decoding > kFlexPerPerson * load.decoding) {
+    const float most_us = std::max(2 * budget.bare.step_us, target_us(policy.settings, load, 0) / 3);
+    slack = std::clamp(1 - load.step_us / most_us, -1.0F, slack);
+  }
   // Time that a clock takes from people is not spare.
   if (budget.period_us > 0) slack = -1;
   if (budget.bare.resting_us > 0) slack = std::min(slack, 0.0F);

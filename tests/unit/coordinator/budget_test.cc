@@ -146,6 +146,16 @@ TEST_F(QuickGroup, FlexTakesWhatIsSpareAndGivesItUpToACrowd) {
   EXPECT_GT(flex.answers, 100) << "its streams only pause";
 }
 
+TEST(NearlyIdleGroup, FlexTakesHalfOfItWithoutSlowingPeopleToTheKeptPace) {
+  Group group(2000, 20);
+  group.people.users = 20;
+  group.flex.users = 8000;
+  group.run_for(30 * kSecond);
+  group.run_for(30 * kSecond);
+  EXPECT_LT(group.longest_gap_us, kBeatUs / 2);
+  EXPECT_GT(group.flex.tokens_per_s, 0.5 * 50'000 / 1.5);
+}
+
 TEST(SlowGroup, EveryPlannedUserHasAStreamAndNobodyElse) {
   Group group(30'000, 200);
   group.people.users = 1000;
