@@ -16,7 +16,8 @@ constexpr float kClockOfBeat = 0.85;
 // Where steps miss that target by themselves, prompts and flex work may still lengthen them so much.
 constexpr float kPromptsStretch = 0.4;
 constexpr float kFlexStretch = 0.125;
-// More flex streams than this may only double a step, and so a first token's time, or take it to a third of the target, which nearly fills the workers.
+// More flex streams than this may only double a step, and so a first token's time, or take it to a third of
+// the target, which nearly fills the workers.
 constexpr float kFlexPerPerson = 2;
 // Above the target, so that streams are kept out only once nothing else is left to give way.
 constexpr float kAdmissionMargin = 1.1;
@@ -121,7 +122,8 @@ BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoa
   if (bare.resting_us >= longest_rest) return {.step_us = bare.step_us, .decoding = load.decoding};
   const bool load_differs = 4 * std::abs(1.0F * load.decoding - bare.decoding) > bare.decoding;
   const bool is_outdated = bare.decoding == 0 || bare.age_us > (load_differs ? 1 : 8) * longest_rest;
-  const bool sets_target = (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
+  const bool sets_target =
+      (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
       budget.usual_step_us > kAdmissionMargin * target_us(policy.settings, load, budget.period_us);
   const bool matters = sets_target || load.flex_decoding > 2 * kFlexPerPerson * load.decoding;
   if (bare.resting_us > 0 || (is_outdated && matters)) bare.resting_us += kPeriodUs;

@@ -531,6 +531,23 @@ TEST(StreamService, APromptHoldsBackTheNextUntilItHasATokenOrEnds) {
   EXPECT_EQ(member.hub.running.size(), 2);
 }
 
+TEST(StreamService, CancelsAStreamWhoseSavedAnswerIsNotTheModels) {
+  StreamOptions options{.members = {1}};
+  options.settings.hub_lanes = 1;
+  options.limits.vocabulary = 5;
+  SimNetwork network;
+  Member member(network, 1, options);
+  network.run_for(2 * kSecond);
+  member.submit(1);
+  network.run_for(kSecond);
+  member.ask(Detach{1});
+  network.run_for(options.settings.reader_grace + kSecond);
+  member.ask(Attach{2, kStream, kOwner});
+  network.run_for(kSecond);
+  ASSERT_EQ(member.hub.starts.size(), 1);
+  EXPECT_EQ(member.mail.all<Ended>().at(0).finish, Finish::kCancelled);
+}
+
 TEST(StreamService, ARequestsWaitsDoNotAddUpPastOneBound) {
   StreamOptions options = StreamServiceTest::make_options();
   options.settings.queue_timeout = kSecond;
