@@ -23,6 +23,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Cache memory](cache-memory.md) | Take attention caches from a pool of huge pages |
 | [A quick build](quick-build.md) | Link spdlog and fmt, and leave the portable kernels rolled |
 | [The peer](peer.md) | Compare with llama.cpp at its best settings, one copy on each core |
+| [A round without waiting](waiting-in-a-round.md) | Send prompts in slices, and plan each layer's owners from measured rows. It supersedes the owners of "Experts in step" |
+| [A split head](split-head.md) | Put the output head with the spans, and find a token in three exchanges |
+| [One team for a layer](one-team.md) | Deal tasks in runs, let the lane compute, and overtake a thread that has lost its core |
+| [Wide links](wide-links.md) | Share a lane's links among its worker's threads, and poll while there is work |
+| [Staged products](staged-products.md) | Copy rows into each instruction set's order, and list what does not fit the fast sum |
+| [Attention in sheets](attention-in-sheets.md) | Take many queries through the positions, a chunk at a time |
+| [AMX without the processor](amx-without-amx.md) | Test the tile code against a plain twin, and its instructions through a signal handler |
+| [A quick reference](quick-reference.md) | Check an answer by using it as a guess |
 
 ## Safety
 
@@ -42,6 +50,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The simulator](simulator.md) | Run the real actors and real arithmetic from one seed |
 | [The cost of the fixes](cost-of-the-fixes.md) | Keep every fix of 0.8.0, for about 2% of the rate |
 | [Real machines](real-machines.md) | Test power loss under the real store, and probe connections that may be dead |
+| [Racks and sites](sites.md) | Give a group one failure domain, and spread its coordinators first |
+| [A large store](large-store.md) | Pack the index of finished streams, and compare sums in buckets by time |
 
 ## Models
 
@@ -75,6 +85,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Cached tokens](cached-tokens.md) | Hold the prefix first, and save its length with the request |
 | [Schemas](schemas.md) | Compile a schema to a deterministic automaton, and save that with the stream |
 | [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
+| [One budget](one-budget.md) | Steer flex work, prompts, a clock and admission by the group's step time. It supersedes the cap of "Admission" |
+| [Measured delay](measured-delay.md) | Choose routes, holders, coordinators and groups by their links' round trips |
+| [Shared blocks](shared-blocks.md) | Keep caches, prefixes and checkpoints in one store of hash-named blocks |
 
 ## Superseded
 
