@@ -100,9 +100,9 @@ last cache holds much of a worker's layer.
 
 - **Going alone.** A worker that holds every expert reads them itself if sharing would save less than an exchange costs. That counted only reads, which the new fit finds
   nearly free where arithmetic is the limit. So the two workers of `slice` left the step. Counting rows too took a shrunk `slice` from 201 to 226 tokens/s, and its p99 gap from 807 to 385 ms.
-- **A second pass on a runner looked free.** Its attention waited behind the first pass's shared expert, and everybody with it. Rounds took 300 ms instead of 210 while streams were moving.
+- **A second pass on a runner looked free.** Its attention waited behind the first pass's shared expert, and everybody with it. On the busy machine, rounds took about 300 ms instead of 210 while streams were moving.
 - **Patience** is twice a usual layer. A server that owned nothing took the time between its own jobs for a layer, and held a round for 86 ms for a frozen runner.
-- **A move may repeat 31 positions** to reach the wanted runner. After a kill, 28 young streams did so at once, and one round took 486 ms instead of 155. In step the limit is now two.
+- **A move may repeat 31 positions** to reach the wanted runner. After a kill, one round had 500 more rows and took 486 ms instead of 155, which fits its 28 young streams doing so at once. In step the limit is now two.
 
 ## Faults
 

@@ -36,6 +36,30 @@ TEST(InStep, CallsForAnExpertMeetAtOneOwnerInOneTick) {
   cluster.expect_reference_answers();
 }
 
+TEST(InStep, AHotExpertsHoldersShareItsRows) {
+  ModelConfig model = *find_preset("tiny");
+  model.experts = model.experts_per_token = 2;
+  model.vocabulary = 64;
+  Layout layout = make_layout({LayoutKind::kMixed, 1, 1}, model);
+  layout.in_step = true;
+  // No runner holds the experts, or it would go alone.
+  EngineCluster cluster(layout, 6, 3, 1, model);
+  cluster.start_many(60, 2, 12);
+  ASSERT_TRUE(cluster.run_to_token(5));
+  std::map<std::pair<Tick, uint32_t>, std::set<Address>> owners;
+  cluster.network.on_send = [&](Address to, const Envelope& envelope) {
+    envelope.handle<ExpertCall>([&](const ExpertCall& call) {
+      for (const ExpertChoice& it : call.choices) owners[{call.tick, it.choice.expert}].insert(to);
+    });
+  };
+  ASSERT_TRUE(cluster.run_to_token(8));
+  cluster.network.on_send = nullptr;
+  ASSERT_GT(owners.size(), 40);
+  for (const auto& [expert, servers] : owners) EXPECT_GT(servers.size(), 1);
+  cluster.kill(EngineCluster::kFirstWorker + 3);
+  cluster.expect_reference_answers();
+}
+
 TEST(InStep, AFrozenWorkerCostsAMomentAndADeadOneNoAnswer) {
   for (const uint32_t stages : {1, 2}) {
     for (NodeId victim = EngineCluster::kFirstWorker; victim < EngineCluster::kFirstWorker + kWorkers;
@@ -51,6 +75,29 @@ TEST(InStep, AFrozenWorkerCostsAMomentAndADeadOneNoAnswer) {
       cluster.kill(victim);
       cluster.expect_reference_answers();
     }
+  }
+}
+
+TEST(InStep, NoPauseExceedsThreeRoundsWheneverInARoundAWorkerStops) {
+  constexpr int kMoments = 16;
+  ModelConfig model = *find_preset("tiny");
+  model.layers = 48;
+  model.vocabulary = 64;
+  for (int trial = 0; trial < 2 * kMoments; ++trial) {
+    EngineCluster cluster(in_step(1, model), kWorkers, 3, trial, model);
+    cluster.network.set_delay({3 * kMillisecond, 100});
+    cluster.start_many(6, 2, 12);
+    ASSERT_TRUE(cluster.run_to_token(3));
+    const Micros began = cluster.network.now();
+    ASSERT_TRUE(cluster.run_to_token(4));
+    const Micros round = cluster.network.now() - began;
+    cluster.network.run_for(round * (trial / 2) / kMoments);
+    const NodeId victim = EngineCluster::kFirstWorker + trial % 3;
+    trial % 2 == 0 ? cluster.network.pause(victim) : cluster.kill(victim);
+    ASSERT_TRUE(cluster.run_to_token(8));
+    if (trial % 2 == 0) cluster.network.resume(victim);
+    cluster.expect_reference_answers();
+    EXPECT_LT(cluster.control().longest_pause, 3 * round) << trial;
   }
 }
 
