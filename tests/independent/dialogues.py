@@ -13,7 +13,7 @@ from .users import Stream, Users
 
 TEAMS = {"payer-t1": "team", "payer-t2": "team", "payer-u": "payer-d"}  # one is named like a key
 TALKERS = ("payer-d", "payer-e", *TEAMS)
-SALTS = (None, None, "x", "team")
+SALTS = (None, "x", "team")
 
 
 class Dialogues:
@@ -65,7 +65,10 @@ class Dialogues:
         """Several keys and salts grow one tree of texts from a new document, each following the others."""
         rng = self.rng
         texts = [self.prompts.ids(max(BLOCK, self._cut(self.prompts.longest_prompt)))]
-        askers = [(self.users[rng.choice(TALKERS)], rng.choice(SALTS)) for _ in range(3)]
+        (one, other), salts = rng.sample([self.users[name] for name in TALKERS], 2), rng.sample(SALTS, 2)
+        askers = [(one, salts[0]), (one, salts[1]), (other, salts[0])]
+        for user, salt in askers:
+            await self._answer(user, texts[0] + self.prompts.ids(1), cache_salt=salt, max_tokens=2)
         for _ in range(8):
             if self.leaving:
                 return
