@@ -304,6 +304,12 @@ def _is_further(record: Record, reading: Reading, time: float, event: str) -> bo
     return is_progress(event)
 
 
+def _times_of_approach(history: History, reading: Reading) -> list[float]:
+    """When each token before the one that it asked for first reached any reader."""
+    tokens = sorted((t for r in history.streams[reading.stream] for t in r.tokens), key=lambda t: -t.time)
+    return list({t.index: t.time for t in tokens if t.index < reading.first}.values())
+
+
 def never_silent(history: History):
     """Every acknowledged stream ends. A live coordinator never cuts a reader off or leaves it unanswered."""
     record = history.record
@@ -332,6 +338,10 @@ def never_silent(history: History):
             else []
         )
         further = [time for time, event in e.events if _is_further(record, r, time, event)]
+        if further and not waiting_since:
+            further = sorted(
+                further + [t for t in _times_of_approach(history, r) if further[0] < t < e.closed]
+            )
         allowed = record.settings | {"patience_s": record.settings["stall_timeout_s"] + record.patience_s}
         yields = history.streams[r.stream][0].exchange.flex
         for setting, times in (

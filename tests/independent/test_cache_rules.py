@@ -57,6 +57,17 @@ def cut_off(story: Tenancy, seconds: float) -> None:
     story.second.closed = 3 + seconds
 
 
+def ahead(story: Tenancy, second_token_at: float) -> None:
+    """A reader of the third token hears of a replay at 1.1 s, and then only keep-alives until 7 s."""
+    del story.first.events[2:]
+    story.first.events[1:] = [[time, ": computing"] for time in (2, 3, 4) if time < second_token_at]
+    story.first.events.append([second_token_at, chunk(1)])
+    story.first.closed, story.first.outcome = second_token_at, "left"
+    reader = story.add("payer-a", "0000a", "GET", "/v1/streams/0000a?from=2", 1, [": computing"])
+    reader.events += [*([time, ": waiting"] for time in range(2, 7)), [7, chunk(2)], [7, "data: [DONE]"]]
+    reader.closed = 7
+
+
 # The rule, a change to the record, and arguments with which that passes and fails.
 CASES = [
     ("cached", asked_by, ["payer-t1", "payer-t2"], ["payer-d", "payer-u"]),
@@ -65,6 +76,7 @@ CASES = [
     ("valid", called, [REPORT], [REPORT.replace("3", "3000")]),
     ("queues", queued, [20], [21]),
     ("sent_on", cut_off, [3.5], [5]),
+    ("never_silent", ahead, [4], [1.2]),
     ("wiped", rows_kept, [299], [301]),
     ("reused", must_reuse, ["0000b"], ["0000a"]),
 ]
