@@ -83,7 +83,7 @@ void Coordinator::assess() {
   draining_ = membership_.draining();
   const ReplicaHealth records = streams_.replica().health();
   const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_,
-                                               membership_.workers_hear_a_peer_serve(), membership_.lag());
+                                               membership_.peers_seem_to_serve(), membership_.lag());
   streams_.set_condition(condition);
   correct_api_lanes_clocks(records.clock_far_off);
 

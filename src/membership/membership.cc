@@ -295,7 +295,9 @@ const std::string& Membership::missing_coverage() const { return impl_->view.mis
 
 const std::string& Membership::lag() const { return impl_->own_lag.reason(); }
 
-bool Membership::workers_hear_a_peer_serve() const {
+bool Membership::peers_seem_to_serve() const {
+  const int64_t workers = std::ranges::count_if(impl_->view.members(), &Member::is_worker);
+  if (impl_->view.workers_reached() <= workers / 2) return true;
   return std::ranges::any_of(impl_->view.members(), [](const Member& member) {
     return member.live && member.report.hears_another_serve;
   });

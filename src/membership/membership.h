@@ -34,8 +34,9 @@ class Membership final : public Actor {
   // The cluster file has changed: workers, spares and groups may come and go.
   void reconfigure(const ClusterConfig& config);
 
-  // Workers hear both sides of a cut between coordinators.
-  bool workers_hear_a_peer_serve() const;
+  // Workers hear both sides of a cut between coordinators. If half of them are out of reach too, this
+  // node's site has probably been cut off.
+  bool peers_seem_to_serve() const;
   // Roll calls carry the alarm until then.
   void raise_key_alarm(Micros until);
   // One for each worker that the cluster file gives this group.

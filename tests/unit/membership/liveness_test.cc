@@ -47,13 +47,47 @@ TEST_F(Liveness, WorkersTellACoordinatorThatIsCutOffFromItsPeersWhetherOneOfThem
   for (const char* peer : {"c1", "c2"}) network.cut(node_id_of("c0"), node_id_of(peer));
   membership("c0").set_health({true, ""});
   network.run_for(kSecond);
-  EXPECT_FALSE(membership("c0").workers_hear_a_peer_serve());
+  EXPECT_FALSE(membership("c0").peers_seem_to_serve());
   membership("c1").set_health({true, ""});
   network.run_for(kSecond);
-  EXPECT_TRUE(membership("c0").workers_hear_a_peer_serve());
+  EXPECT_TRUE(membership("c0").peers_seem_to_serve());
   crash("c1");
   network.run_for(2 * kSecond);
-  EXPECT_FALSE(membership("c0").workers_hear_a_peer_serve());
+  EXPECT_FALSE(membership("c0").peers_seem_to_serve());
+}
+
+TEST_F(Liveness, ACoordinatorThatIsCutOffWithItsSiteTakesTheOthersToServe) {
+  std::vector<std::string> site{"c0"};
+  std::vector<std::string> others{"c1", "c2"};
+  for (int worker = 0; worker < 15; ++worker)
+    (worker < 5 ? site : others).push_back("w" + std::to_string(worker));
+  for (const std::string& one : site) {
+    for (const std::string& other : others) network.cut(node_id_of(one), node_id_of(other));
+  }
+  network.run_for(2 * kSecond);
+  EXPECT_EQ(membership("c0").missing_coverage(), "");
+  EXPECT_TRUE(membership("c0").peers_seem_to_serve());
+  EXPECT_FALSE(membership("c1").peers_seem_to_serve());
+}
+
+TEST_F(Liveness, ACoordinatorLagsOnlyWhileAPeerThatServesIsFarQuicker) {
+  const auto laggards = [&] {
+    return std::ranges::count_if(std::array{"c0", "c1", "c2"},
+                                 [&](auto it) { return !membership(it).lag().empty(); });
+  };
+  for (const char* name : {"c0", "c1", "c2"}) membership(name).set_health({true, ""});
+  for (const LinkDelay shared : {LinkDelay{}, {50 * kMillisecond, 20 * kMillisecond}, {}}) {
+    network.set_delay(shared);
+    EXPECT_FALSE(network.run_until([&] { return laggards() > 0; }, 5 * kSecond));
+  }
+  for (int worker = 0; worker < 15; ++worker)
+    network.set_delay(node_id_of("c1"), node_id_of("w" + std::to_string(worker)), {15 * kMillisecond});
+  network.run_for(3 * kSecond);
+  EXPECT_EQ(laggards(), 1);
+  EXPECT_EQ(status_of("c1")["slow"], true);
+  for (const char* name : {"c0", "c2"}) membership(name).set_health({false, "no disk"});
+  network.run_for(kSecond);
+  EXPECT_EQ(laggards(), 0);
 }
 
 TEST_F(Liveness, AFrozenWorkerIsGoneAfterASecond) {

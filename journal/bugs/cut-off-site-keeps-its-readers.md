@@ -1,0 +1,17 @@
+# A coordinator that was cut off with its site kept its readers waiting
+
+Fixed.
+
+Found by the independent check (a model), before copies were spread by site in any release.
+
+**How it showed.** One site of three was cut off. Its coordinator's readers got only keep-alives for the whole 27 s, though the other sites served and a resumable `unavailable` is promised after 3 s.
+
+**Cause.** A coordinator without a majority took its peers to serve only if a worker heard one, or a layer was missing. Its own site's workers held every layer and heard nobody else, so it took its peers for dead.
+
+**Fix.** It also takes them to serve if half of the group's workers or more are out of reach.
+
+**Cost.** If most coordinators and half of the workers really die, readers are sent away after 3 s instead of being paused. They can resume.
+
+**Still open.** A cut-off site that has one coordinator and most of the workers looks the same as two dead coordinators. Its readers wait until they are `stalled`.
+
+**Test.** `Liveness.ACoordinatorThatIsCutOffWithItsSiteTakesTheOthersToServe`.

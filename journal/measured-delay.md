@@ -1,0 +1,49 @@
+# Choosing by measured delay
+
+## The problem
+
+0.9.0 escaped a dead node in milliseconds, but kept using a slow one. With `fernhollow` on 8 cores, a worker whose links lagged 5 ms took the p99 gap in `mixed` from 30 to 213 ms, while a lag
+of 500 ms cost nothing: holders were ranked by silence. In `spans`, three such workers took it from 7 to 28 ms, since a holder always kept one track, and one track is more than 1% of the tokens.
+A coordinator that lagged 50 ms gave its clients 9 tokens/s against 140, with `/health` at 200. [The manual](../docs/slow-nodes.md) has today's rules.
+
+## What to measure
+
+| Option | Verdict |
+|---|---|
+| The time of users' steps and calls | Not built. It cannot tell a route's links apart, mixes in queues, and needs users' tokens to see a recovery |
+| A probe's time between two actors | Built first. A lane that computes for milliseconds, or is frozen, looks like a slow link |
+| **The time on the wire,** from each write's stamp and the kernel's time of arrival, read when an echo comes | Chosen. The two clocks' offset cancels, and neither lane's waiting counts. Slow, busy and frozen become three different things |
+
+The estimate is `clamp(estimate, least, most)` over the last eight samples. A moving mean follows each outlier, and a minimum clears a bad link on one lucky sample; neither was built.
+
+## What to compare it with
+
+- **Not the quickest holder alone.** Two coordinators share machines with workers, and a runner holds experts itself. On a network of 2 ms all remote holders would lag. So nobody is held to less than the lower quartile.
+  The price is that a site with under a quarter of the workers is not preferred.
+- **A silent quick holder outranks a laggard** until its silence matches the laggard's delay. Otherwise a freeze of 5 ms would send streams on a trip of a second.
+- **A coordinator judges itself,** against figures in its peers' reports. A gateway could compare token rates, but only by giving the laggard streams, and `/health` would not know. A peer's figure counts only if it
+  answers a call made 185 ms after the suspicion began, since a change that all share otherwise shows at home first.
+- **Its own clients** are relayed to a peer by the code that relays between groups. Handing over only the driving would have needed a lease for a driver without a reader.
+- **Groups are surveyed,** six coordinators at a time. Measuring only the groups in use would have tried a distant one with users' streams.
+
+## What failed
+
+| Guess | What happened | Cure |
+|---|---|---|
+| A late answer is harmless, since the verdict follows within 80 ms | With a lag of 500 ms it made the runner sound, and streams paused for 84 ms in simulation against a usual 4 | An echo that eight probes have waited behind counts for all eight |
+| Holders that all lag need nothing new | The first to answer took the other's batch: a pause of 5.03 lags against the test's 5 | A batch leaves only after two of its mirror's round trips |
+| Only the suspect needs quick probes | When all links changed together, fresh samples were compared with stale ones: 1 to 4 false verdicts a run | Two surprises in a row have all peers probed |
+| Eight probes 10 ms apart are eight samples | With a random delay of up to 1 s on all links they shared one queue. 20 simulated runs had 4,422 verdicts and 2,045 moves, against 31 moves without probes | Probes are a usual round trip apart. By the quickest recent samples that left 1,361 verdicts, and by the slowest 78, with 57 moves |
+| A detour round a slow link is enough | A runner with only slow links to other workers kept a quarter of its steps | Such a runner loses its tracks |
+| One stage behaves like the others after a move | Two halves of a hub's streams took turns on one runner for ever: 35 ms against 20 | A hub counts as back only by a step that came after the pass ended |
+
+## Still open
+
+- A runner that computes slowly is tried with one track of users' streams, ever more rarely. A trial pass would spare them.
+- With random delays of a second on every link, a few false verdicts remain (above). The runs were no slower for them.
+- Expert calls keep to the near site however overloaded it is, since a runner does not know the pace that streams need.
+- A runner with a single other worker cannot tell that one's lag from a slow network.
+
+## Results
+
+`bench/lagging.py` compares the p99 gap from 1 s after a lag begins with that while the same nodes are drained.
