@@ -83,6 +83,7 @@ class QueueingNetwork {
       if (layout_.is_span(part)) {
         add_span(server, layout_.spans[part], share, pace, 1);
         add_messages(server, 1, share, hidden_bytes(model_), 1);
+        if (layout_.splits_head) add_head_share(server, share / layout_.spans.size(), pace);
         continue;
       }
       const Shard& shard = layout_.shard(part);
@@ -101,7 +102,7 @@ class QueueingNetwork {
   void add_hubs(const NodeConfig& coordinator, uint32_t lanes) {
     Server& server = servers.emplace_back(Server{.copies = hubs_, .is_hub = true});
     const double share = 1 / server.copies;
-    const double head = 1.0 * model_.vocabulary * model_.hidden;
+    const double head = layout_.splits_head ? 0 : head_weights(model_);
     server.demands.push_back({1, head / costs_.memory_bytes_per_us, share,
                               costs_.sample_us + head / multiply_adds_per_us(costs_, model_)});
     if (layout_.kind == LayoutKind::kPerLayer) {
@@ -135,8 +136,14 @@ class QueueingNetwork {
 
   void add_experts(Server& server, double count, double picks, double pace) const {
     const double each = expert_multiply_adds(model_) / pace;
+    server.demands.push_back({count, expert_read_bytes(model_) / pace / costs_.memory_bytes_per_us, picks,
+                              each / multiply_adds_per_us(costs_, model_)});
+  }
+
+  void add_head_share(Server& server, double share, double pace) const {
+    const double weights = share * head_weights(model_) / pace;
     server.demands.push_back(
-        {count, each / costs_.memory_bytes_per_us, picks, each / multiply_adds_per_us(costs_, model_)});
+        {1, weights / costs_.memory_bytes_per_us, 1, weights / multiply_adds_per_us(costs_, model_)});
   }
 
   void add_span(Server& server, const Span& span, double share, double pace, double sharers) {
@@ -171,17 +178,25 @@ MachineCosts costs_of(const Settings& settings) {
   costs.multiply_adds_per_us *= settings.core_multiply_adds_per_us / costs.large_multiply_adds_per_us;
   costs.large_multiply_adds_per_us = settings.core_multiply_adds_per_us;
   costs.memory_bytes_per_us = settings.core_bytes_per_us;
+  // An answer fills the last two thirds of its context.
+  costs.context = settings.planned_context * 2 / 3;
   return costs;
 }
 
 double cores_of(const NodeConfig& node) { return node.threads * node.speed / 100.0; }
 double cache_row_bytes(const ModelConfig& model) { return 2.0 * model.kv_heads * (model.head_size + 2); }
+double expert_read_bytes(const ModelConfig& model) {
+  // A nibble each, and a factor for every 32.
+  return model.expert_weights() * (model.expert_bits == 4 ? 17.0 / 32 : 1);
+}
+double head_weights(const ModelConfig& model) { return 1.0 * model.vocabulary * model.hidden; }
+double head_round_trips(const Layout& layout) { return layout.splits_head ? 3 : 0; }
 double touched(double things, double uses) { return things * (1 - std::pow(1 - 1 / things, uses)); }
 
 double dense_row_us(const MachineCosts& costs, const ModelConfig& model, const Span& span) {
   double positions = 0;
   for (uint32_t layer = span.first_layer; layer < span.first_layer + span.layer_count; ++layer) {
-    positions += model.attends_to_all(layer) ? costs.context : model.window;
+    positions += std::min(costs.context, model.attends_to_all(layer) ? model.context_limit : model.window);
   }
   const double matrices = 2.0 * model.hidden * (model.query_heads + model.kv_heads) * model.head_size +
                           1.0 * model.hidden * model.experts +
@@ -249,8 +264,9 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
   network.add_hubs(*coordinators.front(), lanes);
 
   const double round_trip_us = config.rtt_ms * 1000 + config.settings.network_round_trip_us;
-  Prediction prediction{.wire_us = round_trips_per_token(layout, model) * round_trip_us,
-                        .link_bytes_per_token = network.link_bytes};
+  Prediction prediction{
+      .wire_us = (round_trips_per_token(layout, model) + head_round_trips(layout)) * round_trip_us,
+      .link_bytes_per_token = network.link_bytes};
   // Slower tokens mean lighter servers, so exactly one gap is the sum of its own parts.
   double low = std::max(1.0, prediction.wire_us);
   double high = kLongestTokenUs;

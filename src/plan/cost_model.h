@@ -28,7 +28,7 @@ struct MachineCosts {
   uint32_t context = 2000;     // of the average step
 };
 constexpr MachineCosts kMachineCosts;
-// With the rates that `moehub preflight` has measured.
+// With the rates that `moehub preflight` has measured, and the planned context.
 MachineCosts costs_of(const Settings& settings);
 
 struct Prediction {
@@ -56,6 +56,10 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
 // Terms that plan/stage_costs.h shares.
 double cores_of(const NodeConfig& node);
 double cache_row_bytes(const ModelConfig& model);
+double expert_read_bytes(const ModelConfig& model);
+double head_weights(const ModelConfig& model);
+// To draw a token with top_p. round_trips_per_token() counts only those of the layers.
+double head_round_trips(const Layout& layout);
 // How many of `things` are hit by `uses` even draws.
 double touched(double things, double uses);
 double dense_row_us(const MachineCosts& costs, const ModelConfig& model, const Span& span);

@@ -68,9 +68,16 @@ class Stages {
   // A hub lane draws its share of a batch's tokens on one thread.
   double sampling_us(double streams, const std::vector<const NodeConfig*>& coordinators) const {
     const double hubs = 1.0 * coordinators.size() * hub_lanes_for(config_.settings, layout_.kind, model_);
-    const double head = 1.0 * model_.vocabulary * model_.hidden;
+    const double head = layout_.splits_head ? 0 : head_weights(model_);
     return head / costs_.memory_bytes_per_us +
            std::ceil(streams / hubs) * (costs_.sample_us + head / costs_.large_multiply_adds_per_us);
+  }
+
+  // Every worker has a share of a split head, and reads it once for each batch.
+  double split_head_us(double streams, double batches) const {
+    if (!layout_.splits_head) return 0;
+    return head_weights(model_) / (workers_ * worker_cores_) *
+           (batches / costs_.memory_bytes_per_us + streams / costs_.large_multiply_adds_per_us);
   }
 
  private:
@@ -82,7 +89,7 @@ class Stages {
 
   // The next weights are fetched during the arithmetic, so the shorter of the two is half hidden.
   double experts_us(double experts, double visits) const {
-    const double reading = experts * model_.expert_weights() / costs_.memory_bytes_per_us;
+    const double reading = experts * expert_read_bytes(model_) / costs_.memory_bytes_per_us;
     const double arithmetic = visits * model_.expert_weights() / costs_.large_multiply_adds_per_us;
     return (std::max(reading, arithmetic) + std::min(reading, arithmetic) / 2) / worker_cores_;
   }
@@ -156,9 +163,11 @@ Prediction predict_in_stages(const ClusterConfig& config, const ModelConfig& mod
   }
 
   const double forwards = layout.kind == LayoutKind::kPerLayer ? 0 : spans + 1;
-  const double wire_us = model.layers * time.wire_us + forwards / 2 * stages.round_trip_us();
+  const double wire_us =
+      model.layers * time.wire_us + (forwards / 2 + head_round_trips(layout)) * stages.round_trip_us();
   const double dense_at_hubs_us = layout.kind == LayoutKind::kPerLayer ? time.dense_us : 0;
-  const double workers_us = model.layers * (time.experts_us + time.dense_us - dense_at_hubs_us);
+  const double workers_us = model.layers * (time.experts_us + time.dense_us - dense_at_hubs_us) +
+                            stages.split_head_us(streams, std::min<double>(streams, spans));
   const double hubs_us = model.layers * dense_at_hubs_us + stages.sampling_us(streams / spans, coordinators);
   const bool has_several_teams = layout.kind == LayoutKind::kMixed && spans > 1;
   const double waiting = has_several_teams && streams > 1 ? 1 + kWaitBetweenStages : 1;
