@@ -113,3 +113,30 @@ The figures in [the manual](../docs/testing.md#results) are from the 23 runs aft
 only for large experts in `spans`. They read 5.4 million tokens, and the SDK got 2,724 answers through a gateway.
 
 Earlier builds of 0.7.0 went through 788 faults of `moehub chaos` in 14 runs. No stream failed, and the longest pause was 6.3 s.
+
+## Shared blocks, a split head, queues and sites
+
+0.11.0 replaced most of the engine and made the reference faster, so the two could have gone wrong together. With
+`--upgrade-from`, every answer is now that release's.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| How to see a wrong cache row | Compare logprobs too | Tokens alone, which a small error seldom changes |
+| How to find an erased prompt on a disk | Send it to an idle cluster, and remember pieces of 64 bytes that are new in the files | Reading the labels, which trusts the format and misses rows that have lost theirs |
+| How to hang a disk | A lease on each file, which makes a worker's `open()` wait. Workers' counters showed restores being given up | A FIFO, which also loses the file's contents |
+| How to slow a link | Stop its HAProxy for 5 to 500 ms at a time | A steady delay, which `bench/slow_links.py` has. This check judges no gap under its time limits |
+| Which models | Shapes, arithmetics, layouts and threads drawn by the seed | Only the presets, which the kernels were tuned to |
+
+One build had three bugs planted: no checksum of rows, every claim vouched for, and no salt in a key's names. A run of 35 s
+found the first two. It missed the salt, since one key seldom used two salts on a document. Each discussion now opens that way,
+and 15 s gave 8 violations. Likewise the first cluster that was meant to displace streams had too much memory, as its counters showed.
+
+| Finding | Outcome |
+|---|---|
+| A reading of usage lacked 6 delivered tokens, until a rolled-back coordinator had caught up | The reading waits for repair |
+| `up --sites` was ignored | Mended |
+| A site that was cut off kept its readers for 27 s. It had every layer, so its coordinator took its peers for dead | Missing workers count too. The rule `sent_on` is new |
+
+Two alarms were the check's own. A key's request may wait past `queue_timeout_s` while its line moves, and may end with the 503 of an
+outage that it waited through; `queues` now bounds that wait. And one `: computing` ended the excuse of a reader that waited for a later token,
+though others were getting the earlier ones.
