@@ -524,7 +524,9 @@ void Clients::note_token_made(const TokenMade& made) {
   // The choices of a list wait for each other, and a flex request for anybody.
   for (auto& [reader, connection] : connections_) {
     const User* waiter = connection.task.user;
-    if (connection.in_list || waiter->precedence.flex || (connection.silent_until_the_end && waiter == &user))
+    const bool is_owed_words = connection.exchange.acknowledged != kNever && !connection.silent_until_the_end;
+    if (connection.in_list || (waiter->precedence.flex && !is_owed_words) ||
+        (connection.silent_until_the_end && waiter == &user))
       connection.heard_at = cluster_.network.now();
   }
   // Nobody may be reading a background stream, yet others rightly wait for its room. Each index counts once.
