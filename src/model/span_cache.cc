@@ -43,6 +43,19 @@ void SpanCache::drop_all_pages() {
   sets_ = {};
 }
 
+void SpanCache::prefetch_tables(uint32_t position) const {
+  // The processor finds the rest of a longer table by itself.
+  constexpr size_t kMostEntries = 64;
+  for (const LayerKind kind : kLayerKinds) {
+    const size_t first =
+        kind == kFullLayers ? 0 : shape_.window_start(position) / kBlockRows * shape_.layers[kind];
+    const size_t end = std::min(tables_[kind].size(), first + kMostEntries);
+    for (size_t entry = first; entry < end; entry += kCacheLine / sizeof(uint8_t*))
+      __builtin_prefetch(static_cast<const void*>(&tables_[kind][entry]));
+    if (first < end) __builtin_prefetch(static_cast<const void*>(&tables_[kind][end - 1]));
+  }
+}
+
 void SpanCache::for_each_head(bool with_window_layers, const auto& visit) const {
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     if (columns_[index].kind == kWindowLayers && !with_window_layers) continue;

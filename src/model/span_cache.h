@@ -52,6 +52,8 @@ class SpanCache {
   // Imported single rows wait in a line until they fill a tile, since each alone would touch six cold lines
   // a head. This moves them to their slots, and must come before head() is used.
   void place_imported();
+  // Starts fetching the addresses of the pages that a step at `position` reads.
+  void prefetch_tables(uint32_t position) const;
   // Valid until the pages change.
   HeadCache head(uint32_t layer, uint32_t kv_head) const {
     MOEHUB_CHECK(layer - shape_.first_layer < columns_.size());

@@ -8,6 +8,7 @@ namespace moehub {
 
 SpanCache* CacheRows::prepare_to_write(uint32_t from, uint32_t end, bool with_window_layers) {
   written_from_ = from;
+  storage_.prefetch_tables(from);
   const uint32_t open_block = length_ / kBlockRows;
   const bool has_its_pages = length_ % kBlockRows != 0 && window_from_ < length_;
   if (has_its_pages && from / kBlockRows == open_block && blocks_for(end) == open_block + 1) return &storage_;
@@ -16,7 +17,7 @@ SpanCache* CacheRows::prepare_to_write(uint32_t from, uint32_t end, bool with_wi
     for (uint32_t block = from / kBlockRows; block < blocks_for(end); ++block) {
       const PageSetPtr pages = storage_.pages(kind, block);
       if (!pages) {
-        storage_.put_pages(kind, block, std::make_shared<PageSet>(shape(), kind));
+        storage_.put_pages(kind, block, new_pages(block, kind));
       } else if (block < open_block) {
         // The rows will be the same, but other threads may be reading them.
         MOEHUB_PROBE("engine.shared_pages_copied");
@@ -25,6 +26,20 @@ SpanCache* CacheRows::prepare_to_write(uint32_t from, uint32_t end, bool with_wi
     }
   }
   return &storage_;
+}
+
+PageSetPtr CacheRows::new_pages(uint32_t block, LayerKind kind) {
+  if (kind == kWindowLayers || shape().block_bytes(kind) == 0)
+    return std::make_shared<PageSet>(shape(), kind);
+  if (full_pages_ahead_.empty()) {
+    full_pages_ahead_.resize(
+        std::clamp<size_t>(kRunBytes / shape().block_bytes(kind), 1, blocks_for(lease_.capacity()) - block));
+    std::generate(full_pages_ahead_.rbegin(), full_pages_ahead_.rend(),
+                  [&] { return std::make_shared<PageSet>(shape(), kind); });
+  }
+  PageSetPtr pages = std::move(full_pages_ahead_.back());
+  full_pages_ahead_.pop_back();
+  return pages;
 }
 
 void CacheRows::note_written(uint32_t end) {
@@ -95,6 +110,7 @@ void CacheRows::take_blocks(uint32_t count, bool with_window_layers) {
 
 void CacheRows::drop_pages() {
   storage_.drop_all_pages();
+  full_pages_ahead_.clear();
   length_ = window_from_ = 0;
 }
 

@@ -12,6 +12,10 @@ namespace moehub {
 // length) in window layers. A block's pages are its own until they are full, and then the store's.
 class CacheRows {
  public:
+  // Small pages of full layers are taken so many bytes at a time, and thus lie together. Scattered, each cost
+  // a step a miss in the TLB, which made attention a quarter slower.
+  static constexpr size_t kRunBytes = 128 << 10;
+
   CacheRows(const ModelConfig& config, Span layers, BlockStore& store, PartId span, Rank rank)
       : lease_(store, span, rank), storage_(config, layers.first_layer, layers.layer_count) {}
 
@@ -40,13 +44,15 @@ class CacheRows {
   void drop_pages();
 
  private:
+  PageSetPtr new_pages(uint32_t block, LayerKind kind);
   void share(uint32_t block, LayerKind kind);
 
   uint32_t length_ = 0;
   uint32_t window_from_ = 0;
   uint32_t written_from_ = 0;
   BlockLease lease_;
-  mutable SpanCache storage_;  // an export first places the rows that wait
+  mutable SpanCache storage_;                 // an export first places the rows that wait
+  std::vector<PageSetPtr> full_pages_ahead_;  // the next is last
 };
 
 }  // namespace moehub

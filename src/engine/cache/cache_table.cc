@@ -12,7 +12,9 @@ constexpr Micros kSweepPeriod = 500 * kMillisecond;
 // The spans of a prefix may end a little apart, so a request holds the windows of its last few blocks.
 constexpr uint32_t kHeldStarts = 3;
 
-uint64_t unshared_bytes_of(const SpanShape& shape) { return shape.bytes_for(kBlockRows); }
+uint64_t unshared_bytes_of(const SpanShape& shape) {
+  return shape.bytes_for(kBlockRows) + CacheRows::kRunBytes;
+}
 
 }  // namespace
 

@@ -30,7 +30,7 @@ TEST_F(CacheMemory, KeptBlocksFillOnlyWhatRunningStreamsLeave) {
 
 TEST_F(CacheMemory, TheLeastRecentlyUsedLeavesMemoryFirstAndThenTheDisk) {
   settings_.checkpoint_disk_mib = 1;
-  holdings_.cache_capacity_bytes = 600 << 10;
+  holdings_.cache_capacity_bytes = (600 << 10) + CacheRows::kRunBytes;
   const auto add_others = [&](char first, char last) {
     for (char letter = first; letter <= last; ++letter) {
       finish(std::string(10, letter));
