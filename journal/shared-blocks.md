@@ -31,7 +31,9 @@ choices pay for their prompt once even before it is computed.
 - The first lease covered every block that a window and its slack can touch: five for `full`, against a ring of three and a half. A planner test then found that
   400 streams no longer fitted a 9 GiB coordinator. Three are enough, since a prompt that must step back further has its kept outputs.
 - A request waited no longer for the usher than for any runner. On an overloaded machine 11 of 16 simultaneous requests then gave
-  up on it and computed their prompts whole. It now waits eight times as long for the usher, and not at all for the others once one span is known to have nothing.
+  up on it and computed their prompts whole. It now waits eight times as long for the usher, four times that while the link may still be being dialled, and not at all for the others once one span is known to have nothing.
+- Waiting longer made the other runners' answers stale: blocks computed meanwhile were neither held nor coming. After a late usher a long
+  prompt now asks once more.
 
 ## Not built
 

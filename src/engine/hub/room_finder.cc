@@ -7,15 +7,18 @@
 #include "engine/hub/block_names.h"
 #include "engine/hub/room_growth.h"
 #include "engine/waits.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
 
 // The primary's and the first mirror's.
 constexpr size_t kReservedCopies = 2;
-// For a silent runner. Even a light model takes several times as long to compute a block.
-constexpr Micros kPatiencePerBlock = kMillisecond / 2;
+// For each block of a prompt, a small part of the time that computing it would take.
+constexpr Micros kPatienceIfLight = kMillisecond;
+constexpr Micros kPatienceIfHeavy = 8 * kMillisecond;
 constexpr Micros kMostPatience = 100 * kMillisecond;
+constexpr size_t kBlocksWorthAskingTwice = 16;
 
 }  // namespace
 
@@ -78,7 +81,10 @@ void RoomFinder::advance(Search& search, Micros now) {
   }
   search.phase = Search::Phase::kHolding;
   search.since = now;
-  if (!search.request.names.empty()) search.unanswered = routes_.runners();
+  if (!search.request.names.empty()) {
+    search.unanswered = routes_.runners();
+    search.usher = prompts_.usher_of(search.request.names.front());
+  }
   prompts_.begin({id, search.request.flex, search.request.names});
   ask_for_prefixes(search, now);
   settle_prefix(search, now);
@@ -92,6 +98,7 @@ void RoomFinder::ask_for_prefixes(Search& search, Micros now) {
 }
 
 void RoomFinder::on_held(Address from, const PrefixesHeld& held, Micros now) {
+  heard_from_.insert(from);
   const auto found = searches_.find(held.id);
   if (found == searches_.end()) return;
   Search& search = found->second;
@@ -103,22 +110,47 @@ void RoomFinder::on_held(Address from, const PrefixesHeld& held, Micros now) {
   for (const SpanOffer& offer : held.offers) {
     if (context_.layout.is_span(offer.span)) search.held.push_back({from, offer});
   }
+  // What was computed between the others' answers and the usher's is in neither.
+  if (from == search.usher && now - search.since > waits::kLocateRepeat &&
+      search.request.names.size() >= kBlocksWorthAskingTwice &&
+      !std::exchange(search.has_asked_twice, true)) {
+    search.since = now;
+    search.unanswered = routes_.runners();
+    return ask_for_prefixes(search, now);
+  }
   settle_prefix(search, now);
 }
 
-// It waits at first for every runner, the longer the more is at stake, and then only for those of its route.
+// The longer the more is at stake. A silent runner's blocks are likely to be at a mirror too, but nobody can
+// stand in for the usher.
+bool RoomFinder::awaits_prefixes(const Search& search, Micros now) const {
+  const Micros waited = now - search.since;
+  const Micros for_a_block = is_heavy(context_.config) ? kPatienceIfHeavy : kPatienceIfLight;
+  const Micros patience = std::min(for_a_block * std::ssize(search.request.names), kMostPatience);
+  const auto is_awaited = [&](Address runner) {
+    const RouteTable::Standing standing = routes_.standing(runner);
+    if (standing == RouteTable::Standing::kUnlinked || waited >= waits::kLocateLimit) return false;
+    // Its link may have to be dialled first.
+    const Micros unit = heard_from_.contains(runner) ? patience : 4 * patience;
+    if (runner == search.usher && waited < waits::kLocateRepeat + 8 * unit) return true;
+    if (standing != RouteTable::Standing::kSound) return waited < unit;
+    return waited < waits::kLocateRepeat + 4 * unit || is_on(routes_.wanted(search.track), runner);
+  };
+  if (std::ranges::count(search.unanswered, search.usher) > 0 && is_awaited(search.usher)) return true;
+  for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
+    const bool may_have_some =
+        std::ranges::any_of(search.held, [&](const RunnerOffer& it) { return it.offer.span == span; }) ||
+        std::ranges::any_of(search.unanswered,
+                            [&](Address runner) { return !routes_.is_gone(runner, span); });
+    if (!may_have_some) return false;
+  }
+  return std::ranges::any_of(search.unanswered, is_awaited);
+}
+
 bool RoomFinder::settle_prefix(Search& search, Micros now) {
   if (!routes_.runners().empty()) {
+    if (awaits_prefixes(search, now)) return false;
     const Route& wanted = routes_.wanted(search.track);
-    const Micros waited = now - search.since;
-    const auto is_awaited = [&](Address runner) {
-      const RouteTable::Standing standing = routes_.standing(runner);
-      const Micros patience = std::min(kPatiencePerBlock * std::ssize(search.request.names), kMostPatience);
-      if (standing != RouteTable::Standing::kSound)
-        return standing == RouteTable::Standing::kSilent && waited < patience;
-      return waited < waits::kLocateRepeat + 4 * patience || is_on(wanted, runner);
-    };
-    if (waited < waits::kLocateLimit && std::ranges::any_of(search.unanswered, is_awaited)) return false;
     std::erase_if(search.held, [&](const RunnerOffer& it) {
       return routes_.is_gone(it.runner, it.offer.span) || routes_.is_dead_end(it.runner, it.offer.span);
     });

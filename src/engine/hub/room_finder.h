@@ -56,6 +56,8 @@ class RoomFinder {
     std::set<Address> asked;  // in any attempt
     bool was_refused = false;
     std::vector<Address> unanswered;  // about its prefixes
+    Address usher;
+    bool has_asked_twice = false;
     std::vector<RunnerOffer> held;
     uint32_t cached_tokens = 0;
 
@@ -69,6 +71,7 @@ class RoomFinder {
   Outlook advance_span(Search& search, PartId span);
   void ask(const Search& search, const Question& question);
   void ask_for_prefixes(Search& search, Micros now);
+  bool awaits_prefixes(const Search& search, Micros now) const;
   // False while answers are worth waiting for.
   bool settle_prefix(Search& search, Micros now);
   void wait(Search& search, Micros now);
@@ -81,6 +84,7 @@ class RoomFinder {
   SharedPrompts& prompts_;
   std::map<StreamId, Search> searches_;
   std::set<std::pair<Micros, StreamId>> due_;
+  std::set<Address> heard_from_;
   uint64_t last_attempt_ = 0;
   uint32_t routes_version_ = 0;
   std::optional<bool> is_in_outage_;  // absent until every span has had a holder

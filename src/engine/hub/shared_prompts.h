@@ -21,6 +21,7 @@ class SharedPrompts {
   SharedPrompts(const EngineContext& context, const RouteTable& routes)
       : context_(context), routes_(routes) {}
 
+  Address usher_of(const BlockName& first_block) const;
   // The usher answers this before any question that is sent to it afterwards.
   void begin(PromptBegun prompt);
   // A piece of any prompt has come back.
@@ -40,7 +41,6 @@ class SharedPrompts {
     Micros answered_at = 0;
   };
 
-  Address usher_of(const BlockName& first_block) const;
   void send_progress(const Entry& entry, Micros now);
 
   EngineContext context_;
