@@ -154,12 +154,16 @@ class Simulation {
     const auto are_gone = [&] { return std::ranges::none_of(cluster_.workers, has_files); };
     if (are_gone() || !dice_.one_in(4)) return;
     MOEHUB_PROBE("sim.waited_for_leftover_checkpoints");
-    // Rows may stay while their streams do. But they must go if nobody says so.
-    const auto keeps_streams = [](const SimNode* node) {
-      const ReplicaHealth health = node->process->control->coordinator().streams().replica().health();
-      return health.records_in_memory + health.finished_records > 0;
-    };
-    if (std::ranges::any_of(cluster_.coordinators, keeps_streams)) {
+    // Rows may stay while their streams do. They must go once those are erased, or nobody can vouch for them.
+    if (dice_.one_in(2)) {
+      const SimNode& node = *dice_.pick(cluster_.coordinators);
+      const Micros wall = node.process->control->coordinator().streams().replica().wall();
+      for (const OwnerId owner : {OwnerId{1}, OwnerId{2}, kLeavingOwner}) {
+        network_.lane(Address::of(node.id))
+            .send(Address::of(node.id),
+                  Erase{.owner = owner, .all = true, .cut_off_wall = wall, .sent_wall = wall});
+      }
+    } else {
       for (const SimNode* node : cluster_.coordinators) {
         for (const SimNode* worker : cluster_.workers) network_.cut(node->id, worker->id);
       }
