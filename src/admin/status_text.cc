@@ -88,7 +88,7 @@ std::string describe_status(const json& status) {
       "Group {}, as {} sees it: {}\n"
       "Model {} ({}), {} layout: {} spans, {} shards, {} round trips a token at {}\n"
       "Coverage: {}, at least {} copies of each part\n"
-      "Streams: {} running, {} waiting; {} requests queued at this coordinator\n\n",
+      "Streams: {} running, {} waiting; {} requests queued at this coordinator\n",
       status.value("group", 0), status.value("coordinator", ""), health_of(status), status.value("model", ""),
       status.value("model_fingerprint", "?"), layout.value("kind", ""), layout.value("spans", 0),
       layout.value("shards", 0), status.value("round_trips_per_token", 0.0),
@@ -96,6 +96,10 @@ std::string describe_status(const json& status) {
       status.at("coverage").at("complete") == true ? "complete" : "INCOMPLETE",
       status.at("coverage").value("min_copies", 0), status.value("running_streams", 0),
       status.value("waiting_streams", 0), status.value("queued_requests", 0));
+  const json counters = status.value("counters", json::object());
+  const double reused = counters.value("reused_prompt_tokens", 0.0);
+  text += fmt::format("Caches: {:.0f}% of prompt tokens were reused\n\n",
+                      100 * reused / std::max(1.0, reused + counters.value("prompt_tokens", 0.0)));
 
   std::vector<TableRow> rows{{"NODE", "ROLE", "MACHINE", "VERSION", "STATE", "ROUND TRIP", "STEP", "BUSY",
                               "STREAMS", "CACHE", "LAYERS"}};
