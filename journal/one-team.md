@@ -69,3 +69,22 @@ The Fernhollow run shares no arithmetic by rounds. Twelve variants took turns ev
 
 The first had gained 3% to 5% on the Zen 5, with fewer workers. Fetching a layer's first matrix, its page tables and its export lines ahead gained 1% together there.
 Experts and attention are over half of a lane's time, and `Batch` itself about 2%.
+
+## The small model's first token
+
+With polling lanes, the Fernhollow run's median first token came about 1.5 times as late as 0.9.0's. Since the host's speed wandered, it is counted here in median gaps, of which 0.9.0
+needed about 12. Each variant ran twice on the Zen 3.
+
+| Variant | First token, in gaps | Tokens/s |
+|---|---|---|
+| Everything polls | 18.3, 18.4 | 35,300, 32,200 |
+| Nothing polls | 14.2, 14.7 | 33,400, 28,500 |
+| Both threads share each piece of a prompt | 19.7, 19.5 | 31,800, 35,500 |
+| That, and hubs do not poll | 18.5, 18.9 | 33,000, 27,200 |
+| That, and neither hubs nor workers' lanes poll | 13.4, 13.8 | 29,500, 24,300 |
+
+So the workers' lanes are the cause, although they have cores of their own, and how they do it was not found. The first guesses, polling helpers and shared links, were wrong.
+
+A stream's pieces pass a span one after another, so a first token takes about twelve pieces' time. In a smaller cluster on the Zen 5, most pieces took 3 to 4 ms and some 9 to 15, and
+their threads waited for a core nearly as long as they ran, in 0.9.0 too. That may be why a second thread, which alone makes a piece 1.5 to 2 times as fast, loses in the cluster.
+Giving each worker's helper a core of its own cut that waiting by a third in two runs on a busy machine, which is too little evidence to keep it.
