@@ -23,6 +23,31 @@ A stream also leased its whole `max_tokens`.
 A promise of room is a lease of blocks that need not exist yet. That one type replaced promises, held prefixes and leases, and is why
 choices pay for their prompt once even before it is computed.
 
+## Results
+
+`fernhollow` through a gateway on 32 virtual AMD cores with AVX2, one run each. 0.9.0 ran on another such machine.
+
+| Traffic | Computed over the least possible | p99 gap, ms | A mostly cached turn's first token, p50 and p99, ms |
+|---|---|---|---|
+| 200 conversations | 1.12 (0.9.0: 2.08) | 7.5 (8.9) | 66, 222 (57, 144) |
+| 48 agents | 1.09 (2.78) | 6.7 (8.8) | 185, 692 (475, 2,474) |
+
+The least is counted in tokens, so rounding to blocks is part of the rest. The next two are single runs on 14 crowded Zen 5 cores.
+With a context of 131,072, a prompt of 100,000 tokens took 8.4 s, and three turns of 1,000 more 0.32 to 0.36 s, each at another coordinator.
+Restarting all workers under 200 users paused streams for 1.3 s, of which the workers were dead for 0.5.
+
+The Fernhollow run shares nothing. Three pairs on the AVX2 machine put the store at 1.07, 0.95 and 0.90 of its parent's rate, while the machine's own speed drifted by a tenth.
+A profile there had attention at 93 to 99 us a token against 0.9.0's 81 to 86, which is 2 to 3% of the workers' time. Two more rounds:
+
+| Change | Tokens/s |
+|---|---|
+| None | 35,500; 36,100 |
+| Small pages taken in runs of 128 KB, and page tables fetched early (kept) | 35,800; 36,900 |
+| That, with 64 MiB of kept blocks, so that little memory is fresh | 36,400; 34,900 |
+| That, with no disk | 31,900; 35,700 |
+
+All are within the noise. Larger pages for the full layers of light models were not tried.
+
 ## What went wrong
 
 - The kernel benchmark showed no cost for pages, because its caches are allocated in one go. In a cluster a stream's pages are

@@ -13,7 +13,7 @@ namespace moehub {
 class CacheRows {
  public:
   // Small pages of full layers are taken so many bytes at a time, and thus lie together. Scattered, each cost
-  // a step a miss in the TLB, which made attention a quarter slower.
+  // a step a miss in the TLB.
   static constexpr size_t kRunBytes = 128 << 10;
 
   CacheRows(const ModelConfig& config, Span layers, BlockStore& store, PartId span, Rank rank)
