@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .rules import History, violations
+from .tenants import MAX_STREAMS
 from .trial import Trial
 
 PROGRAM = Path(os.environ.get("MOEHUB", Path(__file__).parents[2] / "build/moehub")).resolve()
@@ -23,6 +24,14 @@ def assert_no_violation(record, folder):
     if found:
         record.save(folder / "record.json.gz")
     assert not found, "\n".join(f"{rule}: {line}" for rule, lines in found.items() for line in lines)
+
+
+def was_held_back(e, readings) -> bool:
+    """It was refused, or came while other streams had every slot and began only when one had left."""
+    running = [r.exchange for r in readings if r.tokens and r.tokens[0].time < e.sent < r.tokens[-1].time]
+    if e.status == 200 and len(running) >= MAX_STREAMS:
+        return e.answered > min(other.closed for other in running)
+    return e.status == 429
 
 
 def test_the_promises_hold_under_faults(tmp_path):
@@ -49,8 +58,9 @@ def test_usage_keys_and_erasures_hold_for_tenants_of_two_groups(tmp_path):
     history = History(record)
     assert record.periods_of("revoked")
     assert any(cached for r in history.readings if r.exchange.user for _, cached in r.prompts)
-    for user, status in (("leaver-0", 401), ("narrow", 429), ("family", 404)):
+    for user, status in (("leaver-0", 401), ("family", 404)):
         assert status in {r.exchange.status for r in history.by_user[user]}
+    assert any(was_held_back(r.exchange, history.by_user["narrow"]) for r in history.by_user["narrow"])
 
 
 def test_a_chat_has_the_date_of_its_created(tmp_path):
