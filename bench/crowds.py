@@ -151,7 +151,7 @@ def main() -> None:
     parser.add_argument("--users", type=int, default=400, help="`planned_streams`; about 12 for each core")
     parser.add_argument("--people", type=int, help="the running streams, if fewer than that")
     parser.add_argument(
-        "--capacity", type=int, help="in streams [from the case `usual`, which must go first]"
+        "--capacity", type=int, help="in streams [from the case `usual`, which then goes first]"
     )
     parser.add_argument("--long-tokens", type=int, default=30000)
     parser.add_argument(
@@ -162,7 +162,10 @@ def main() -> None:
         "--check", type=int, default=2, help="answers of each load to compare with the reference"
     )
     arguments = parser.parse_intermixed_args()
-    for case in arguments.cases or CASES:
+    cases = arguments.cases or list(CASES)
+    if not arguments.capacity and cases != ["long-prompts"]:
+        cases = ["usual", *(case for case in cases if case != "usual")]
+    for case in cases:
         print(f"{case}: {CASES[case](Trial(arguments))}", flush=True)
 
 
