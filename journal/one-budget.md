@@ -43,3 +43,29 @@ no room, since smoothing stretches a gap by an eighth. With ten times the capaci
 - **A hub's last report stood for ever,** with a piece in it, so flex never went on. Nine seeds of 2,800 showed that.
 - **Flex filled a nearly idle group.** Beside 20 people it made 27,900 tokens/s, but their p99 gap went from 3 to 48 ms, and their first token from 30 to 116. Past two flex streams for each person it may now only double the step.
   My first rule applied at every load, and in the fluid model of `budget_test.cc` it shut flex out for good after one stale measurement.
+
+## Results
+
+Each is one run of `bench/crowds.py` for 10 s, and no stream failed. The figures are those of the users who ran before the load came.
+
+On 32 cores of an AMD Zen 3 with AVX2, 400 users alone made 47,500 tokens/s, with a p99 gap of 13.6 ms. With no pace kept, 1,900 made 47,900. These builds were earlier than the last.
+
+| Load | Target with no clock, ms | Tokens/s in all | p99 gap, ms | Besides |
+|---|---|---|---|---|
+| Three times the capacity | 21.9 | 47,000 | 35.6 | The crowd's own gap was 38.9 |
+| Ten times | 21.9 | 45,600 | 41.2 | The crowd's was 57.6 |
+| Ten times, measured 16 s later; answers not checked | 17.2 | 46,200 | 37.6 | The crowd's was 39.4. With a clock of 24 ms: 40,100 and 35.1 |
+| Eight prompts of 30,000 tokens; answers not checked | 17.2 | | 21.2 | They took 2.6 times their idle time. With four passings, others' p99 first token was 5.5 s |
+| Flex, while it still got 429 and came again | 21.9 | 44,700 | 52.7 | First tokens took 3.3 times as long |
+
+The target is now 20.3 ms: at 17.2 the fluid model gave long prompts under a quarter of the time. That build ran only on 16 cores of a Zen 5 whose load average was about 50, where 250 users alone made 28,000 tokens/s, with first tokens of 78 ms.
+
+| Load | p99 gap, ms | Median first token, ms | Besides |
+|---|---|---|---|
+| 5,250 flex users | 29.6 | 110 | Flex made 13,400 tokens/s, with no refusal |
+| The same beside 20 people, whose first tokens alone take 30 ms | 9.5 | 81 | Flex made 13,300 |
+| Eight long prompts | 33.5 | 151 | They took 1.6 times their idle time |
+| Three times the capacity | 57.9 | | 22,500 tokens/s. The host's other work is the likely cause, but this was not run again |
+
+That four passings caused the slow first tokens is likely but not shown: one pair on the busy host gave 8.9 s with four and 0.6 with 32, and another 0.62 and 0.43.
+[Ranking a runner's jobs too](one-budget-ranked-jobs.patch) gave 0.50 and 0.42, which is within the noise, so it is left out.
