@@ -1,6 +1,6 @@
 # A coordinator that was cut off with its site kept its readers waiting
 
-Fixed.
+Rank 3, partly fixed.
 
 Found by the independent check (a model), before copies were spread by site in any release.
 
@@ -8,10 +8,10 @@ Found by the independent check (a model), before copies were spread by site in a
 
 **Cause.** A coordinator without a majority took its peers to serve only if a worker heard one, or a layer was missing. Its own site's workers held every layer and heard nobody else, so it took its peers for dead.
 
-**Fix.** It also takes them to serve if half of the group's workers or more are out of reach.
+**Fix.** It also takes them to serve if half of the group's workers or more are out of reach. Its readers of other groups' streams are then sent away after 3 s too, where trying each coordinator had taken up to 13.
 
 **Cost.** If most coordinators and half of the workers really die, readers are sent away after 3 s instead of being paused. They can resume.
 
 **Still open.** A cut-off site that has one coordinator and most of the workers looks the same as two dead coordinators. Its readers wait until they are `stalled`.
 
-**Test.** `Liveness.ACoordinatorThatIsCutOffWithItsSiteTakesTheOthersToServe`.
+**Test.** `Liveness.ACoordinatorThatIsCutOffWithItsSiteTakesTheOthersToServe` and `RelayTest.ANodeThatIsCutOffSoonSendsAMovedReaderAway`.

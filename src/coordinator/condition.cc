@@ -30,11 +30,13 @@ Condition assess_condition(const ReplicaHealth& records, const std::string& miss
   if (draining) reason = "this coordinator is draining";
   const std::string hindrance = hindrance_of(records);
   if (reason.empty()) reason = hindrance;
-  return {.health = reason.empty() ? Health{true, lag, !lag.empty()} : Health{false, reason},
+  const bool cut_off = !records.has_majority && (peer_serves || !missing_coverage.empty());
+  return {.health =
+              reason.empty() ? Health{true, lag, !lag.empty()} : Health{.reason = reason, .cut_off = cut_off},
           .has_majority = records.has_majority,
           .can_drive = can_drive,
           .broken = !records.store_error.empty() || records.clock_far_off,
-          .cut_off = !records.has_majority && (peer_serves || !missing_coverage.empty()),
+          .cut_off = cut_off,
           .draining = draining,
           .hindrance = hindrance};
 }

@@ -221,6 +221,7 @@ void Relay::on_message(const Envelope& envelope) {
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
   envelope.handle<Health>([&](const Health& health) {
     own_node_lags_ = health.lags;
+    own_node_is_cut_off_ = health.cut_off;
     for (const auto& [reader, trip] : trips_) hand_over_if_lagging(*trip);
   });
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
@@ -403,7 +404,10 @@ void Relay::settle_stranded() {
 
 // Each coordinator times a stall from when the reader came to it, so after a change only this lane knows.
 void Relay::end_stalls(Micros now) {
-  const Micros limit = chooser_.table().stall_timeout;
+  // The client of a node that is cut off should go to another, and not wait while this tries each
+  // coordinator.
+  const Micros limit = own_node_is_cut_off_ ? std::min(kHoldTime, chooser_.table().stall_timeout)
+                                            : chooser_.table().stall_timeout;
   std::vector<ReaderId> stalled;
   for (const auto& [reader, trip] : trips_) {
     const Trip::Round& round = trip->round_;
@@ -415,6 +419,10 @@ void Relay::end_stalls(Micros now) {
     if (trip == nullptr) continue;
     MOEHUB_PROBE("groups.stalled");
     take_off(*trip, /*with_grace=*/true);
+    if (own_node_is_cut_off_) {
+      give_up(*trip, {.message = "this coordinator is cut off from the others"});
+      continue;
+    }
     give_up(*trip, {.why = Refusal::kStalled,
                     .message = fmt::format("the stream has made no progress for {:g} s",
                                            static_cast<double>(limit) / kSecond)});

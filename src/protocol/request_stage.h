@@ -40,11 +40,10 @@ constexpr bool may_follow(RequestStage from, RequestStage to) {
   };
   switch (from) {
     case kInLine:
-      return is_one_of({kSearching, kSent, kOver});
+      return is_one_of({kSearching, kSent, kInterrupted, kOver});
     case kSearching:
-      return is_one_of({kSent, kInterrupted, kOver});
     case kHeld:
-      return is_one_of({kSent, kOver});
+      return is_one_of({kSent, kInterrupted, kOver});
     case kSent:
       return is_one_of({kHeld, kReading, kEnded, kInterrupted, kOver});
     case kArrived:

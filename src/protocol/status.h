@@ -13,8 +13,9 @@ namespace moehub {
 struct Health {
   static constexpr MessageKind kKind = 0x0510;
   bool serving = false;
-  std::string reason;  // why not, or why it lags
-  bool lags = false;   // it serves, but a peer would do so far more quickly
+  std::string reason;    // why not, or why it lags
+  bool lags = false;     // it serves, but a peer would do so far more quickly
+  bool cut_off = false;  // as in Condition
   bool operator==(const Health&) const = default;
 };
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "many_groups.h"
+#include "protocol/time_limits.h"
 
 namespace moehub {
 namespace {
@@ -173,6 +174,30 @@ TEST_F(RelayTest, AKeyIsNotSavedWhileAGroupThatMayHoldItIsAway) {
   network_.run_for(5 * kSecond);
   EXPECT_EQ(refusal_, Refusal::kUnavailable);
   EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
+}
+
+TEST_F(RelayTest, ANodeThatIsCutOffSoonSendsAMovedReaderAway) {
+  begin(Attach{kReader, kAway});
+  answer(Opened{});
+  lane_.send(lane_.self(), Health{.cut_off = true});
+  relay_.on_link_down(Address::of(asked_.back().node));
+  settle();
+  network_.run_for(kHoldTime / 2);
+  EXPECT_EQ(refusal_, std::nullopt);
+  network_.run_for(kHoldTime * 2 / 3);
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
+}
+
+TEST_F(RelayTest, ARequestThatIsNotYetSentCanBeInterrupted) {
+  for (const RequestStage stage : {RequestStage::kInLine, RequestStage::kHeld}) {
+    trip_ = Trip(Submit{.reader = kReader, .id = kAway});
+    if (stage == RequestStage::kHeld) relay_.begin_round(trip_);
+    ASSERT_EQ(trip_.stage(), stage);
+    relay_.interrupt(trip_);
+    settle();
+    EXPECT_EQ(trip_.stage(), RequestStage::kInterrupted);
+    EXPECT_TRUE(asked_.empty());
+  }
 }
 
 // Each notice is of an old link, and comes after the reader has been sent to that coordinator's new one.
