@@ -123,8 +123,7 @@ std::string synthetic_tokenizer_model(uint32_t vocabulary) {
   MOEHUB_CHECK(kReservedPieces + taken.size() == kSyntheticVocabulary);
   for (uint32_t id = kSyntheticVocabulary; id < vocabulary; ++id)
     model += piece_field(fmt::format("q{}", id), kNormal);
-  model += bytes_field(kTrainerSpec,
-                       integer_field(kVocabSize, vocabulary) + integer_field(kByteFallback, 1));
+  model += bytes_field(kTrainerSpec, integer_field(kVocabSize, vocabulary) + integer_field(kByteFallback, 1));
   model += bytes_field(kNormalizerSpec, bytes_field(kName, "identity") + integer_field(kAddDummyPrefix, 0) +
                                             integer_field(kRemoveExtraWhitespaces, 0));
   return model;

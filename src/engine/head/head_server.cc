@@ -21,9 +21,8 @@ class HeadServer final : public Actor {
   HeadServer(const EngineContext& context, Holdings& holdings) : context_(context), holdings_(holdings) {}
 
   void on_message(const Envelope& envelope) override {
-    envelope.handle<HeadCall>([&](HeadCall& call) {
-      on_call({envelope.from, context_.clock.now(), std::move(call)});
-    });
+    envelope.handle<HeadCall>(
+        [&](HeadCall& call) { on_call({envelope.from, context_.clock.now(), std::move(call)}); });
   }
 
   Micros poll() override {

@@ -103,9 +103,7 @@ void SpanPass::attend() {
   batch_->attend_and_route(weights_->layers[layer_index_]);
 }
 
-void SpanPass::add_shared_expert() {
-  batch_->add_shared_expert(weights_->layers[layer_index_]);
-}
+void SpanPass::add_shared_expert() { batch_->add_shared_expert(weights_->layers[layer_index_]); }
 
 bool SpanPass::LayerJob::run_slice() {
   const Micros started = pass_.context_.clock.now();

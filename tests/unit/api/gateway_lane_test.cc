@@ -30,16 +30,14 @@ class PlayedCoordinator final : public Actor {
   }
 
   void on_message(const Envelope& envelope) override {
-    envelope.handle<OnBehalf>([&](const OnBehalf& wrapped) {
-      on_message({envelope.from, wrapped.kind, wrapped.body});
-    });
+    envelope.handle<OnBehalf>(
+        [&](const OnBehalf& wrapped) { on_message({envelope.from, wrapped.kind, wrapped.body}); });
     envelope.handle<Submit>([&](const Submit& submit) {
       group_.submits.push_back(submit);
       lane_.send(client_ = envelope.from, Opened{reader_ = submit.reader, submit.id, submit.request});
     });
-    envelope.handle<Attach>([&](const Attach& attach) {
-      lane_.send(envelope.from, Refused{attach.reader, Refusal::kNotFound});
-    });
+    envelope.handle<Attach>(
+        [&](const Attach& attach) { lane_.send(envelope.from, Refused{attach.reader, Refusal::kNotFound}); });
     envelope.handle<AskWhichErased>([&](const AskWhichErased& question) {
       FoundErased answer{.asked_at = question.asked_at, .speaker = lane_.self().node()};
       for (const HeldStream& held : question.streams)
