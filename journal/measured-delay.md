@@ -47,3 +47,15 @@ The estimate is `clamp(estimate, least, most)` over the last eight samples. A mo
 ## Results
 
 `bench/lagging.py` compares the p99 gap from 1 s after a lag begins with that while the same nodes are drained.
+These are single runs of `fernhollow` on 16 cores of an AMD Zen 5, with heavy-tailed traffic through a gateway and 3 s a phase. No stream failed, and the checked answers were right.
+Other jobs came and went on the host, so **only the two rows whose drained figures agree say anything about the ratio.** The full 400 users on 32 cores have not been run.
+
+| Layout, users | What lags | Drained, before and after | At 5 ms (15 for a coordinator) | At 50 ms | At 500 ms | Longest pause |
+|---|---|---|---|---|---|---|
+| `spans`, 120 | Three workers | 9.2, 11.8 | 8.7 | 9.7 | 11.3 | 58 |
+| `mixed`, 60 | Three workers | 26.6, 21.5 | 23.6 | 27.6 | 26.6 | **2,382** at 50 ms; else 317 |
+| `per-layer`, 60 | Three workers | 27.6, 73.7 | 29.7 | 65.5 | 73.7 | 135 |
+| `spans`, 120 | One worker | 7.4, 49.2 | 9.7 | 86.0 | 61.4 | 194 |
+| `spans`, 120 | A coordinator | 8.2, 34.8 | 36.9 | 63.5 | 57.3 | 120 |
+
+All are in ms. The pause of 2.4 s misses the aim of 0.4 s, and its cause is not known. With 16 users on three cores, a lagging coordinator gave 13.8 to 15.9 ms against 29.7 and 14.8 drained, and a pause of 32 ms.
