@@ -39,7 +39,7 @@ SimApiLane* Clients::api_lane_near(const SimNode& coordinator, bool may_be_gatew
 Submission Clients::submission_of(User& user, ReaderId reader, bool streamed) {
   Submit submit = submit_of(user, reader);
   // The lane may send it more than once, like a user with a key.
-  user.idempotent = true;
+  user.only_its_lane_repeats |= !std::exchange(user.idempotent, true);
   return {.id = submit.id,
           .request = std::move(submit.request),
           .idempotent = submit.idempotent,

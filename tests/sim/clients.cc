@@ -113,7 +113,9 @@ void Clients::add_user(bool of_leaving_owner) {
     user.cancel_at_token = length - std::min(length, dice_.between(1, 6));
   while (cluster_.scenario.short_retention && !dice_.one_in(3)) {
     later(dice_.duration(kShortRetention, 8 * kShortRetention),
-          {.user = &user, .verb = user.idempotent && dice_.one_in(2) ? Verb::kSubmit : Verb::kResume});
+          {.user = &user,
+           .verb = user.idempotent && !user.only_its_lane_repeats && dice_.one_in(2) ? Verb::kSubmit
+                                                                                     : Verb::kResume});
   }
   if (dice_.one_in(10)) {
     later(soon(), {.user = &user, .verb = dice_.pick({Verb::kResume, Verb::kCancel}), .stranger = true});
@@ -135,7 +137,7 @@ void Clients::reuse_a_forgotten_key() {
   for (auto& [id, user] : users_) {
     if (!user.acknowledged || user.large || user.miscomputed || user.may_be_erased) continue;
     user.idempotent = user.may_end_twice = true;
-    user.acknowledged = user.denied = false;
+    user.acknowledged = user.denied = user.only_its_lane_repeats = false;
     user.began = cluster_.network.now();
     user.shown.reset();
     user.cached_tokens.reset();
@@ -204,7 +206,7 @@ void Clients::connect(Task task) {
   if (task.verb == Verb::kSubmit) {
     send(submit_of(user, reader));
     // A gateway's attempts are like those with a key, and only such users are excused what that can bring.
-    user.idempotent |= by_gateway;
+    if (by_gateway) user.only_its_lane_repeats |= !std::exchange(user.idempotent, true);
   } else if (task.verb == Verb::kCancel) {
     user.cancel_sent |= !task.stranger;
     send(Cancel{reader, user.id, owner});
@@ -361,7 +363,7 @@ void Clients::retry(Task task) {
   if (!task.insists && task.tries_left-- == 0) return;
   if (task.verb == Verb::kAudit) task.next_index = 0;
   const User& user = *task.user;
-  if (task.verb == Verb::kSubmit && user.submitted && !user.idempotent) {
+  if (task.verb == Verb::kSubmit && user.submitted && (!user.idempotent || user.only_its_lane_repeats)) {
     // Without an Idempotency-Key, asking again is asking for another stream.
     if (task.insists && !user.acknowledged) {
       task.user->audit_pending = false;

@@ -51,8 +51,9 @@ class Clients final : public ApiClient {
     uint32_t sample = 0;
     OwnerId owner = 0;
     bool idempotent = false;
-    bool dated = false;            // each attempt tells its own time, and has a key mark
-    std::optional<int64_t> shown;  // the `created` that a reader got
+    bool only_its_lane_repeats = false;  // it has no key, so no client can submit its random id again
+    bool dated = false;                  // each attempt tells its own time, and has a key mark
+    std::optional<int64_t> shown;        // the `created` that a reader got
     std::optional<std::optional<uint32_t>> cached_tokens;  // likewise
     bool background = false;
     Precedence precedence;
