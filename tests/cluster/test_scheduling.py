@@ -60,6 +60,26 @@ def test_a_flex_stream_pauses_for_a_person_past_its_stall_timeout_and_keeps_its_
     assert re.search(r"moehub_group_replays_total\S* 0\n", node.get("/metrics").text())
 
 
+def test_a_background_request_whose_client_leaves_its_line_never_runs(start_cluster):
+    cluster = start_cluster("--keys", coordinators=1, rtt_ms=5, set="max_running_streams=1")
+    node, key = cluster.coordinators[0], new_key(cluster, "ann", "--max-streams", 100)
+    person = node.stream(completion(1, max_tokens=2000)).read(1)
+    ahead = [
+        node.send_only(completion(seed, max_tokens=2, service_tier="flex"), key=key) for seed in range(40)
+    ]
+    time.sleep(0.5)
+    body = {"input": "hello", "max_output_tokens": 2, "background": True, "service_tier": "flex"}
+    leaver = node._send("POST", "/v1/responses", body, {"X-Request-Id": "left"}, key)
+    time.sleep(0.5)
+    leaver.close()
+    time.sleep(1)
+    node.cancel(person.stream_id)
+    assert [connection.getresponse().status for connection in ahead] == [200] * len(ahead)
+    assert node.post("/v1/responses", body, headers={"X-Request-Id": "stayed"}, key=key).status == 200
+    logged(cluster, "stayed")
+    assert 'request_id="left"' not in cluster.logs(lines=1000)
+
+
 def test_a_keys_requests_wait_by_priority_at_whichever_node(start_cluster):
     cluster = start_cluster("--keys", "--gateway", rtt_ms=5)
     cluster.wait_calm()

@@ -52,7 +52,9 @@ bool SlotHold::outlasts_answer(Micros now) {
   Reading& reading = reply_.reading();
   const bool lasts = term_ == Term::kStream ||
                      (term_ == Term::kGrace && now - polled_at_ <= lane_.http_limits().reader_grace);
-  const bool stream_may_run = trip_.is_under_way() || trip_.stage() == RequestStage::kInterrupted;
+  const bool is_unsent = trip_.stage() == RequestStage::kInLine && !trip_.may_be_saved();
+  const bool stream_may_run =
+      (trip_.is_under_way() && !is_unsent) || trip_.stage() == RequestStage::kInterrupted;
   const bool stays = lasts && stream_may_run && !reading.caller->revoked();
   note_idle(stays && !reading.exchange->backed_up());
   if (stays) return true;
