@@ -19,6 +19,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](damaged-model-config-is-served-silently.md) |
 | 1 | Fixed | [A `DELETE` of a stream whose readers waited for room aborted the coordinator](delete-with-readers-waiting-for-room-crashes-coordinator.md) |
 | 1 | Fixed | [A 404 while a coordinator was away read freed memory](denial-reads-a-freed-reader.md) |
+| 1 | Fixed | [A draining node aborted on a background request that it had not yet sent](drain-aborts-on-a-held-request.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](dropped-attempt-keeps-out-acknowledged-stream.md) |
 | 1 | Fixed | [Each reader of an echoed prompt kept its own uncounted copy, and one key took 16 GiB](echoed-prompt-copied-for-each-reader-exhausts-memory.md) |
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](erased-stream-returns-after-retention-raised.md) |
@@ -92,7 +93,6 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Open | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
 | 2 | Partly fixed | [Damage to every header in a regrouping hides the former group](damaged-headers-hide-a-regrouping.md) |
 | 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
-| 2 | Partly fixed | [When every live holder of a span lagged, no stream got another token](lagging-holders-of-one-span-stall-every-stream.md) |
 | 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Partly fixed | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
@@ -156,6 +156,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [After a change of model, delivered tokens could not be read](known-20-model-change-makes-saved-streams-unreadable.md) |
 | 2 | Fixed | [`created` was 0 when the `Idempotency-Key` was not a version 7 UUID](known-24-created-is-zero-for-other-keys.md) |
 | 2 | Fixed | [Restarting a lone gateway closed its port until its old answers had finished](known-27-gateway-restart-closes-port.md) |
+| 2 | Fixed | [When every live holder of a span lagged, no stream got another token](lagging-holders-of-one-span-stall-every-stream.md) |
 | 2 | Fixed | [With large experts, a call waited for seconds at a silent holder although another could answer](large-expert-call-waits-at-silent-holder.md) |
 | 2 | Fixed | [A later attempt with the same key, on a coordinator that was away, could outlive a `DELETE`](later-stray-attempt-outlives-a-delete.md) |
 | 2 | Fixed | [Running nodes accepted a cluster file from which no node could start](live-edit-accepted-that-no-node-can-start-from.md) |
@@ -246,7 +247,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
-| 3 | Partly fixed | [A worker with lagging links kept getting streams back](lagging-worker-keeps-getting-streams-back.md) |
+| 3 | Partly fixed | [A coordinator that was cut off with its site kept its readers waiting](cut-off-site-keeps-its-readers.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bench-reports-false-violations.md) |
@@ -295,6 +296,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A healthy cluster could give `stalled` when `threads` or `speed` was overstated](known-17-overstated-speed-gives-stalled.md) |
 | 3 | Fixed | [A coordinator that was cut off only from its peers kept its readers for 30 s](known-18-cut-off-from-peers-keeps-readers.md) |
 | 3 | Fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
+| 3 | Fixed | [A worker with lagging links kept getting streams back](lagging-worker-keeps-getting-streams-back.md) |
 | 3 | Fixed | [With a large `keep_alive_s`, a relayed reader could get `stalled` during a replay that was getting on](large-keep-alive-gives-false-stalled.md) |
 | 3 | Fixed | [A worker with several spans kept too little room for the long request that was first in line](large-request-starved-with-several-spans.md) |
 | 3 | Fixed | [A reader that was behind got no byte and no error while a majority answered late](late-majority-pauses-reader-for-ever.md) |
@@ -347,6 +349,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
 | 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](rolling-loop-skips-other-groups-and-spares.md) |
+| 3 | Fixed | [A saved token outside the vocabulary stopped the coordinator that resumed it](saved-token-outside-vocabulary-aborts-hub.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](sdk-repeats-background-chat-after-503.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
@@ -370,5 +373,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [`moehub up --set model=OTHER` changed a folder's model, and never became ready](up-set-model-bypasses-refusal.md) |
 | 3 | Fixed | [The upgrade's first step linked to a backup that 0.7.0 cannot take](upgrade-backup-step-cannot-be-followed.md) |
 | 3 | Fixed | [Usage counts could be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
+| 3 | Fixed | [A reading of usage lacked delivered tokens for a moment](usage-reading-lacks-delivered-tokens.md) |
+| 3 | Fixed | [A request's separate waits could add up to silence](waits-add-up-to-silence.md) |
 | 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](woken-gateway-sends-erased-answer.md) |
 | 3 | Fixed | [A worker whose checkpoint disk hung did not stop](worker-with-hung-disk-never-exits.md) |

@@ -61,7 +61,9 @@ def test_a_flex_stream_pauses_for_a_person_past_its_stall_timeout_and_keeps_its_
 
 
 def test_a_background_request_whose_client_leaves_its_line_never_runs(start_cluster):
-    cluster = start_cluster("--keys", coordinators=1, rtt_ms=5, set="max_running_streams=1")
+    cluster = start_cluster(
+        "--keys", coordinators=1, rtt_ms=5, set=["max_running_streams=1", "max_queued_streams=2"]
+    )
     node, key = cluster.coordinators[0], new_key(cluster, "ann", "--max-streams", 100)
     person = node.stream(completion(1, max_tokens=2000)).read(1)
     ahead = [
