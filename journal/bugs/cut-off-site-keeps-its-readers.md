@@ -10,6 +10,8 @@ Found by the independent check (a model), before copies were spread by site in a
 
 **Fix.** It also takes them to serve if half of the group's workers or more are out of reach. Its readers of other groups' streams are then sent away after 3 s too, where trying each coordinator had taken up to 13.
 
+**A wrong first try** at that part acted on one instant's health, also in gateways, and gave up answers that would have gone on. It went in without a run of the simulator, which failed 2% of its seeds.
+
 **Cost.** If most coordinators and half of the workers really die, readers are sent away after 3 s instead of being paused. They can resume.
 
 **Still open.** A cut-off site that has one coordinator and most of the workers looks the same as two dead coordinators. Its readers wait until they are `stalled`.

@@ -221,7 +221,8 @@ void Relay::on_message(const Envelope& envelope) {
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
   envelope.handle<Health>([&](const Health& health) {
     own_node_lags_ = health.lags;
-    own_node_is_cut_off_ = health.cut_off;
+    // A gateway's health is that of a coordinator, and its clients have nowhere else to go.
+    cut_off_since_ = health.cut_off && !table().gateway ? std::min(cut_off_since_, now) : kNever;
     for (const auto& [reader, trip] : trips_) hand_over_if_lagging(*trip);
   });
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
@@ -406,8 +407,9 @@ void Relay::settle_stranded() {
 void Relay::end_stalls(Micros now) {
   // The client of a node that is cut off should go to another, and not wait while this tries each
   // coordinator.
-  const Micros limit = own_node_is_cut_off_ ? std::min(kHoldTime, chooser_.table().stall_timeout)
-                                            : chooser_.table().stall_timeout;
+  const bool is_cut_off = cut_off_since_ <= now - kHoldTime;
+  const Micros limit =
+      is_cut_off ? std::min(kHoldTime, chooser_.table().stall_timeout) : chooser_.table().stall_timeout;
   std::vector<ReaderId> stalled;
   for (const auto& [reader, trip] : trips_) {
     const Trip::Round& round = trip->round_;
@@ -419,7 +421,7 @@ void Relay::end_stalls(Micros now) {
     if (trip == nullptr) continue;
     MOEHUB_PROBE("groups.stalled");
     take_off(*trip, /*with_grace=*/true);
-    if (own_node_is_cut_off_) {
+    if (is_cut_off) {
       give_up(*trip, {.message = "this coordinator is cut off from the others"});
       continue;
     }

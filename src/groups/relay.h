@@ -92,7 +92,7 @@ class Relay final : public Actor {
   std::map<NodeId, uint64_t> boots_marks_;
   Delivered delivered_;
   bool own_node_lags_ = false;
-  bool own_node_is_cut_off_ = false;
+  Micros cut_off_since_ = kNever;
   Micros next_look_ = 0;
 };
 
