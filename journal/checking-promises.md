@@ -136,7 +136,10 @@ and 15 s gave 8 violations. Likewise the first cluster that was meant to displac
 | A reading of usage lacked 6 delivered tokens, until a rolled-back coordinator had caught up | The reading waits for repair |
 | `up --sites` was ignored | Mended |
 | A site that was cut off kept its readers for 27 s. It had every layer, so its coordinator took its peers for dead | Missing workers count too. The rule `sent_on` is new |
+| Its readers of another group's streams still waited up to 13 s. The first fix for that sent a reader away when a lagging coordinator lost its majority for half a second | It must have been cut off for 3 s |
 
 Two alarms were the check's own. A key's request may wait past `queue_timeout_s` while its line moves, and may end with the 503 of an
 outage that it waited through; `queues` now bounds that wait. And one `: computing` ended the excuse of a reader that waited for a later token,
 though others were getting the earlier ones.
+
+Before that last fix, 34 of 35 trials passed, with 24,395 streams on 14 crowded cores. The other one found it. No run lost or changed a token or a logprob.
