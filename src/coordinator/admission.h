@@ -105,6 +105,7 @@ class Admission {
 struct Admissions {
   Admission people;
   Admission flex;
+  Micros stalled_since = kNever;  // the group has requests, but computes nothing
 
   Admission& of(const Precedence& precedence) { return precedence.flex ? flex : people; }
   uint32_t running() const { return people.running() + flex.running(); }

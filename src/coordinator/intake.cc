@@ -296,7 +296,12 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
 }
 
 void Intake::turn_away(Reader& reader) {
-  if (condition_.health.serving) {
+  const bool is_stalled = admissions_.stalled_since <= clock_.now() - options_.settings.stall_timeout;
+  if (condition_.health.serving && is_stalled && reader.precedence.flex) {
+    // Its lane would go on waiting in a line that does not move.
+    MOEHUB_PROBE("admission.flex_line_stalled");
+    readers_.refuse(reader, Refusal::kUnavailable, "the group has computed nothing for `stall_timeout_s`");
+  } else if (condition_.health.serving) {
     MOEHUB_PROBE("admission.overloaded");
     const Admission& admission = admissions_.of(reader.precedence);
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.

@@ -11,6 +11,11 @@ bool is_busy(const MemberLoad& load) {
   return load.people.running + load.people.queued + load.flex.running + load.flex.queued > 0;
 }
 
+bool computes(const MemberLoad& load) {
+  return load.hubs.decoding + load.hubs.flex_decoding + load.hubs.prompts_done > 0 ||
+         std::ranges::any_of(load.hubs.prompts, &PromptLoad::streams);
+}
+
 TierLoad demand_of(const Admission& admission) { return {admission.running(), admission.queued()}; }
 
 }  // namespace
@@ -76,6 +81,9 @@ void Scheduler::share_out(const MemberLoad& own) {
   for (const auto& [node, peer] : peers_) members.push_back(peer.news.load);
   const size_t self = std::distance(peers_.begin(), peers_.lower_bound(self_));
   members.insert(members.begin() + self, own);
+
+  const bool is_stalled = !is_settled_ && std::ranges::none_of(members, computes);
+  admissions_.stalled_since = is_stalled ? std::min(admissions_.stalled_since, clock_.now()) : kNever;
 
   const bool leads = peers_.empty() || (self == 0 && was_busy_);
   budget_ = next_budget(policy_, leads ? budget_ : peers_.begin()->second.news.budget, members);
