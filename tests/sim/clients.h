@@ -44,6 +44,8 @@ class Clients final : public ApiClient {
   void maybe_drill(uint32_t one_in);
   // Adds the violations in the history to the cluster's.
   void check();
+  // Before streams are erased behind the clients' backs.
+  void end_drills() { drills_left_ = 0; }
 
  private:
   struct User {

@@ -158,10 +158,13 @@ class Simulation {
     if (dice_.one_in(2)) {
       const SimNode& node = *dice_.pick(cluster_.coordinators);
       const Micros wall = node.process->control->coordinator().streams().replica().wall();
+      clients_.end_drills();
+      // A clock that jumped may have dated a stream ahead.
+      constexpr Micros kAfterEveryStream = kNever / 2;
       for (const OwnerId owner : {OwnerId{1}, OwnerId{2}, kLeavingOwner}) {
         network_.lane(Address::of(node.id))
             .send(Address::of(node.id),
-                  Erase{.owner = owner, .all = true, .cut_off_wall = wall, .sent_wall = wall});
+                  Erase{.owner = owner, .all = true, .cut_off_wall = kAfterEveryStream, .sent_wall = wall});
       }
     } else {
       for (const SimNode* node : cluster_.coordinators) {
