@@ -142,8 +142,9 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
   if (const Result<> valid = check_record(found, options_.limits); !valid) {
     MOEHUB_PROBE("driving.invalid_request");
     if (!std::exchange(stream.cancelled_here, true))
-      spdlog::error("cancelling stream {}: {}", stream.id.to_string(), valid.error().message);
-    replica_.end(stream.id, Finish::kCancelled);
+      spdlog::error("ending stream {}: {}", stream.id.to_string(), valid.error().message);
+    const bool was_miscomputed = check_generation(found.request.generation, options_.limits).has_value();
+    replica_.end(stream.id, was_miscomputed ? Finish::kDiverged : Finish::kCancelled);
     return clock_.now() + kReviewInterval;
   }
   const bool never_claimed = stream.following.number == 0 && stream.losses == 0;
