@@ -23,6 +23,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Cache memory](cache-memory.md) | Take attention caches from a pool of huge pages |
 | [A quick build](quick-build.md) | Link spdlog and fmt, and leave the portable kernels rolled |
 | [The peer](peer.md) | Compare with llama.cpp at its best settings, one copy on each core |
+| [Runs at real size](real-size-runs.md) | Measure the job in two shapes, beside a roofline from the same run |
 | [A round without waiting](waiting-in-a-round.md) | Send prompts in slices, and plan each layer's owners from measured rows. It supersedes the owners of "Experts in step" |
 | [A split head](split-head.md) | Put the output head with the spans, and find a token in three exchanges |
 | [One team for a layer](one-team.md) | Deal tasks in runs, let the lane compute, and overtake a thread that has lost its core |

@@ -6,6 +6,6 @@ The simulator's broken machine made such a token, once in 6,000 seeds.
 
 **Cause.** A stream's request was checked before it was driven, but not its saved answer, and a hub asserts that it can embed each token.
 
-**Fix.** The answer is checked too, and a stream that fails is cancelled.
+**Fix.** The answer is checked too, and a stream that fails ends as `diverged`.
 
-**Test.** `StreamService.CancelsAStreamWhoseSavedAnswerIsNotTheModels`.
+**Test.** `StreamService.EndsAStreamWhoseSavedAnswerIsNotTheModels`.

@@ -531,7 +531,7 @@ TEST(StreamService, APromptHoldsBackTheNextUntilItHasATokenOrEnds) {
   EXPECT_EQ(member.hub.running.size(), 2);
 }
 
-TEST(StreamService, CancelsAStreamWhoseSavedAnswerIsNotTheModels) {
+TEST(StreamService, EndsAStreamWhoseSavedAnswerIsNotTheModels) {
   StreamOptions options{.members = {1}};
   options.settings.hub_lanes = 1;
   options.limits.vocabulary = 5;
@@ -545,7 +545,7 @@ TEST(StreamService, CancelsAStreamWhoseSavedAnswerIsNotTheModels) {
   member.ask(Attach{2, kStream, kOwner});
   network.run_for(kSecond);
   ASSERT_EQ(member.hub.starts.size(), 1);
-  EXPECT_EQ(member.mail.all<Ended>().at(0).finish, Finish::kCancelled);
+  EXPECT_EQ(member.mail.all<Ended>().at(0).finish, Finish::kDiverged);
 }
 
 TEST(StreamService, ARequestsWaitsDoNotAddUpPastOneBound) {
