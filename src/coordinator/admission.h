@@ -105,6 +105,7 @@ class Admission {
 struct Admissions {
   Admission people;
   Admission flex;
+  Micros computed_at = 0;         // by this coordinator's hubs
   Micros stalled_since = kNever;  // the group has requests, but computes nothing
 
   Admission& of(const Precedence& precedence) { return precedence.flex ? flex : people; }

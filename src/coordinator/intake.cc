@@ -104,6 +104,8 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
 }
 
 void Intake::on_hub_report(Lane hub, const HubReport& report) {
+  const uint64_t positions = report.tokens + report.prompt_tokens;
+  if (std::exchange(hub_positions_[hub], positions) != positions) admissions_.computed_at = clock_.now();
   hub_backlogs_[hub] = report.waiting_streams;
   const uint32_t backlog = std::reduce(hub_backlogs_.begin(), hub_backlogs_.end());
   admissions_.flex.set_backlog(backlog);

@@ -63,6 +63,7 @@ class Intake {
 
   RoomRequests room_;
   std::array<uint32_t, kLaneLimit> hub_backlogs_{};
+  std::array<uint64_t, kLaneLimit> hub_positions_{};
   // The sizes of the requests that no majority has yet. Others stay in the list until the total matters.
   std::vector<std::pair<StreamId, size_t>> being_saved_;
   size_t bytes_being_saved_ = 0;

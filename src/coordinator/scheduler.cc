@@ -11,11 +11,6 @@ bool is_busy(const MemberLoad& load) {
   return load.people.running + load.people.queued + load.flex.running + load.flex.queued > 0;
 }
 
-bool computes(const MemberLoad& load) {
-  return load.hubs.decoding + load.hubs.flex_decoding + load.hubs.prompts_done > 0 ||
-         std::ranges::any_of(load.hubs.prompts, &PromptLoad::streams);
-}
-
 TierLoad demand_of(const Admission& admission) { return {admission.running(), admission.queued()}; }
 
 }  // namespace
@@ -49,7 +44,9 @@ void Scheduler::on_message(const Envelope& envelope) {
 }
 
 MemberLoad Scheduler::own_load() const {
-  return {.people = demand_of(admissions_.people), .flex = demand_of(admissions_.flex)};
+  return {.people = demand_of(admissions_.people),
+          .flex = demand_of(admissions_.flex),
+          .computes = clock_.now() - admissions_.computed_at < kNewsLife};
 }
 
 Micros Scheduler::next_due() const {
@@ -82,7 +79,7 @@ void Scheduler::share_out(const MemberLoad& own) {
   const size_t self = std::distance(peers_.begin(), peers_.lower_bound(self_));
   members.insert(members.begin() + self, own);
 
-  const bool is_stalled = !is_settled_ && std::ranges::none_of(members, computes);
+  const bool is_stalled = !is_settled_ && std::ranges::none_of(members, &MemberLoad::computes);
   admissions_.stalled_since = is_stalled ? std::min(admissions_.stalled_since, clock_.now()) : kNever;
 
   const bool leads = peers_.empty() || (self == 0 && was_busy_);

@@ -66,6 +66,7 @@ struct MemberLoad {
   HubLoad hubs;
   TierLoad people;
   TierLoad flex;
+  bool computes = false;  // a token or a piece has lately come back
 };
 
 // What a decoding step takes with no prompt or flex work beside it.
