@@ -188,6 +188,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Rolling a higher `planned_streams` wedged the placement](raising-planned-streams-wedges-placement.md) |
 | 2 | Fixed | [Raising the workers' `memory` in the cluster file stopped all service](raising-worker-memory-stops-all-service.md) |
 | 2 | Fixed | [`reasoning_effort` and a message's `reasoning` were accepted and ignored](reasoning-fields-were-ignored.md) |
+| 2 | Fixed | [An unfinished record that was dated past its own expiry never went, and blocked catching up](record-dated-past-its-expiry-never-goes.md) |
 | 2 | Fixed | [A reference to an answer outlives the erasure that takes that answer](reference-to-an-answer-outlives-its-erasure.md) |
 | 2 | Fixed | [Keyed background requests that were refused kept their key's slots, and locked its user out](refused-background-requests-keep-slots.md) |
 | 2 | Fixed | [Removing a group moved the other groups' Idempotency-Keys](removing-a-group-moves-other-groups-keys.md) |
@@ -271,6 +272,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [With full caches, the keyed retry of an expired stream got 429 instead of 404](expired-key-retry-gets-429-with-full-caches.md) |
 | 3 | Fixed | [With one coordinator down, an unknown id gave 503](expired-stream-gives-503-while-one-is-down.md) |
 | 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](first-keyed-request-loses-its-turn.md) |
+| 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [A fresh checkout could not download a model](fresh-checkout-cannot-download-models.md) |
 | 3 | Fixed | [Workers with room for exactly two copies did not restore a part that had lost its last](full-workers-do-not-restore-a-lost-part.md) |

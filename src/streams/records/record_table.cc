@@ -270,11 +270,9 @@ void RecordTable::expire_unfinished() {
   for (auto& [id, record] : records_) {
     if (record->ended() || record->dropped || !is_expired(*record)) continue;
     MOEHUB_PROBE("records.unfinished_expired");
-    if (record->may_be_stray()) {
-      drop(id);
-    } else {
+    if (!record->may_be_stray())
       erase(erasure_from(id, ended_entry_of(record->origin, record->progress), Cause::kExpired));
-    }
+    drop(id);
   }
 }
 
