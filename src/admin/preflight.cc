@@ -22,7 +22,7 @@
 #include "net/network.h"
 #include "node/descriptor_budget.h"
 #include "node/link_setup.h"
-#include "plan/planner.h"
+#include "plan/pools.h"
 
 namespace moehub {
 namespace {
@@ -66,17 +66,18 @@ class Preflight {
   }
 
   bool check_model() {
-    const Result<ModelFolder> model = open_model(spec_.config.model);
+    const Result<ModelFolder> model = open_model(pool_.model);
     if (!model) return note("model", model, "");
     spec_.model = model->config;
     spec_.model_fingerprint = model->fingerprint;
     note("model", model, fmt::format("{}, fingerprint {:016x}", model->config.name, model->fingerprint));
     if (!model->weightless) check_weight_files();
-    const Cut written = spec_.config.cut;
-    const Result<Layout> layout = settle_layout(spec_.config, spec_.model);
+    const Cut written = pool_.cut;
+    const Result<Layout> layout = settle_pool(pool_, spec_.model);
+    spec_.config = as_run_by(self_, spec_.config, pool_);
     if (layout) spec_.layout = *layout;
     if (!note("plan", layout, identity_of(spec_).layout)) return false;
-    if (written != spec_.config.cut) {
+    if (written != pool_.cut && !pool_.groups().empty()) {
       findings_.push_back(
           {Level::kWarning, "plan",
            "the file leaves the cut open, so adding a worker could change it; set layout, spans "
@@ -87,7 +88,7 @@ class Preflight {
 
   // Reading them would take minutes, and a worker does that when it loads them.
   void check_weight_files() {
-    const fs::path folder = spec_.config.model;
+    const fs::path folder = pool_.model;
     const Result<Manifest> manifest = read_file(folder / "manifest.json").and_then(manifest_from_json);
     if (!manifest) return void(note("weights", manifest, ""));
     std::vector<std::string> lacking;
@@ -181,13 +182,13 @@ class Preflight {
 
   void check_peers(const std::string& secret, bool port_free, Micros wait) {
     const ClusterConfig& config = spec_.config;
-    const GroupId group = self_.spare ? config.groups().front() : self_.group;
+    const GroupId first = (pool_.groups().empty() ? config : pool_).groups().front();
+    const GroupId group = self_.spare ? first : self_.group;
     std::vector<const NodeConfig*> peers = config.coordinators(group);
     std::ranges::copy(config.workers(group), std::back_inserter(peers));
     // They ask this group, so it must wait for them.
-    if (!self_.spare && group == config.groups().front())
-      std::ranges::copy(config.spares(), std::back_inserter(peers));
-    std::erase(peers, &self_);
+    if (!self_.spare && group == first) std::ranges::copy(config.spares(), std::back_inserter(peers));
+    std::erase(peers, &spec_.self());
     // A node that is running has the cores and the memory, and its layout can no longer change.
     const bool measures = self_.role == Role::kWorker && port_free;
     SoundingPlan plan{.cores = measures ? measure_cores(self_, spec_.model) : CoreRates{}, .wait = wait};
@@ -219,8 +220,8 @@ class Preflight {
          fmt::format("among workers a round trip takes {:.2f} ms, one in ten {:.2f} ms more, at {} Mbit/s",
                      links.round_trip_us / 1e3, links.spread_us / 1e3, links.mbit_s)});
     workers[self_.id()] = own;
-    std::erase_if(workers, [&](const auto& it) { return spec_.config.find(it.first) == nullptr; });
-    findings_.push_back(judge_cut(spec_.config, spec_.model, workers));
+    std::erase_if(workers, [&](const auto& it) { return pool_.find(it.first) == nullptr; });
+    if (!pool_.groups().empty()) findings_.push_back(judge_cut(pool_, spec_.model, workers));
   }
 
   Finding judge_link(const NodeConfig& peer, const Soundings& soundings) const {
@@ -243,7 +244,8 @@ class Preflight {
   }
 
   NodeSpec spec_;
-  const NodeConfig& self_;
+  const NodeConfig self_;
+  ClusterConfig pool_ = pool_of(spec_.config, self_.own_group());
   std::vector<Finding> findings_;
 };
 

@@ -19,13 +19,14 @@
 namespace moehub {
 
 struct NodeSpec {
-  ClusterConfig config;  // after settle_layout, which gave `layout`
+  ClusterConfig config;  // from as_run_by(), so with the cut of `layout`
   Layout layout;
   ModelConfig model;
   uint64_t model_fingerprint = 0;
   std::string name;
   uint64_t seed = 0;      // differs at each start
   uint64_t takeover = 0;  // of a coordinator's group, from read_takeover()
+  std::string model_folder;
   // Written to other nodes so far.
   std::function<uint64_t()> link_bytes = [] { return uint64_t{0}; };
 

@@ -7,6 +7,7 @@
 #include "node/link_setup.h"
 #include "plan/config_changes.h"
 #include "plan/planner.h"
+#include "plan/pools.h"
 
 namespace moehub {
 namespace {
@@ -22,12 +23,12 @@ Result<> check_same_place(const ClusterConfig& edited, const NodeSpec& spec) {
 }
 
 // Where the file leaves the cut open, its workers and settings decide it. Another model's is not known here.
-Result<Cut> cut_at_next_start(ClusterConfig edited, const NodeSpec& spec) {
-  if (edited.model != spec.config.model) return spec.config.cut;
-  if (settle_fixed_layout(edited, spec.model)) return edited.cut;
-  const Result<Layout> layout = settle_layout(edited, spec.model);
+Result<Cut> cut_at_next_start(ClusterConfig pool, const NodeSpec& spec) {
+  if (pool.model != spec.model_folder || pool.groups().empty()) return spec.config.cut;
+  if (settle_fixed_layout(pool, spec.model)) return pool.cut;
+  const Result<Layout> layout = settle_layout(pool, spec.model);
   if (!layout) return fail("no node could start from it: " + layout.error().message);
-  return edited.cut;
+  return pool.cut;
 }
 
 }  // namespace
@@ -42,9 +43,12 @@ Result<ClusterConfig> ConfigWatch::read_at_start() {
 }
 
 std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec) {
+  const std::optional<GroupId> group = spec.self().own_group();
   Result<ClusterConfig> config = read();
   const Result<Cut> usable = config.and_then([&](const ClusterConfig& edited) {
-    return check_same_place(edited, spec).and_then([&] { return cut_at_next_start(edited, spec); });
+    return check_same_place(edited, spec).and_then([&] {
+      return cut_at_next_start(pool_of(edited, group), spec);
+    });
   });
   error_ = usable ? "" : usable.error().message;
   if (!usable) {
@@ -53,13 +57,17 @@ std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec) {
   }
   latest_ = *config;
   // So that it shows as awaiting a restart.
-  if (latest_.cut == at_start_.cut && *usable != spec.config.cut) latest_.cut = *usable;
+  if (ClusterConfig pool = pool_of(latest_, group);
+      pool.cut == pool_of(at_start_, group).cut && *usable != spec.config.cut) {
+    pool.cut = *usable;
+    save_pool(pool, latest_);
+  }
   spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
   if (const auto keys = facts(spec).awaits_restart; !keys.empty())
     spdlog::warn("not in force until this node restarts: {}", fmt::join(keys, ", "));
-  config->cut = spec.config.cut;
-  config->settings = settings_in_force(spec.config.settings, config->settings);
-  return *config;
+  ClusterConfig in_force = as_run_by(spec.self(), *config, spec.config);
+  in_force.settings = settings_in_force(spec.config.settings, config->settings);
+  return in_force;
 }
 
 bool ConfigWatch::read_keys_again(const NodeSpec& spec) {

@@ -24,6 +24,7 @@
 #include "node/roles.h"
 #include "node/takeovers.h"
 #include "plan/planner.h"
+#include "plan/pools.h"
 
 namespace moehub {
 namespace {
@@ -56,7 +57,8 @@ class Node {
           if (!spec_.config.find(spec_.name))
             return fail(fmt::format("{} has no node called {}", cluster_file_, spec_.name));
           if (spec_.config.had_one_busy_copy) spdlog::warn("one_busy_copy has no effect any more: remove it");
-          return take_cores().and_then([this] { return open_model(spec_.config.model); });
+          spec_.model_folder = spec_.config.model_of(spec_.self().own_group());
+          return take_cores().and_then([this] { return open_model(spec_.model_folder); });
         })
         .and_then([this](const ModelFolder& model) {
           const Result<> tested = model.config.is_whole_row() ? whole_row_self_test() : Result<>();
@@ -99,14 +101,14 @@ class Node {
 
   // Running nodes take any edit of the workers, so they must also start from one that leaves too little room.
   // Only a new coordinator refuses, which is enough to stop a new cluster.
-  Result<Layout> choose_layout() {
-    Result<Layout> layout = settle_layout(spec_.config, spec_.model);
+  Result<Layout> choose_layout(ClusterConfig& pool) const {
+    Result<Layout> layout = settle_pool(pool, spec_.model);
     const auto is_new = [this] {
       std::error_code missing;
       return std::filesystem::is_empty(spec_.self().data_dir, missing) || missing;
     };
     if (layout || (spec_.self().role == Role::kCoordinator && is_new())) return layout;
-    const std::optional<Layout> fixed = settle_fixed_layout(spec_.config, spec_.model);
+    const std::optional<Layout> fixed = settle_fixed_layout(pool, spec_.model);
     if (!fixed) return layout;
     spdlog::error("starting although {}", layout.error().message);
     return *fixed;
@@ -115,9 +117,11 @@ class Node {
   Result<> open_with(const ModelFolder& model) {
     spec_.model = model.config;
     spec_.model_fingerprint = model.fingerprint;
-    const NodeConfig& self = spec_.self();
-    return choose_layout()
+    const NodeConfig self = spec_.self();
+    ClusterConfig pool = pool_of(spec_.config, self.own_group());
+    return choose_layout(pool)
         .and_then([&](Layout layout) {
+          spec_.config = as_run_by(self, spec_.config, pool);
           spec_.layout = std::move(layout);
           return DataDirLock::take(self);
         })
@@ -189,7 +193,7 @@ class Node {
     for (const auto& [file, version] : read_only_at_start_) {
       if (file_version(file) != version) return file + " has changed";
     }
-    const Result<ModelFolder> model = open_model(spec_.config.model);
+    const Result<ModelFolder> model = open_model(spec_.model_folder);
     return model && model->fingerprint == spec_.model_fingerprint ? "" : "the model folder has changed";
   }
 

@@ -102,6 +102,26 @@ std::vector<GroupId> ClusterConfig::groups() const {
   return {groups.begin(), groups.end()};
 }
 
+const GroupConfig* ClusterConfig::find_group(GroupId group) const {
+  const auto found = std::ranges::find(group_tables, group, &GroupConfig::number);
+  return found == group_tables.end() ? nullptr : &*found;
+}
+
+GroupConfig& ClusterConfig::group_table(GroupId group) {
+  const auto found = std::ranges::find(group_tables, group, &GroupConfig::number);
+  return found == group_tables.end() ? group_tables.emplace_back(GroupConfig{group}) : *found;
+}
+
+const std::string& ClusterConfig::model_of(std::optional<GroupId> group) const {
+  const GroupConfig* own = group ? find_group(*group) : nullptr;
+  return own == nullptr || own->model.empty() ? model : own->model;
+}
+
+bool ClusterConfig::is_standby(GroupId group) const {
+  const GroupConfig* own = find_group(group);
+  return own != nullptr && own->standby;
+}
+
 uint32_t ClusterConfig::failure_domain(const NodeConfig& node, GroupId group) const {
   std::set<std::string_view> sites;
   for (const NodeConfig* worker : workers(group)) sites.insert(worker->site);

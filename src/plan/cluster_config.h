@@ -57,6 +57,7 @@ struct NodeConfig {
   uint32_t speed = 100;  // relative to the other workers
 
   NodeId id() const { return node_id_of(name); }
+  std::optional<GroupId> own_group() const { return spare ? std::nullopt : std::optional(group); }
   // `machine`, else the link's host; on loopback each process stands for a machine.
   std::string machine_name() const;
   uint32_t machine_id() const { return node_id_of(machine_name()); }
@@ -69,6 +70,24 @@ struct Cut {
   uint32_t spans = 0;              // unused in the per-layer layout
   uint32_t shards_per_layer = 0;   // unused in the spans layout
   bool operator==(const Cut&) const = default;
+};
+
+// A [[models]] table.
+struct ListedModel {
+  std::string path;
+  std::vector<std::string> aliases;
+  bool operator==(const ListedModel&) const = default;
+};
+
+// A [[group]] table. What is empty or 0 follows the top level, as plan/pools.h works out.
+struct GroupConfig {
+  GroupId number = 0;
+  std::string model;
+  Cut cut;
+  uint32_t hub_lanes = 0;
+  uint32_t planned_streams = 0;
+  bool standby = false;  // it takes only the new streams that no other group can
+  bool operator==(const GroupConfig&) const = default;
 };
 
 struct ClusterConfig {
@@ -84,6 +103,8 @@ struct ClusterConfig {
   Cut cut;
   Settings settings;
   std::vector<NodeConfig> nodes;
+  std::vector<ListedModel> models;
+  std::vector<GroupConfig> group_tables;
   // The file has one_busy_copy = 1, a setting of versions 0.5 and 0.6 that has no effect. It is never
   // written.
   bool had_one_busy_copy = false;
@@ -96,6 +117,13 @@ struct ClusterConfig {
   std::vector<const NodeConfig*> workers(GroupId group) const;
   std::vector<const NodeConfig*> spares() const;
   std::vector<GroupId> groups() const;  // ascending
+  // Null if it has no table.
+  const GroupConfig* find_group(GroupId group) const;
+  // Adds one if it has none.
+  GroupConfig& group_table(GroupId group);
+  // The folder. Spares, which have no group, have the top-level one.
+  const std::string& model_of(std::optional<GroupId> group) const;
+  bool is_standby(GroupId group) const;
   // Copies of a part go to different ones. It is the node's site if the group's workers stand on
   // kLeastSitesToSurvive or more, and otherwise its machine.
   uint32_t failure_domain(const NodeConfig& node, GroupId group) const;
@@ -116,7 +144,8 @@ std::string format_cluster_config(const ClusterConfig& config);
 Result<> write_cluster_config(const ClusterConfig& config, const std::string& path);
 
 // Applies "key=value" for a top-level key ("layout=spans") or a setting ("retention_s=5"). "node.key=value"
-// sets a key of the node with that name, and "workers.key=value" of every worker.
+// sets a key of the node with that name, "workers.key=value" of every worker, and "group1.key=value" of a
+// [[group]] table.
 Result<> apply_override(ClusterConfig& config, std::string_view assignment);
 Result<> apply_overrides(ClusterConfig& config, const std::vector<std::string>& assignments);
 

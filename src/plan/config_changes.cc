@@ -7,6 +7,7 @@
 #include <xxhash.h>
 
 #include "plan/config_keys.h"
+#include "plan/pools.h"
 
 namespace moehub {
 namespace {
@@ -39,9 +40,10 @@ std::vector<std::string> keys_awaiting_restart(const ClusterConfig& at_start, co
   add_differing(node_keys(), *at_start.find(node), *edited.find(node), names);
   std::erase_if(names,
                 [](const std::string& name) { return std::ranges::count(kNodeKeysForOthers, name) > 0; });
-  add_differing(cluster_keys(), at_start, edited, names);
-  add_differing(setting_keys(), settings_in_force(at_start.settings, edited.settings), edited.settings,
-                names);
+  const ClusterConfig before = pool_of(at_start, at_start.find(node)->own_group());
+  const ClusterConfig after = pool_of(edited, edited.find(node)->own_group());
+  add_differing(cluster_keys(), before, after, names);
+  add_differing(setting_keys(), settings_in_force(before.settings, after.settings), after.settings, names);
   return names;
 }
 
@@ -49,12 +51,15 @@ std::vector<std::string*> paths_of(ClusterConfig& config) {
   std::vector<std::string*> paths{&config.model,           &config.secret_file, &config.keys_file,
                                   &config.tls_certificate, &config.tls_key,     &config.tls_ca};
   for (NodeConfig& node : config.nodes) paths.push_back(&node.data_dir);
+  for (ListedModel& model : config.models) paths.push_back(&model.path);
+  for (GroupConfig& group : config.group_tables) paths.push_back(&group.model);
   return paths;
 }
 
 uint64_t digest_of(ClusterConfig config) {
   for (std::string* path : paths_of(config)) *path = std::filesystem::path(*path).filename();
   std::ranges::sort(config.nodes, {}, &NodeConfig::name);
+  std::ranges::sort(config.group_tables, {}, &GroupConfig::number);
   // This leaves defaults out, so that a version with one more setting still agrees.
   const std::string text = format_cluster_config(config);
   return XXH3_64bits(text.data(), text.size());

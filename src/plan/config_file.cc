@@ -42,7 +42,7 @@ class ConfigReader {
     if (file["version"].value_exact<int64_t>() != kClusterFileVersion) {
       complain(file, "version", fmt::format("must be {}, which this program reads", kClusterFileVersion));
     }
-    read_table(file, cluster_keys(), config_, {"version", "settings", "node"});
+    read_table(file, cluster_keys(), config_, {"version", "settings", "node", "group", "models"});
     require(file, {"model", "secret_file", "node"});
     if (config_.tls_certificate.empty() != config_.tls_key.empty()) {
       complain(file, config_.tls_key.empty() ? "tls_certificate" : "tls_key",
@@ -65,6 +65,8 @@ class ConfigReader {
     } else {
       complain(file, "node", "must be [[node]] tables");
     }
+    for (const toml::table* table : tables_in(file, "group")) read_group(*table);
+    for (const toml::table* table : tables_in(file, "models")) read_model(*table);
     if (!mistake_.empty()) return fail(mistake_);
     return config_;
   }
@@ -85,6 +87,8 @@ class ConfigReader {
   void anchor(std::string& file_path) const {
     if (file_path.empty() || paths_ == Paths::kAsWritten) return;
     file_path = (fs::absolute(path_).parent_path() / file_path).lexically_normal();
+    // Models are told apart by their folders' paths.
+    if (file_path.size() > 1 && file_path.ends_with('/')) file_path.pop_back();
   }
 
   template <typename Owner>
@@ -124,6 +128,33 @@ class ConfigReader {
     }
   }
 
+  std::vector<const toml::table*> tables_in(const toml::table& file, std::string_view key) {
+    std::vector<const toml::table*> tables;
+    if (file[key].is_array_of_tables()) {
+      for (const toml::node& table : *file[key].as_array()) tables.push_back(table.as_table());
+    } else if (file.contains(key)) {
+      complain(file, key, fmt::format("must be [[{}]] tables", key));
+    }
+    return tables;
+  }
+
+  void read_group(const toml::table& table) {
+    GroupConfig group;
+    read_table(table, group_keys(), group);
+    require(table, {"number"});
+    anchor(group.model);
+    if (config_.find_group(group.number)) complain(table, "number", "is that of another [[group]] table");
+    if (config_.coordinators(group.number).empty()) complain(table, "number", "is no node's group");
+    config_.group_tables.push_back(std::move(group));
+  }
+
+  void read_model(const toml::table& table) {
+    ListedModel& model = config_.models.emplace_back();
+    read_table(table, model_keys(), model);
+    require(table, {"path"});
+    anchor(model.path);
+  }
+
   void check_groups(const toml::array& tables) {
     if (config_.groups().empty()) complain(*tables[0].as_table(), "role", "no node is a coordinator");
     for (const GroupId group : config_.groups()) {
@@ -136,8 +167,10 @@ class ConfigReader {
             table, "role",
             fmt::format("group {} has {} coordinators, and needs 1, 3 or 5", group, coordinators.size()));
       }
-      if (workers.empty()) complain(table, "group", fmt::format("group {} has no workers", group));
     }
+    const auto works = [](const NodeConfig& node) { return node.role == Role::kWorker && !node.spare; };
+    if (std::ranges::none_of(config_.nodes, works))
+      complain(*tables.back().as_table(), "group", "no group has workers");
   }
 
   const std::string& path_;
@@ -151,7 +184,8 @@ template <typename Owner>
 void write_table(const std::vector<ConfigKey<Owner>>& keys, const Owner& owner, std::string& out) {
   for (const auto& key : keys) {
     const std::string value = key.write(owner);
-    if (value != key.write(Owner{}) || key.name == "role") out += fmt::format("{} = {}\n", key.name, value);
+    if (value != key.write(Owner{}) || key.name == "role" || key.name == "number")
+      out += fmt::format("{} = {}\n", key.name, value);
   }
 }
 
@@ -196,6 +230,15 @@ std::string format_cluster_config(const ClusterConfig& config) {
   write_table(cluster_keys(), config, out);
   out += "\n[settings]\n";
   write_table(setting_keys(), config.settings, out);
+  for (const ListedModel& model : config.models) {
+    out += "\n[[models]]\n";
+    write_table(model_keys(), model, out);
+  }
+  for (const GroupConfig& group : config.group_tables) {
+    if (group == GroupConfig{group.number}) continue;
+    out += "\n[[group]]\n";
+    write_table(group_keys(), group, out);
+  }
   for (const NodeConfig& node : config.nodes) {
     out += "\n[[node]]\n";
     write_table(node_keys(), node, out);
@@ -223,6 +266,12 @@ Result<> apply_override(ClusterConfig& config, std::string_view assignment) {
                             key_names(setting_keys())));
   }
   const std::string_view whose = name.substr(0, dot);
+  for (const GroupId group : config.groups()) {
+    if (whose != fmt::format("group{}", group) || config.find(whose)) continue;
+    const auto* key = find_key(group_keys(), name.substr(dot + 1));
+    if (!key) return fail(fmt::format("{}: a group's keys are {}", name, key_names(group_keys())));
+    return set_key(*key, config.group_table(group), value);
+  }
   const auto* key = find_key(node_keys(), name.substr(dot + 1));
   if (!key) return fail(fmt::format("{}: a node's keys are {}", name, key_names(node_keys())));
   Result<> result = fail(fmt::format("{}: there is no node {}", name, whose));

@@ -87,14 +87,16 @@ std::optional<std::string> parse_name(std::string_view text) {
 }
 
 // A single string is a list of one.
-std::optional<std::vector<std::string>> parse_origins(const toml::node& node) {
-  static const std::regex kOrigin(R"([a-z][a-z0-9+.-]*://[\w.:\[\]-]+)", std::regex::icase);
-  std::vector<std::string> origins;
-  for (const toml::node& item : node.is_array() ? *node.as_array() : toml::array(node)) {
-    origins.push_back(item.value_or(std::string()));
-    if (origins.back().size() > 300 || !std::regex_match(origins.back(), kOrigin)) return {};
-  }
-  return origins;
+auto list_of(const char* pattern) {
+  return [item_pattern = std::regex(pattern, std::regex::icase)](
+             const toml::node& node) -> std::optional<std::vector<std::string>> {
+    std::vector<std::string> items;
+    for (const toml::node& item : node.is_array() ? *node.as_array() : toml::array(node)) {
+      items.push_back(item.value_or(std::string()));
+      if (items.back().size() > 300 || !std::regex_match(items.back(), item_pattern)) return {};
+    }
+    return items;
+  };
 }
 
 std::string format_list(std::vector<std::string> items) {
@@ -112,11 +114,37 @@ ConfigKey<NodeConfig> endpoint_key(const std::string& name, Endpoint NodeConfig:
                                 std::mem_fn(&Endpoint::to_string));
 }
 
+template <typename Owner>
+ConfigKey<Owner> flag_key(const std::string& name, bool Owner::* field) {
+  return key<Owner>(
+      name, "true or false", field, [](const toml::node& node) { return node.value_exact<bool>(); },
+      [](bool value) { return fmt::to_string(value); });
+}
+
+template <typename C>
+std::vector<ConfigKey<C>> with_cut_keys(std::vector<ConfigKey<C>> keys) {
+  keys.insert(
+      keys.end(),
+      {
+          worded_key<C>(
+              "layout", R"("auto", "spans", "per-layer" or "mixed")",
+              [](auto& c) -> auto& { return c.cut.kind; },
+              one_of<std::optional<LayoutKind>>(
+                  {std::nullopt, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}, layout_name),
+              layout_name),
+          count_key<C>(
+              "spans", [](auto& c) -> auto& { return c.cut.spans; }, 0, 1024),
+          count_key<C>(
+              "shards_per_layer", [](auto& c) -> auto& { return c.cut.shards_per_layer; }, 0, 1024),
+      });
+  return keys;
+}
+
 }  // namespace
 
 const std::vector<ConfigKey<ClusterConfig>>& cluster_keys() {
   using C = ClusterConfig;
-  static const std::vector<ConfigKey<C>> keys{
+  static const std::vector<ConfigKey<C>> keys = with_cut_keys<C>({
       text_key("model", &C::model),
       text_key("secret_file", &C::secret_file),
       text_key("keys_file", &C::keys_file),
@@ -124,18 +152,9 @@ const std::vector<ConfigKey<ClusterConfig>>& cluster_keys() {
       text_key("tls_key", &C::tls_key),
       text_key("tls_ca", &C::tls_ca),
       key<C>("allowed_origins", R"(a list such as ["https://app.example:8443"], with no paths or wildcards)",
-             &C::allowed_origins, &parse_origins, &format_list),
+             &C::allowed_origins, list_of(R"([a-z][a-z0-9+.-]*://[\w.:\[\]-]+)"), &format_list),
       number_key<C>("rtt_ms", &C::rtt_ms, 0, 10'000, 1),
-      worded_key<C>(
-          "layout", R"("auto", "spans", "per-layer" or "mixed")", [](auto& c) -> auto& { return c.cut.kind; },
-          one_of<std::optional<LayoutKind>>(
-              {std::nullopt, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}, layout_name),
-          layout_name),
-      count_key<C>(
-          "spans", [](auto& c) -> auto& { return c.cut.spans; }, 0, 1024),
-      count_key<C>(
-          "shards_per_layer", [](auto& c) -> auto& { return c.cut.shards_per_layer; }, 0, 1024),
-  };
+  });
   return keys;
 }
 
@@ -154,9 +173,7 @@ const std::vector<ConfigKey<NodeConfig>>& node_keys() {
       worded_key<N>("role", R"("coordinator" or "worker")", &N::role,
                     one_of<Role>({Role::kCoordinator, Role::kWorker}, role_name), role_name),
       count_key<N>("group", &N::group, 0, 65'535),
-      key<N>(
-          "spare", "true or false", &N::spare, [](const toml::node& n) { return n.value_exact<bool>(); },
-          [](bool spare) { return fmt::to_string(spare); }),
+      flag_key("spare", &N::spare),
       text_key("machine", &N::machine),
       text_key("site", &N::site),
       endpoint_key("link", &N::link),
@@ -167,6 +184,27 @@ const std::vector<ConfigKey<NodeConfig>>& node_keys() {
                     [](Share share) { return fmt::format("{}/{}", share.numerator, share.denominator); }),
       count_key<N>("threads", &N::threads, 1, 256),
       count_key<N>("speed", &N::speed, 1, 100'000),
+  };
+  return keys;
+}
+
+const std::vector<ConfigKey<GroupConfig>>& group_keys() {
+  using G = GroupConfig;
+  static const std::vector<ConfigKey<G>> keys = with_cut_keys<G>({
+      count_key<G>("number", &G::number, 0, 65'535),
+      text_key("model", &G::model),
+      flag_key("standby", &G::standby),
+      count_key<G>("hub_lanes", &G::hub_lanes, 0, kFirstApiLane - kFirstHubLane),
+      count_key<G>("planned_streams", &G::planned_streams, 0, 1'000'000),
+  });
+  return keys;
+}
+
+const std::vector<ConfigKey<ListedModel>>& model_keys() {
+  static const std::vector<ConfigKey<ListedModel>> keys{
+      text_key("path", &ListedModel::path),
+      key<ListedModel>("aliases", R"(a list of names such as ["chat"], of letters, digits and . : / @ + _ -)",
+                       &ListedModel::aliases, list_of(R"([\w.:/@+-]+)"), &format_list),
   };
   return keys;
 }

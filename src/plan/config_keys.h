@@ -22,5 +22,7 @@ struct ConfigKey {
 const std::vector<ConfigKey<ClusterConfig>>& cluster_keys();
 const std::vector<ConfigKey<Settings>>& setting_keys();
 const std::vector<ConfigKey<NodeConfig>>& node_keys();
+const std::vector<ConfigKey<GroupConfig>>& group_keys();
+const std::vector<ConfigKey<ListedModel>>& model_keys();
 
 }  // namespace moehub
