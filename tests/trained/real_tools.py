@@ -24,7 +24,18 @@ FUNCTION = {
     },
 }
 CHAT_TOOLS = [{"type": "function", "function": FUNCTION}]
+# Without a system message its template tells the date, and so it could answer otherwise on another day.
+INSTRUCTIONS = "You are a helpful AI assistant."
+TOOL_INSTRUCTIONS = (
+    "You are a helpful AI assistant with access to the following tools. When a tool is required to answer the"
+    " user's query, respond with a JSON list of tools used."
+)
+SYSTEM = {"role": "system", "content": TOOL_INSTRUCTIONS}
 QUESTION = {"role": "user", "content": "How many units of A-17 and of B-40 are in stock?"}
+FACTS = [
+    {"role": "system", "content": INSTRUCTIONS},
+    {"role": "user", "content": "List as JSON: we have 312 units of A-17 and 58 units of B-40."},
+]
 STOCK = {"A-17": 312, "B-40": 58}
 GREEDY = {"model": "granite", "temperature": 0}
 
@@ -38,7 +49,7 @@ def checkpoint():
 def cluster(checkpoint, tmp_path_factory):
     folder = tmp_path_factory.mktemp("tools")
     moehub("import", checkpoint, "--out", folder / "model", "--name", "granite")
-    with Cluster(folder, model=folder / "model", rtt_ms=5) as cluster:
+    with Cluster(folder, "--gateway", model=folder / "model", rtt_ms=5) as cluster:
         yield cluster
     shutil.rmtree(folder / "model")
 
@@ -69,7 +80,7 @@ def test_its_template_gives_jinjas_prompt(checkpoint, cluster):
 
 def test_a_chats_tool_loop_survives_a_coordinators_death_within_a_call(cluster):
     first, second = cluster.coordinators[:2]
-    asked = GREEDY | {"messages": [QUESTION], "tools": CHAT_TOOLS, "max_tokens": 200}
+    asked = GREEDY | {"messages": [SYSTEM, QUESTION], "tools": CHAT_TOOLS, "max_tokens": 200}
     begun = first.post("/v1/chat/completions", asked | {"stream": True})
     while not any("tool_calls" in chunk["choices"][0]["delta"] for chunk in begun.chunks):
         assert not begun.read(len(begun.chunks) + 1).done
@@ -90,7 +101,7 @@ def test_a_chats_tool_loop_survives_a_coordinators_death_within_a_call(cluster):
         {"role": "tool", "tool_call_id": call.id, "content": result_of(call.function.arguments)}
         for call in whole.tool_calls
     ]
-    answer = chats.create(**asked | {"messages": [QUESTION, whole, *results]}).choices[0]
+    answer = chats.create(**asked | {"messages": [SYSTEM, QUESTION, whole, *results]}).choices[0]
     assert answer.finish_reason == "stop" and re.search("312.*58", answer.message.content, re.DOTALL)
     first.restart()
 
@@ -117,7 +128,7 @@ class Report(pydantic.BaseModel):
 def test_a_structured_answer_survives_the_same(cluster):
     first, second = cluster.coordinators[:2]
     cluster.wait_calm()
-    asked = GREEDY | {"input": "List as JSON: we have 312 units of A-17 and 58 units of B-40."}
+    asked = GREEDY | {"input": FACTS}
     with client_of(first).responses.stream(**asked, text_format=Inventory) as stream:
         deltas = (event for event in stream if event.type == "response.output_text.delta")
         begun = next(iter(stream)).response.id
@@ -127,7 +138,7 @@ def test_a_structured_answer_survives_the_same(cluster):
         response = stream.get_final_response()
     assert response.output_text.startswith(start)
     assert {item.sku: item.units for item in response.output_parsed.items} == STOCK
-    chat = GREEDY | {"messages": [{"role": "user", "content": asked["input"]}], "response_format": Inventory}
+    chat = GREEDY | {"messages": FACTS, "response_format": Inventory}
     assert client_of(second).chat.completions.parse(**chat).choices[0].message.content == response.output_text
     first.restart()
 
@@ -136,7 +147,10 @@ def test_a_structured_answer_survives_the_same(cluster):
 def test_a_strict_tool_gets_valid_arguments(cluster, choice):
     chats = client_of(cluster.coordinators[1]).chat.completions
     tools = [pydantic_function_tool(Report, description="Makes a sales report.")]
-    messages = [{"role": "user", "content": "Make a sales report for the last 3 fortnights, any region."}]
+    messages = [
+        SYSTEM,
+        {"role": "user", "content": "Make a sales report for the last 3 fortnights, any region."},
+    ]
     answer = chats.parse(**GREEDY, messages=messages, tools=tools, tool_choice=choice).choices[0]
     assert answer.finish_reason == "tool_calls"
     assert isinstance(answer.message.tool_calls[0].function.parsed_arguments, Report)
@@ -147,7 +161,7 @@ def test_a_responses_tool_loop_survives_the_same(cluster):
     cluster.wait_calm()
     asked = GREEDY | {"tools": [{"type": "function"} | FUNCTION], "max_output_tokens": 200}
     events = []
-    for event in client_of(third).responses.create(**asked, input=[QUESTION], stream=True):
+    for event in client_of(third).responses.create(**asked, input=[SYSTEM, QUESTION], stream=True):
         events.append(event)
         if event.type == "response.function_call_arguments.delta":
             break
@@ -164,4 +178,4 @@ def test_a_responses_tool_loop_survives_the_same(cluster):
     ]
     answer = responses.create(**asked, input=results, previous_response_id=begun).output_text
     assert re.search("312.*58", answer, re.DOTALL)
-    assert responses.create(**asked, input=[QUESTION, *calls, *results]).output_text == answer
+    assert responses.create(**asked, input=[SYSTEM, QUESTION, *calls, *results]).output_text == answer
