@@ -8,10 +8,12 @@ import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 
 from .cache_faults import CACHE_FAULTS
 from .faults import FAULTS, PLAIN_FAULTS
+from .group_faults import GROUP_FAULTS
 from .place_faults import LAG_FAULTS, SITE_FAULTS
 from .prompts import CALL, FORMAT
 from .record import Record
@@ -68,6 +70,7 @@ SPLIT = {
 THREADED = "--set workers.max_expert_share=1/1 --set workers.threads=3 --rtt-ms 1"
 WAITERS = {"users": 4, "waiters": 8, "longest_prompt": 400, "longest_answer": 100}
 FAR = {"users": 5, "sdk_users": 8, "talkers": 1, "longest_prompt": 600, "carries_workers": True}
+GUESTS = FAR | {"faults": GROUP_FAULTS}
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     # Enough streams for batches of many rows.
@@ -126,7 +129,11 @@ TRIALS = {
         "--layout per-layer --preset tiny --groups 2 --workers 8 --gateway --rtt-ms 1", **CUT_TENANTS
     ),
     "tenants-expiry": Trial(
-        f"{SMALL} --gateway", **CUT_TENANTS | {"users": 0}, deadline_s=15, retention_s=10
+        f"{SMALL} --gateway",
+        **CUT_TENANTS | {"users": 0},
+        deadline_s=15,
+        retention_s=10,
+        opening=("expired_rows",),
     ),
     "dated": Trial(
         "--workers 4 --gateway --rtt-ms 4", users=12, longest_prompt=256, longest_answer=100, dated=True
@@ -166,7 +173,7 @@ TRIALS = {
     ),
     "split-mixed": Trial(f"--layout mixed --workers 5 --set spans=1 {THREADED}", **SPLIT),
     "split-spans": Trial(f"--layout spans --workers 6 --set spans=2 {THREADED}", **SPLIT),
-    "flex": Trial(f"{SMALL} --set max_running_streams=4 --set max_queued_streams=24 --gateway", **WAITERS),
+    "flex": Trial(f"{SMALL} --set max_running_streams=4 --gateway", max_queued_streams=24, **WAITERS),
     "flex-groups": Trial(
         "--layout mixed --preset tiny --groups 2 --workers 8 --rtt-ms 1 --gateway"
         " --set planned_streams=6 --set kept_tokens_per_s=200",
@@ -186,7 +193,24 @@ TRIALS = {
     "refill": Trial(
         SMALL, **TENANTS | {"faults": ("disks_in_turn", "one_coordinator", "forgotten_erasure", "everything")}
     ),
+    "guests": Trial("--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4", **GUESTS),
+    "guests-mixed": Trial("--layout mixed --preset tiny --groups 3 --workers 12 --rtt-ms 1", **GUESTS),
+    "guests-per-layer": Trial("--layout per-layer --preset tiny --groups 2 --workers 8 --rtt-ms 1", **GUESTS),
+    "guests-tenants": Trial(
+        "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4 --gateway",
+        **GUESTS | {"users": 2, "sdk_users": 0, "talkers": 3, "waiters": 2, "tenants": True},
+    ),
 }
+
+
+def longest_pauses(history: History) -> dict[str, float]:
+    """For each fault that should go unnoticed. They depend on the machine, so no rule judges them."""
+    pauses = Counter()
+    for r in (r for r in history.readings if r.exchange.plain and r.exchange.node == "gateway"):
+        for period in history.record.periods_of("unnoticed"):
+            gaps = (b.time - a.time for a, b in pairwise(r.tokens) if period.covers(a.time))
+            pauses |= {period.note: round(max(gaps, default=0), 2)}
+    return dict(pauses)
 
 
 def judge(name: str, record: Record) -> bool:
@@ -216,6 +240,8 @@ def judge(name: str, record: Record) -> bool:
         max(stated) for rs in history.streams.values() if (stated := [p for r in rs for p in r.prompts])
     ]
     lines.append(f"  {sum(c for _, c in prompts)} of {sum(n for n, _ in prompts)} prompt tokens were cached")
+    if pauses := longest_pauses(history):
+        lines.append(f"  longest pauses through the gateway, in seconds {pauses}")
     lines.append(f"  the check stalled for {sum(p.end - p.start for p in record.periods_of('blind')):.1f} s")
     for rule, sentences in found.items():
         lines += [f"  {rule}: {len(sentences)} violations", *(f"    {s[:600]}" for s in sentences[:4])]

@@ -56,12 +56,12 @@ class CacheFaults(Faults):
     async def plant_documents(self, count: int) -> None:
         """In an idle cluster, whatever is new on the disks is the latest prompt's. That needs no format."""
         for _ in range(count):
-            before, marks = self.on_disks(self.cluster.workers), set()
+            before, marks = self.on_disks(self.cluster.all_workers), set()
             stream = await self.ask_about(self.users.prompts.ids(520))
             async with asyncio.timeout(self.patience_s):
                 while not marks:
                     await asyncio.sleep(1)
-                    after = self.on_disks(self.cluster.workers)
+                    after = self.on_disks(self.cluster.all_workers)
                     pieces = (
                         after[at : at + MARK_BYTES] for at in range(0, len(after), len(after) // 200 + 1)
                     )
@@ -81,9 +81,15 @@ class CacheFaults(Faults):
             await self.users.erase(follower)
         self.erased.append((time.monotonic(), marks))
 
+    async def expired_rows(self) -> None:
+        """The documents were answered before the first fault, so they expire within retention_s."""
+        expiry = time.monotonic() + self.record.settings["retention_s"]
+        self.erased += [(expiry, marks) for _, marks in self.documents]
+        self.documents.clear()
+
     async def await_wipes(self) -> None:
         for erased_at, marks in self.erased:
-            for node in self.cluster.workers:
+            for node in self.cluster.all_workers:
                 period = Period("rows-kept", erased_at, erased_at, node.name)
                 self.record.periods.append(period)
                 while period.end - erased_at <= ERASURE_LIMIT_S:

@@ -5,6 +5,7 @@ import contextlib
 import random
 from pathlib import Path
 
+from .calls import CALLER, call_a_tool
 from .nodes import add_key
 from .prompts import COMPLETIONS, Request
 from .reading import read_choices
@@ -13,6 +14,8 @@ from .users import Stream, Users
 
 TEAMS = {"payer-t1": "team", "payer-t2": "team", "payer-u": "payer-d"}  # one is named like a key
 TALKERS = ("payer-d", "payer-e", *TEAMS)
+QUEUED_SLOTS = 2
+RANKED = "ranked"  # a key with one slot
 SALTS = (None, "x", "team")
 
 
@@ -22,16 +25,20 @@ class Dialogues:
         self.users: dict[str, Users] = {}
         self.leaving = False
 
-    def move_in(self, talkers: int, waiters: int) -> list:
+    def move_in(self, talkers: int, waiters: int, callers: int) -> list:
         """Adds the keys, and returns the habits."""
         terms = {name: ["--team", TEAMS[name]] if name in TEAMS else [] for name in TALKERS if talkers}
         if waiters:
-            terms |= {"payer-flex": [], "payer-queued": ["--max-streams", "2"]}
+            terms |= {"payer-flex": [], "payer-queued": ["--max-streams", str(QUEUED_SLOTS)]}
+            terms[RANKED] = ["--max-streams", "1"]
+        if callers:
+            terms[CALLER] = []
         cluster, recorder = self.admin.cluster, self.admin.recorder
         for name, options in terms.items():
             recorder.keys[name] = add_key(cluster.program, self.folder, name, *options)
             self.users[name] = Users(cluster, recorder, self.prompts, self.rng, name)
-        return talkers * [self.discussing] + waiters * [self.flexing, self.queueing]
+        habits = talkers * [self.discussing] + callers * [lambda: call_a_tool(self.users[CALLER])]
+        return habits + waiters * [self.flexing, self.queueing] + waiters // 8 * [self.ranking]
 
     async def live(self, habit) -> None:
         while not self.leaving:
@@ -117,6 +124,14 @@ class Dialogues:
 
     async def queueing(self) -> None:
         await self._wait(self.users["payer-queued"], None)
+
+    async def ranking(self) -> None:
+        async def ask(priority: int) -> None:
+            body = self.prompts.request(COMPLETIONS, endless=True).body
+            body |= {"prompt": self.prompts.ids(4), "max_tokens": 40, "priority": priority}
+            await self.users[RANKED].ask("POST", COMPLETIONS, body=body)
+
+        await asyncio.gather(*map(ask, self.rng.sample(range(-9, 9), 8)))
 
     async def _wait(self, user: Users, tier: str | None) -> None:
         request = self._request(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -71,6 +72,15 @@ UNNOTICED = (
     "lost_site",
     "cut_site",
     "destroyed_site",
+    "lost_workers",
+    "cut_workers",
+    "lost_layer",
+    "lost_keeper",
+    "lost_host",
+    "cut_host",
+    "lost_hosts_worker",
+    "workers_in_turn",
+    "flickering_workers",
 )
 
 
@@ -218,16 +228,17 @@ class Faults:
         await self.outage("no-majority", self.rng.uniform(1, 3.5))
 
     async def no_layer(self) -> None:
-        status = await self.current_status()
-        layer = self.rng.randrange(status["layout"]["layers"])
-        kind = "span" if status["layout"]["kind"] == "spans" else "shard"
-        parts = [
-            p for p in status["parts"] if p["kind"] == kind and p["layers"][0] <= layer <= p["layers"][1]
-        ]
+        """In any group, since another's workers would stand in."""
+        names = set()
+        for node in {node.group: node for node in self.cluster.entrances}.values():
+            status = await self.current_status(node)
+            layer = self.rng.randrange(status["layout"]["layers"])
+            kind = "span" if status["layout"]["kind"] == "spans" else "shard"
+            for part in status["parts"]:
+                if part["kind"] == kind and part["layers"][0] <= layer <= part["layers"][1]:
+                    names.update(part["holders"])
         restorable = time.monotonic() + self.record.settings["restore_after_s"]
-        await self.strike(
-            [self.cluster.nodes[name] for name in sorted({h for p in parts for h in p["holders"]})]
-        )
+        await self.strike([self.cluster.nodes[name] for name in sorted(names)])
         await self.outage("no-experts", self.rng.uniform(1, 3.5), restorable)
 
     async def lost_caches(self) -> None:
@@ -237,7 +248,7 @@ class Faults:
     async def long_outage(self) -> None:
         """Outlasts the stall timeout, so that readers are owed an error."""
         if self.rng.random() < 0.5:
-            kind, victims = "no-experts", self.cluster.workers
+            kind, victims = "no-experts", self.cluster.all_workers
         else:
             kind, victims = "no-majority", self.some_coordinators(majority=True)
         await self.strike(victims)
@@ -303,12 +314,15 @@ class Faults:
         await self.expect_service()
 
     async def storm(self) -> None:
-        """Blows that land during the recovery from earlier ones."""
+        await self.rain_blows([self.cluster.coordinators, self.cluster.workers])
+
+    async def rain_blows(self, kinds: list[list[Node]]) -> None:
+        """They land during the recovery from earlier ones."""
         for _ in range(20):
-            node = self.rng.choice(self.rng.choice([self.cluster.coordinators, self.cluster.workers]))
+            node = self.rng.choice(self.rng.choice(kinds))
             if not node.fault:
                 await self.strike([node])
-            for other in self.cluster.nodes.values():
+            for other in itertools.chain(*kinds):
                 if other.fault and self.rng.random() < 0.35:
                     other.revive()
             await asyncio.sleep(self.rng.uniform(0, 0.25))
@@ -319,9 +333,9 @@ class Faults:
         )
         await self.expect_service()
 
-    async def current_status(self) -> dict:
+    async def current_status(self, node: Node | None = None) -> dict:
         async with asyncio.timeout(self.patience_s):
-            while not (status := await self.status(self.cluster.coordinators[0])):
+            while not (status := await self.status(node or self.cluster.coordinators[0])):
                 await asyncio.sleep(0.1)
         return status
 

@@ -23,6 +23,14 @@ def reach(readings: list[Reading]) -> int:
     return max((r.tokens[-1].index + 1 for r in readings if r.tokens), default=0)
 
 
+def watched_s(record: Record, node: str, start: float, end: float) -> float:
+    """The part of a gap in which the node ran. An event may have waited unread for a stall of the check."""
+    for stall in reversed(record.periods_of("blind")):
+        if stall.start < end < stall.end + ARRIVAL_S:
+            end = stall.start
+    return end - start - sum(p.overlap(start, end) for p in record.periods_of("frozen", node=node))
+
+
 class History:
     def __init__(self, record: Record):
         self.record = record

@@ -38,7 +38,7 @@ class Node:
         self.data_dir, self.log = Path(entry["data_dir"]), Path(entry["log"])
         self.carriers: dict[str, list[subprocess.Popen]] = {"nodes": [], "gateway": []}  # see links.py
         self.old_copy = self.data_dir.with_suffix(".old")
-        self.record = record
+        self.record, self.group = record, entry.get("group")
         self.fault: Period | None = None
         self.site: str | None = None
         self.environment = dict(os.environ)  # for its next start
@@ -139,6 +139,7 @@ class Cluster:
         group = [self.nodes[entry["name"]] for entry in listing["nodes"] if entry["group"] == 0]
         self.coordinators = [node for node in group if node in self.entrances]
         self.workers = [node for node in group if node not in self.entrances]
+        self.all_workers = [node for node in self.nodes.values() if node not in self.entrances]
         self.gateways = []
         if "gateway" in listing:
             entry = listing["gateway"] | {

@@ -5,7 +5,8 @@ import subprocess
 from collections import defaultdict
 from pathlib import Path
 
-from .prompts import ADJUSTMENTS, CHAT, COMPLETIONS
+from .calls import CALLER
+from .prompts import ADJUSTMENTS, CALL, CHAT, COMPLETIONS
 from .reading import COMPLETE, read_choices
 from .record import Record
 
@@ -16,7 +17,7 @@ SETTINGS += ("logprobs", "response_format")
 async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
     """The /v1/completions body for each stream. `tokenize` turns a chat and its time into its prompt."""
     requests, chats, texts = {}, {}, {}
-    readings = [r for e in record.exchanges if e.ordinary for r in read_choices(e)]
+    readings = [r for e in record.exchanges if e.ordinary or e.user == CALLER for r in read_choices(e)]
     created = defaultdict(int, {r.stream: time for r in readings for time in r.created})
     for reading in readings:
         stream, body, path = reading.stream, reading.exchange.body, reading.exchange.path
@@ -25,23 +26,21 @@ async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
         if not reading.creates or not stream or stream in requests or body["seed"] is None:
             continue
         request = {name: body.get(name) for name in SETTINGS}
+        request["max_tokens"] = body.get("max_output_tokens", request["max_tokens"])
         if path == COMPLETIONS:
             request["prompt"] = body["prompt"]
         elif "tools" in body:
-            request |= {
-                name: body[name] for name in ("messages", "tools", "tool_choice", "parallel_tool_calls")
+            request |= CALL | {
+                "messages": body.get("messages") or [{"role": "user", "content": body["input"]}]
             }
-            request["chat_template_kwargs"] = {"now": created[stream]}
+            request |= {"tools": body["tools"], "chat_template_kwargs": {"now": created[stream]}}
         elif path == CHAT:
             request["prompt"] = await tokenize(body["messages"], created[stream])
         else:
             earlier = body.get("previous_response_id", "").removeprefix("resp_")
             history = [*chats[earlier], {"role": "assistant", "content": texts[earlier]}] if earlier else []
             chats[stream] = [*history, {"role": "user", "content": body["input"]}]
-            request |= {
-                "prompt": await tokenize(chats[stream], created[stream]),
-                "max_tokens": body["max_output_tokens"],
-            }
+            request["prompt"] = await tokenize(chats[stream], created[stream])
         requests[stream] = request
     return requests
 

@@ -172,7 +172,7 @@ def _take_usage(reading: Reading, usage: dict | None) -> None:
 def _text(holder: dict) -> str:
     if "text" in holder:
         return holder["text"]
-    part = holder["message"] if "message" in holder else holder["delta"]
+    part = holder["message"] if "message" in holder else holder.get("delta", "")
     return part if isinstance(part, str) else part.get("content") or ""
 
 
@@ -193,7 +193,9 @@ def _take_response(reading: Reading, response: dict) -> None:
     if status in ("completed", "incomplete"):
         reading.ending = "stop" if status == "completed" else "length"
         reading.length = response["usage"]["output_tokens"]
-        reading.text = "".join(part["text"] for item in response["output"] for part in item["content"])
+        reading.text = "".join(
+            part["text"] for item in response["output"] for part in item.get("content", [])
+        )
     elif status == "cancelled":
         reading.ending = status
     elif status == "failed":  # OpenAI's codes have none for a deadline, so only the message tells

@@ -8,12 +8,14 @@ from itertools import pairwise
 import jsonschema
 
 from .cache_rules import reused, wiped
+from .calls import calls
 from .follow_up_rules import follow_ups
-from .history import ARRIVAL_S, STATUS_OF_CODE, History, reach
+from .history import ARRIVAL_S, STATUS_OF_CODE, History, reach, watched_s
 from .key_rules import limits, revoked
 from .prompts import SCHEMA
+from .queue_rules import priority, queued_through_an_outage, queues, rightly_left_its_line
 from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, scores_in
-from .record import Exchange, Record
+from .record import Record
 from .usage_rules import cached, usage
 
 
@@ -23,7 +25,7 @@ def seconds_in(key: str) -> int:
 
 
 def in_struck_group(reading: Reading) -> bool:
-    """Outages are those of group 0, and a stream's id begins with its group."""
+    """Only group 0 loses its majority, and a stream's id begins with its group."""
     return reading.stream is None or reading.stream.startswith("0000")
 
 
@@ -52,7 +54,9 @@ def order(history: History):
 def reference(history: History):
     """Tokens, logprobs, text, length and finish reason are the reference's."""
     for stream, answer in history.record.answers.items():
-        ids, readings = answer["token_ids"], history.streams[stream]
+        ids, readings = answer["token_ids"], history.streams.get(stream)
+        if not readings:  # `calls` judges it
+            continue
         whole = {"ending": answer["finish_reason"], "length": len(ids), "text": answer["text"], "ids": ids}
         calls = "tools" in (readings[0].exchange.body or {})  # the reference gives those as they were written
         if calls:
@@ -247,7 +251,9 @@ def _outage(history: History, kind: str):
     for period in history.record.periods_of(kind):
         for r in history.readings:
             e = r.exchange
-            if e.sent > period.end or e.closed < period.start or not in_struck_group(r):
+            if e.sent > period.end or e.closed < period.start:
+                continue
+            if kind == "no-majority" and not in_struck_group(r):
                 continue
             if (
                 e.path == "/health"
@@ -289,17 +295,9 @@ def majority(history: History):
                 yield f"{r}: cancelled without a majority"
 
 
-def _watched_s(record: Record, node: str, start: float, end: float) -> float:
-    """The part of a gap in which the node ran. An event may have waited unread for a stall of the check."""
-    for stall in reversed(record.periods_of("blind")):
-        if stall.start < end < stall.end + ARRIVAL_S:
-            end = stall.start
-    return end - start - sum(p.overlap(start, end) for p in record.periods_of("frozen", node=node))
-
-
-def _is_further(record: Record, reading: Reading, time: float, event: str) -> bool:
+def _is_further(record: Record, time: float, event: str) -> bool:
     """No prompt gets further while a layer is missing, whatever a comment says."""
-    if event == ": computing" and in_struck_group(reading):
+    if event == ": computing":
         return not any(p.start + record.slack_s < time < p.end for p in record.periods_of("no-experts"))
     return is_progress(event)
 
@@ -337,7 +335,7 @@ def never_silent(history: History):
             if r.first <= reach([o for o in history.streams[r.stream] if o.exchange.closed <= e.sent])
             else []
         )
-        further = [time for time, event in e.events if _is_further(record, r, time, event)]
+        further = [time for time, event in e.events if _is_further(record, time, event)]
         if further and not waiting_since:
             further = sorted(
                 further + [t for t in _times_of_approach(history, r) if further[0] < t < e.closed]
@@ -351,7 +349,7 @@ def never_silent(history: History):
         ):
             limit = allowed[setting] + record.slack_s
             for start, end in pairwise(times):
-                if end - start > limit and _watched_s(record, e.node, start, end) > limit:
+                if end - start > limit and watched_s(record, e.node, start, end) > limit:
                     yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
 
 
@@ -361,23 +359,8 @@ def sent_on(history: History):
     for cut in (p for p in record.periods_of("cut") if "nodes" in p.note):
         for r in (r for r in history.readings if r.streamed and r.exchange.node == cut.node):
             start, end = max(cut.start, r.exchange.answered), min(cut.end, r.exchange.closed)
-            if _watched_s(record, cut.node, start, end) > 3 + 2 * record.slack_s:  # it must notice first
+            if watched_s(record, cut.node, start, end) > 3 + 2 * record.slack_s:  # it must notice first
                 yield f"{r}: kept for {end - start:.1f} s by a coordinator that was cut off"
-
-
-def queues(history: History):
-    """Unless it is flex, a request leaves its key's line once that has stood still for queue_timeout_s."""
-    record = history.record
-    line = [r for r in history.readings if r.exchange.in_line]
-    # A client sees a turn only when that request leaves the coordinator's own queue, as late again.
-    limit = 2 * record.settings["queue_timeout_s"] + record.slack_s
-    moves = sorted(r.exchange.answered for r in line if r.exchange.status in (200, 503))
-    for r in line:
-        e = r.exchange
-        until = e.answered or e.closed
-        for start, end in pairwise([e.sent, *(time for time in moves if e.sent < time < until), until]):
-            if not e.flex and end - start > limit and _watched_s(record, e.node, start, end) > limit:
-                yield f"{r}: waited on, though its line had not moved for {end - start:.1f} s"
 
 
 def progress(history: History):
@@ -407,17 +390,12 @@ def undisturbed(history: History):
             if r.error and not r.ending and period.covers(r.exchange.closed):
                 spared = period.kind == "tolerated" or (r.cancels and period.covers(r.exchange.sent))
                 excused = history.sent_away(r) or history.struck(r.exchange, "draining")
-                excused |= r.exchange.in_line and r.error["code"] == "too_many_streams"
+                if r.exchange.in_line and r.error["code"] == "too_many_streams":
+                    excused |= rightly_left_its_line(history, r.exchange)
                 if spared and r.error["resumable"] and not excused:
                     yield f"{r}: {r.error} in {period.note}"
     for period in history.record.periods_of("undrained"):
         yield f"{period.node} would not drain from a whole cluster: {period.note}"
-
-
-def _queued_through_an_outage(record: Record, e: Exchange) -> bool:
-    mild = {p.start for p in record.periods_of("unnoticed")}
-    faults = record.periods_of("fault") if e.in_line else []
-    return any(p.start not in mild and p.overlap(e.sent, e.answered) for p in faults)
 
 
 def unnoticed(history: History):
@@ -430,7 +408,7 @@ def unnoticed(history: History):
             e = r.exchange
             failed = e.status == 503 or (r.error and r.error["resumable"] and e.status == 200)
             spared = failed and e.node not in struck and period.covers(e.closed)
-            if spared and not _queued_through_an_outage(history.record, e):
+            if spared and not queued_through_an_outage(history, e):
                 yield f"{r}: {r.error} {e.closed - period.start:.1f} s into {period.note}"
 
 
@@ -472,6 +450,7 @@ RULES = (
     order,
     reference,
     valid,
+    calls,
     replay,
     saved,
     one_ending,
@@ -485,6 +464,7 @@ RULES = (
     never_silent,
     sent_on,
     queues,
+    priority,
     progress,
     undisturbed,
     unnoticed,

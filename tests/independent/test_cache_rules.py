@@ -2,10 +2,12 @@
 
 import pytest
 
+from .calls import CALLER
+from .dialogues import RANKED
 from .prompts import CALL, FORMAT
-from .record import Period
+from .record import Exchange, Period
 from .rules import History, violations
-from .stories import chunk
+from .stories import chunk, data
 from .test_tenant_rules import Tenancy
 
 REPORT = '{"unit": "day", "count": 3, "notes": []}'
@@ -47,9 +49,57 @@ def must_reuse(story: Tenancy, stream: str) -> None:
     story.during("must-reuse", 0, streams=[stream])
 
 
-def queued(story: Tenancy, seconds: float) -> None:
-    story.second.user = "payer-queued"
-    story.second.sent -= seconds
+def responded(story: Tenancy, arguments: str, read_again: str, token: int = 11) -> None:
+    story.record.answers["0000r"] = {"token_ids": [token]}
+    for text in (arguments, read_again):
+        response = {"created_at": 1, "status": "completed", "usage": {"input_tokens": 1, "output_tokens": 1}}
+        response["output"] = [{"type": "function_call", "arguments": text}]
+        events = [
+            {"type": "response.function_call_arguments.delta", "delta": text, "token_ids": [11]},
+            {"type": "response.completed", "response": response},
+        ]
+        events = [data(event | {"sequence_number": number}) for number, event in enumerate(events)]
+        story.add(CALLER, "0000r", "POST", "/v1/responses", 20, events, body={"max_output_tokens": 1})
+
+
+def in_line(story: Tenancy, sent: float, answered: float, status: int = 200, **fields) -> Exchange:
+    codes = {429: "too_many_streams", 503: "unavailable"}
+    reply = {"error": {"code": codes[status], "resumable": True}} if status in codes else None
+    stream, body = None if reply else f"0000{len(story.record.exchanges)}", {"max_tokens": 3} | fields
+    e = story.add("payer-queued", stream, "POST", "/v1/completions", answered, [], reply, status, body=body)
+    e.sent, e.answered = sent, answered
+    return e
+
+
+def queued(story: Tenancy, seconds: float, others_status: int | None = None) -> None:
+    in_line(story, 100 - seconds, 100)
+    if others_status:
+        in_line(story, 89, 90, others_status)
+
+
+def queued_as_flex(story: Tenancy, seconds: float) -> None:
+    in_line(story, 100 - seconds, 100, service_tier="flex")
+
+
+def turned_away(story: Tenancy, seconds: float, waiting: int = 0, begun: int = 0, tier: str = "auto") -> None:
+    story.during("tolerated", 99)
+    in_line(story, 100 - seconds, 100, 429, service_tier=tier)
+    for sent, answered in waiting * [(99, 101)] + [(92, 93), (94, 95), (96, 97)][:begun]:
+        in_line(story, sent, answered).node = "c0" if waiting else "c1"
+
+
+def failed_after_an_outage(story: Tenancy, seconds: float, status: int) -> None:
+    story.during("fault", 90, end=100)
+    story.during("unnoticed", 101)
+    e = in_line(story, 99, 100 + seconds, status)
+    if status == 200:
+        e.events = [[e.answered, data({"error": {"code": "stalled", "resumable": True}})]]
+
+
+def ranked(story: Tenancy, *priorities: int) -> None:
+    for answered, priority in enumerate(priorities, 101):
+        e = in_line(story, 100, answered, priority=priority)
+        e.user, e.events = RANKED, [[answered, chunk(0)]]
 
 
 def cut_off(story: Tenancy, seconds: float) -> None:
@@ -75,6 +125,24 @@ CASES = [
     ("valid", formatted, [REPORT], [REPORT[:-1]]),
     ("valid", called, [REPORT], [REPORT.replace("3", "3000")]),
     ("queues", queued, [20], [21]),
+    ("queues", queued, [21, 200], [21, 503]),
+    ("queues", queued_as_flex, [70], [71]),
+    *[
+        (rule, turned_away, right, wrong)
+        for rule in ("queues", "undisturbed")
+        for right, wrong in [
+            ([10.1], [9]),
+            ([0, 3], [0, 2]),
+            ([10.1, 0, 2], [10.1, 0, 3]),
+            ([60.1, 0, 0, "flex"], [59, 0, 0, "flex"]),
+        ]
+    ],
+    ("unnoticed", failed_after_an_outage, [10, 503], [11, 503]),
+    ("unnoticed", failed_after_an_outage, [10, 503], [10, 200]),
+    ("priority", ranked, [0, 1, 2], [0, 2, 1]),
+    ("calls", responded, [REPORT, REPORT], [REPORT[:-1], REPORT[:-1]]),
+    ("calls", responded, [REPORT, REPORT], [REPORT, REPORT.replace("3", "4")]),
+    ("calls", responded, [REPORT, REPORT, 11], [REPORT, REPORT, 12]),
     ("sent_on", cut_off, [3.5], [5]),
     ("never_silent", ahead, [4], [1.2]),
     ("wiped", rows_kept, [299], [301]),

@@ -20,7 +20,13 @@ class Story:
         self.post = exchange("POST", "/v1/completions", 1, whole, body={"seed": 1}, idempotency_key="k")
         self.resume = exchange("GET", "/v1/streams/0000s?from=2", 10, whole[2:])
         self.record = Record(
-            {"stall_timeout_s": 3, "keep_alive_s": 1, "deadline_s": 60, "queue_timeout_s": 10},
+            {
+                "stall_timeout_s": 3,
+                "keep_alive_s": 1,
+                "deadline_s": 60,
+                "queue_timeout_s": 10,
+                "max_queued_streams": 3,
+            },
             slack_s=0.5,
             patience_s=2,
             exchanges=[self.post, self.resume],

@@ -24,7 +24,13 @@ class Tenancy:
     """A key pays for two answers, and the second finds the first's prefix."""
 
     def __init__(self):
-        settings = {"stall_timeout_s": 3, "keep_alive_s": 1, "deadline_s": 60, "queue_timeout_s": 10}
+        settings = {
+            "stall_timeout_s": 3,
+            "keep_alive_s": 1,
+            "deadline_s": 60,
+            "queue_timeout_s": 10,
+            "max_queued_streams": 3,
+        }
         self.record = Record(settings, 0.5, periods=[Period("settled", 9, 11)], groups={"c0": 0})
         self.first, self.second = self.pay("0000a", 1, 0), self.pay("0000b", 2, BLOCK)
         self.last_audit = self.audit(10)

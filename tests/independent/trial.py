@@ -11,9 +11,9 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from .cache_faults import CacheFaults
 from .dialogues import Dialogues
 from .faults import FAULTS, Faults
+from .group_faults import GroupFaults
 from .links import Links
 from .nodes import running_cluster, until
 from .oracle import reference_answers, reference_requests
@@ -33,7 +33,7 @@ DATED_TEMPLATE = (
 TOOLS_TEMPLATE = '{% if tools %}{{ tools | tojson }}<tool_call>"arguments"</tool_call>{% endif %}'
 
 
-class AllFaults(CacheFaults, PlaceFaults):
+class AllFaults(GroupFaults, PlaceFaults):
     pass
 
 
@@ -44,6 +44,7 @@ class Trial:
     longest_prompt: int = 1500
     longest_answer: int = 400
     deadline_s: float = 3600
+    max_queued_streams: int = 512
     slack_s: float = 2.5
     patience_s: float = 25  # for service to return
     faults: tuple[str, ...] = FAULTS
@@ -67,6 +68,7 @@ class Trial:
         settings = {
             "stall_timeout_s": 3,
             "queue_timeout_s": 10,
+            "max_queued_streams": self.max_queued_streams,
             "keep_alive_s": 1,
             "reader_grace_s": 0.5,
             "drain_time_s": 2,
@@ -103,7 +105,7 @@ class Trial:
             tenants = Tenants(users, folder / "cluster", random.Random(f"tenants {seed}"))
             habits = tenants.move_in() if self.tenants else []
             dialogues = Dialogues(users, folder / "cluster", random.Random(f"dialogues {seed}"))
-            talks = dialogues.move_in(self.talkers, self.waiters)
+            talks = dialogues.move_in(self.talkers, self.waiters, 4 * (CALL in self.constraints))
             for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):
                 node.environment["MOEHUB_ISA"] = name
             if cluster.gateways:
@@ -111,7 +113,9 @@ class Trial:
                 carried = list(cluster.nodes.values()) if self.carries_workers else cluster.entrances
                 Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute(carried)
                 await faults.heal()
-            if "erased_rows" in self.faults:
+            if {"erased_rows", "lost_workers"} <= set(self.faults):
+                await faults.plant_documents_abroad(1)
+            elif "erased_rows" in self.faults or "expired_rows" in self.opening:
                 await faults.plant_documents(2 if seconds else 1)
             async with asyncio.TaskGroup() as group:
                 load = [group.create_task(users.live(modern=not self.earlier)) for _ in range(self.users)]
