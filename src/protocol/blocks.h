@@ -69,16 +69,22 @@ struct BlocksComing {
   bool is_known = true;
 };
 
-// From a runner to a coordinator, which answers only if it would have heard of an erasure.
+// From a runner, by way of one of its coordinators, to one of the streams' group. That answers only if it
+// would have heard of an erasure.
 struct AskWhichKept {
   static constexpr MessageKind kKind = 0x0144;
   uint64_t serial = 0;
+  GroupId group = 0;
+  Address runner;
+  uint32_t turn = 0;  // chooses among another group's coordinators
   std::vector<Claimant> streams;
 };
 
 struct FoundKept {
   static constexpr MessageKind kKind = 0x0145;
   uint64_t serial = 0;
+  GroupId group = 0;
+  Address runner;
   std::vector<uint8_t> is_kept;  // for each of those
 };
 

@@ -1,6 +1,7 @@
 #include "engine/cache/cache_desk.h"
 
 #include "base/probe.h"
+#include "protocol/row_search.h"
 
 namespace moehub {
 
@@ -33,6 +34,14 @@ void CacheDesk::on_message(const Envelope& envelope) {
   });
   envelope.handle<HoldPrefixes>([&](const HoldPrefixes& request) {
     context_.transport.send(from, table_.hold_prefixes(request, now()));
+  });
+  envelope.handle<OfferRows>([&](const OfferRows& request) {
+    RowsOffered answer{.question = request.question, .coming_blocks = usher_.blocks_in_line(request.names)};
+    for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
+      if (SpanOffer offer = table_.offer_to_requests(span, request.names, now()); !offer.anywhere.empty())
+        answer.offers.push_back(std::move(offer));
+    }
+    context_.transport.send(from, answer);
   });
   envelope.handle<Unreserve>([&](const Unreserve& order) { table_.unreserve(order); });
   envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {

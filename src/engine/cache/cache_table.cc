@@ -227,15 +227,20 @@ Room CacheTable::reserve(const Reserve& request, Micros now) {
   return fits ? Room::kReserved : Room::kLacking;
 }
 
+SpanOffer CacheTable::offer_to_requests(PartId span, std::span<const BlockName> names, Micros now) const {
+  if (!holdings_.holds(span)) return {span};
+  std::vector<Block*> chain = store_.chain(span, names);
+  chain.erase(std::ranges::find(chain, false, &Block::is_vouched_for), chain.end());
+  return {.span = span,
+          .in_memory = starts_in(chain, false),
+          .anywhere = starts_in(chain, disk_.can_be_read(now))};
+}
+
 PrefixesHeld CacheTable::hold_prefixes(const HoldPrefixes& request, Micros now) {
   PrefixesHeld answer{request.id, request.attempt};
   for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
     if (!can_hold(span, request.capacity, request.names.size())) continue;
-    std::vector<Block*> chain = store_.chain(span, request.names);
-    chain.erase(std::ranges::find(chain, false, &Block::is_vouched_for), chain.end());
-    SpanOffer offer{.span = span,
-                    .in_memory = starts_in(chain, false),
-                    .anywhere = starts_in(chain, disk_.can_be_read(now))};
+    SpanOffer offer = offer_to_requests(span, request.names, now);
     const Wish wish{request.id, span, request.capacity, request.names};
     // The room of mirrors is worth less than the prefix.
     if (offer.anywhere.empty() ||

@@ -34,6 +34,8 @@ class CacheTable {
   // room, a new cache would lack names, or the stamp was released. The caller notes the use.
   CachePtr open(const Need& need);
   Room reserve(const Reserve& request, Micros now);
+  // Only of blocks that are vouched for.
+  SpanOffer offer_to_requests(PartId span, std::span<const BlockName> names, Micros now) const;
   PrefixesHeld hold_prefixes(const HoldPrefixes& request, Micros now);
   void unreserve(const Unreserve& order);
   void renew(const CacheName& name, Micros now);

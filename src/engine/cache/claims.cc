@@ -25,7 +25,8 @@ bool can_start_after(const Block& block) {
 
 }  // namespace
 
-Claims::Claims(const EngineContext& context) : context_(context), serial_(context.seed) {
+Claims::Claims(const EngineContext& context)
+    : context_(context), random_(context.seed), serial_(context.seed) {
   const Address self = context.transport.self();
   if (self.lane() != kControlLane) coordinators_[self.node()] = kNever;
 }
@@ -53,15 +54,16 @@ void Claims::on_message(const Envelope& envelope) {
 }
 
 void Claims::on_answer(const FoundKept& answer) {
-  if (answer.serial != serial_ || answer.is_kept.size() != asked_.size()) return;
-  for (size_t index = 0; index < asked_.size(); ++index) {
-    const auto found = claims_.find(asked_[index]);
+  const auto asked = asked_.find(answer.group);
+  if (answer.serial != serial_ || asked == asked_.end() || answer.is_kept.size() != asked->second.size())
+    return;
+  for (size_t index = 0; index < answer.is_kept.size(); ++index) {
+    const auto found = claims_.find(asked->second[index]);
     if (found == claims_.end()) continue;
     Claim& claim = found->second;
-    // What the disk had at the start is of no use to new requests until it has been asked about.
-    if (!claim.last->is_vouched_for && reviewed_to_) review_at_ = 0;
     if (answer.is_kept[index]) {
       claim.kept_at = std::max(claim.kept_at, asked_at_);
+      if (!claim.last->is_vouched_for) MOEHUB_PROBE("engine.disk_vouched_for");
       for (Block* block = claim.last.get(); block && !block->is_vouched_for; block = block->parent)
         block->is_vouched_for = true;
     } else if (++claim.denials == kDenialsToDrop) {
@@ -69,7 +71,8 @@ void Claims::on_answer(const FoundKept& answer) {
       claims_.erase(found);
     }
   }
-  asked_.clear();
+  asked_.erase(asked);
+  if (is_hurried_ && asked_.empty() && reviewed_to_) review_at_ = 0;
 }
 
 void Claims::poll(Micros now) {
@@ -85,6 +88,7 @@ Micros Claims::next_due() const {
 
 void Claims::review_next_claims(Micros now) {
   asked_.clear();
+  is_hurried_ = false;
   ++serial_;
   asked_at_ = ask_again_at_ = now;
   // By the most that the round has seen, or it would slow down as claims lapse.
@@ -99,7 +103,10 @@ void Claims::review_next_claims(Micros now) {
     } else if (!can_start_after(*claim.last)) {
       shortened.emplace_back(std::get<Claimant>(key), claim);
     } else {
-      asked_.push_back(next++->first);
+      // What the disk had at the start is of no use to new requests until it has been asked about.
+      is_hurried_ |= !claim.last->is_vouched_for;
+      asked_[std::get<Claimant>(key).id.group()].push_back(key);
+      ++next;
       continue;
     }
     next = claims_.erase(next);
@@ -116,9 +123,11 @@ void Claims::ask(Micros now) {
   if (coordinators_.empty()) return;
   const auto next = coordinators_.upper_bound(last_asked_);
   last_asked_ = (next == coordinators_.end() ? coordinators_.begin() : next)->first;
-  AskWhichKept question{serial_};
-  for (const Key& key : asked_) question.streams.push_back(std::get<Claimant>(key));
-  context_.transport.send(Address::of(last_asked_), question);
+  for (const auto& [group, keys] : asked_) {
+    AskWhichKept question{serial_, group, context_.transport.self(), static_cast<uint32_t>(random_())};
+    for (const Key& key : keys) question.streams.push_back(std::get<Claimant>(key));
+    context_.transport.send(Address::of(last_asked_), question);
+  }
 }
 
 }  // namespace moehub

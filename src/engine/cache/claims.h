@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <random>
 #include <tuple>
 #include <vector>
 
@@ -41,11 +42,13 @@ class Claims {
   NodeId last_asked_ = 0;
   std::optional<Key> reviewed_to_;  // in this round
   size_t claims_in_round_ = 0;
-  std::vector<Key> asked_;
+  std::map<GroupId, std::vector<Key>> asked_;
+  std::minstd_rand random_;
   uint64_t serial_;
   Micros asked_at_ = 0;
   Micros ask_again_at_ = 0;
   Micros review_at_ = 0;
+  bool is_hurried_ = false;  // the next review follows this one's answers at once
 };
 
 }  // namespace moehub

@@ -23,6 +23,14 @@ void Usher::on_message(const Envelope& envelope) {
   envelope.handle<PromptOver>([&](const PromptOver& over) { remove(over.id); });
 }
 
+uint32_t Usher::blocks_in_line(const std::vector<BlockName>& names) const {
+  const auto line = names.empty() ? lines_.end() : lines_.find(names.front());
+  if (line == lines_.end()) return 0;
+  uint32_t most = 0;
+  for (const Prompt& prompt : line->second) most = std::max(most, common_blocks(prompt.names, names));
+  return most;
+}
+
 Usher::Line* Usher::line_of(const StreamId& id) {
   const auto first = first_blocks_.find(id);
   return first == first_blocks_.end() ? nullptr : &lines_.at(first->second);

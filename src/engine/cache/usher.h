@@ -15,6 +15,8 @@ class Usher {
 
   void on_message(const Envelope& envelope);
   Micros poll(Micros now);
+  // The most of these blocks that any prompt in line begins with.
+  uint32_t blocks_in_line(const std::vector<BlockName>& names) const;
 
  private:
   struct Prompt {

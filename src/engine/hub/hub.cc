@@ -6,6 +6,7 @@
 #include "engine/actors.h"
 #include "engine/hub/recovery.h"
 #include "engine/hub/room_finder.h"
+#include "engine/hub/row_survey.h"
 #include "engine/hub/step_sender.h"
 #include "engine/hub/token_maker.h"
 #include "engine/waits.h"
@@ -36,6 +37,7 @@ class Hub final : public Actor {
                 {std::bind_front(&Hub::on_token, this), std::bind_front(&Recovery::locate, &recovery_)}),
         prompts_(context, routes_),
         room_finder_(context, routes_, watch_, prompts_),
+        survey_(context, routes_, watch_),
         recovery_(context, streams_, routes_, watch_, prompts_, report_,
                   {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {
     // Now, so that no stream waits for it later.
@@ -47,6 +49,7 @@ class Hub final : public Actor {
     now_ = context_.clock.now();
     if (envelope.read(done_)) return on_batch_done();
     if (tokens_.take(envelope)) return;
+    survey_.on_message(envelope, now_);
     envelope.handle<Allowance>([&](const Allowance& allowance) { sender_.allow(allowance, now_); });
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
     envelope.handle<FindRoom>([&](const FindRoom& request) {
@@ -91,9 +94,11 @@ class Hub final : public Actor {
     flights_.poll(now_);
     recovery_.poll(now_);
     room_finder_.poll(now_);
+    const Micros next_survey = survey_.poll(now_);
     const Micros departure = send_steps();
     // Each of these may have been given something to wait for by a later one.
-    const Micros next = std::min({departure, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
+    const Micros next =
+        std::min({departure, next_survey, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
     return std::min(
         {next, next_draw, room_finder_.next_due(), prompts_.poll(now_), renew_waiting_streams(), report()});
   }
@@ -305,6 +310,7 @@ class Hub final : public Actor {
   TokenMaker tokens_;
   SharedPrompts prompts_;
   RoomFinder room_finder_;
+  RowSurvey survey_;
   Recovery recovery_;
   uint32_t routes_version_ = 0;
   Micros piece_done_at_ = 0;

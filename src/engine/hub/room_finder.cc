@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "base/answer_layout.h"
 #include "base/probe.h"
-#include "engine/hub/block_names.h"
 #include "engine/hub/room_growth.h"
 #include "engine/waits.h"
 #include "plan/cost_model.h"
+#include "protocol/block_names.h"
 
 namespace moehub {
 namespace {
@@ -31,10 +30,7 @@ void RoomFinder::find(const FindRoom& request, Micros now) {
   Search& search = entry->second;
   if (search.phase == Search::Phase::kFound) tell(search, true);
   if (!is_new) return;
-  // The row that gives the first token or score is always computed.
-  const uint32_t reusable = std::max(AnswerLayout(request.generation).first_position(), 1U) - 1;
-  BlockNames names(context_.model_fingerprint, {request.owner, request.team, request.cache_salt});
-  names.extend(std::span(request.generation.prompt).first(reusable));
+  const SharingScope scope{request.owner, request.team, request.cache_salt};
   const RoomGrowth growth(request.generation, context_.config);
   search.request = {.name = CacheName::of(request.id, request.generation),
                     .capacity = growth.first_capacity(),
@@ -42,7 +38,7 @@ void RoomFinder::find(const FindRoom& request, Micros now) {
                     .may_displace_mirrors = request.may_displace_mirrors,
                     .flex = request.flex,
                     .final_capacity = growth.final_capacity(),
-                    .names = names.all()};
+                    .names = reusable_blocks(context_.model_fingerprint, scope, request.generation)};
   search.track = routes_.join();
   set_due(search, now);
 }

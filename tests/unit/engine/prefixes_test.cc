@@ -1,6 +1,6 @@
 // Who shares a prefix, how long it stays, and whether what is said of its use is true.
 
-#include "engine/hub/block_names.h"
+#include "protocol/block_names.h"
 #include "unit/engine/engine_cluster.h"
 
 namespace moehub {

@@ -1,9 +1,10 @@
-#include "engine/hub/block_names.h"
+#include "protocol/block_names.h"
 
 #include <cstring>
 
 #include <openssl/sha.h>
 
+#include "base/answer_layout.h"
 #include "kernels/layouts.h"
 
 namespace moehub {
@@ -34,6 +35,18 @@ void BlockNames::extend(std::span<const Token> tokens) {
     last_ = name_of(Hashed::kBlock, last_, tokens.subspan(names_.size() * kBlockRows, kBlockRows));
     names_.push_back(last_);
   }
+}
+
+std::vector<BlockName> reusable_blocks(uint64_t model_fingerprint, const SharingScope& scope,
+                                       const Generation& generation, std::span<const Token> saved) {
+  const AnswerLayout layout(generation);
+  std::vector<Token> tokens = generation.prompt;
+  std::ranges::copy(layout.answer_in(saved), std::back_inserter(tokens));
+  // The row that gives the next token or score is always computed.
+  tokens.resize(std::max(layout.position_after(saved.size()), 1U) - 1);
+  BlockNames names(model_fingerprint, scope);
+  names.extend(tokens);
+  return names.all();
 }
 
 }  // namespace moehub

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/request.h"
+#include "protocol/blocks.h"
+
+namespace moehub {
+
+// Who may share a block: the keys of one team, or else one key, and of those only requests with one salt.
+struct SharingScope {
+  OwnerId owner = 0;
+  std::string_view team;
+  std::string_view cache_salt;
+};
+
+// The names of a stream's whole blocks. Each is a cryptographic hash of the one before, so no prompt or salt
+// can be made to match the rows of another scope.
+class BlockNames {
+ public:
+  BlockNames() = default;
+  BlockNames(uint64_t model_fingerprint, const SharingScope& scope);
+
+  // `tokens` begin with all that it was given before.
+  void extend(std::span<const Token> tokens);
+  const std::vector<BlockName>& all() const { return names_; }
+
+ private:
+  BlockName last_{};
+  std::vector<BlockName> names_;
+};
+
+// The blocks after which a stream with these `saved` words could start.
+std::vector<BlockName> reusable_blocks(uint64_t model_fingerprint, const SharingScope& scope,
+                                       const Generation& generation, std::span<const Token> saved = {});
+
+}  // namespace moehub
