@@ -52,9 +52,9 @@ void CacheDesk::on_message(const Envelope& envelope) {
   usher_.on_message(envelope);
 }
 
-CachePtr CacheDesk::open(const Step& step, PartId span) {
+CachePtr CacheDesk::open(const Step& step, PartId span, Rank rank) {
   const uint32_t end = step.position + step.count;
-  CachePtr cache = table_.open({step.name(), span, step.capacity, end, step.stamp, step.outline});
+  CachePtr cache = table_.open({step.name(), span, step.capacity, end, step.stamp, step.outline, rank});
   return cache && cache->rows().can_reach(end) ? cache : nullptr;
 }
 

@@ -20,7 +20,7 @@ class CacheDesk {
   void drop_buffers() { mirror_.drop_buffers(); }
 
   // The step's cache, with room for it, or null if the step must be refused. The caller notes the use.
-  CachePtr open(const Step& step, PartId span);
+  CachePtr open(const Step& step, PartId span, Rank rank = Rank::kPrimary);
   // After begin_step(). Gives the cache any kept rows that the step needs. False if they are on disk.
   bool take_kept_rows(StreamCache& cache, uint32_t position, const std::optional<Outline>& outline,
                       Micros now);
