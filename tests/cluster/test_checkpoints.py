@@ -4,7 +4,6 @@ import contextlib
 import re
 import stat
 import struct
-import time
 import urllib.request
 
 import pytest
@@ -36,15 +35,23 @@ def times_taken(cluster, path):
     return total
 
 
-def claimants(workers):
-    """The streams for which the blocks on disk were written. docs/caches.md has the format."""
-    ids = set()
+def labels(workers, kind=""):
+    """The number of each block on disk, and the stream it was written for. docs/caches.md has the format."""
+    found = []
     for path in checkpoints(workers):
         with contextlib.suppress(FileNotFoundError):
-            labels = path.read_bytes() if path.suffix == ".labels" else b""
-            whole = labels[: len(labels) // 76 * 76]
-            ids |= {f"{high:016x}{low:016x}" for high, low in struct.iter_unpack("<60xQQ", whole)}
-    return ids - {"0" * 32}
+            data = path.read_bytes() if path.name.endswith(f"{kind}.labels") else b""
+            found += struct.iter_unpack("<48xI8xQQ", data[: len(data) // 76 * 76])
+    return [(number, f"{high:016x}{low:016x}") for number, high, low in found if high or low]
+
+
+def claimants(workers):
+    return {stream for _, stream in labels(workers)}
+
+
+def can_start_after(worker, blocks):
+    full, window = ({number for number, _ in labels([worker], kind)} for kind in ("full", "window"))
+    return full >= set(range(blocks)) and blocks - 1 in window
 
 
 def cached_tokens(node, body):
@@ -87,13 +94,13 @@ def test_a_finished_turns_prefix_outlasts_every_worker(start_cluster):
     cluster = start_cluster(workers=2, set="spans=1")
     body = completion(1, PAST_TWO_CHECKPOINTS, 2)
     assert cached_tokens(cluster.coordinators[0], body) == 0
-    time.sleep(1)
+    wait_until(lambda: any(can_start_after(worker, 8) for worker in cluster.workers), "its blocks on a disk")
     for worker in cluster.workers:
         worker.kill()
     for worker in cluster.workers:
         worker.restart()
     cluster.wait_calm()
-    time.sleep(1)
+    wait_until(lambda: times_taken(cluster, "engine.disk_vouched_for"), "a coordinator to vouch for them")
     stream = cluster.coordinators[1].stream(body | {"stream_options": {"include_usage": True}})
     assert cluster.finish(stream) == cluster.expected(body)
     assert stream.chunks[-1]["usage"]["prompt_tokens_details"]["cached_tokens"] == 1024
