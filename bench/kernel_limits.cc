@@ -93,7 +93,7 @@ double median_seconds(size_t rounds, size_t threads, const std::function<void(si
 
 Limits measure_limits(Isa isa, size_t threads) {
   const auto rate_of = [&](auto spin, double each) {
-    return 12 * each * kRounds * threads / best_seconds(threads, spin);
+    return 12 * each * kRounds * threads / median_seconds(5, threads, spin);
   };
   Limits limits;
   if (isa == Isa::kAmx) {

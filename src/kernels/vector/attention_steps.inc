@@ -17,9 +17,12 @@ MOEHUB_INLINE Vec value_exponents(Vec bytes) { return kWide ? bytes << 5 : bytes
 // What a narrow weight counts for in the total, given its value_exponents().
 MOEHUB_INLINE Vec narrow_factors(Vec exponents) { return (1 << kCacheExponentLimit) >> (exponents >> 4); }
 
+// For a query whose exponent is 0.
+MOEHUB_INLINE Vec narrow_score_shifts(Vec key_exponents) { return settled(16 - key_exponents); }
+
 template <uint32_t Size>
 MOEHUB_INLINE Vec score_of(Vec products, Vec query_exponent, Vec key_exponents) {
-  if constexpr (!kWide) return products >> (16 - query_exponent - key_exponents);
+  if constexpr (!kWide) return products >> (narrow_score_shifts(key_exponents) - query_exponent);
   const Vec exponents = key_exponents + query_exponent;
   return products * lookup(kExp2Eighths, exponents) >>
          clamp(wide_score_shift(Size) - (exponents >> 3), kLeastScoreShift, 31);

@@ -33,6 +33,8 @@ MOEHUB_INLINE Vec load_int8(const void* from) { return vec(_mm256_cvtepi8_epi32(
 MOEHUB_INLINE void store_int16(Vec v, void* to) { _mm_storeu_si128(static_cast<__m128i*>(to), narrow(v)); }
 MOEHUB_INLINE Vec permute(Vec v, Vec index) { return vec(_mm256_permutevar8x32_epi32(raw(v), raw(index))); }
 MOEHUB_INLINE Vec pack_halves(Vec a, Vec b) { return vec(_mm256_packs_epi32(raw(a), raw(b))); }
+MOEHUB_INLINE Vec add_halves(Vec a, Vec b) { return vec(_mm256_adds_epi16(raw(a), raw(b))); }
+MOEHUB_INLINE Vec subtract_halves(Vec a, Vec b) { return vec(_mm256_subs_epi16(raw(a), raw(b))); }
 MOEHUB_INLINE Vec pack_bytes(const Vec (&v)[4]) {
   return permute(vec(_mm256_packs_epi16(raw(pack_halves(v[0], v[1])), raw(pack_halves(v[2], v[3])))),
                  Vec{0, 4, 1, 5, 2, 6, 3, 7});
@@ -145,56 +147,15 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return dot_pairs(dot_pairs(sum, a.even, b.even), a.odd, b.odd);
 }
 
-// Adds to each int16 the dot product of its two bytes in `a`, which are unsigned, and in `b`.
-MOEHUB_INLINE Vec dot_bytes(Vec sum, Vec a, Vec b) {
-  Vec products;
-  asm("vpmaddubsw %3, %2, %1; vpaddw %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "x"(b));
-  return sum;
-}
-
-constexpr size_t kOwnRowsAtOnce = 1;
-constexpr size_t kOwnInputsAtOnce = 32;
-
-// A lone row cannot share the cost of widening weights. Its inputs are split into their upper and lower four
-// bits instead, whose 16 products with any weights add up within 16 bits.
-template <size_t Vectors>
-MOEHUB_INLINE void dot_rows(Vec (&sums)[1][Vectors], const uint8_t* const (&weights)[1],
-                            const int8_t* const (&inputs)[1]) {
-  constexpr size_t kAtOnce = 4;
-  const Vec bytes = vec(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(inputs[0])));
-  const Vec upper = vec(_mm256_sub_epi8(raw((bytes >> 4 & 0x0f0f0f0f) ^ 0x08080808), _mm256_set1_epi8(8)));
-  const Vec lower = bytes & 0x0f0f0f0f;
-  alignas(kCacheLine) int32_t halves[2][kLanes];
-  std::memcpy(halves[0], &upper, sizeof upper);
-  std::memcpy(halves[1], &lower, sizeof lower);
-  MOEHUB_UNROLL for (size_t first = 0; first < Vectors; first += kAtOnce) {
-    MOEHUB_IN_MEMORY(halves);
-    Vec uppers[kAtOnce] = {};
-    // These are never negative, so they start from the least int16.
-    Vec lowers[kAtOnce];
-    MOEHUB_UNROLL for (Vec& sum : lowers) sum = vec(_mm256_set1_epi16(INT16_MIN));
-    MOEHUB_UNROLL for (size_t quad = 0; quad < kLanes; ++quad) {
-      MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
-        const Vec some =
-            vec(_mm256_load_si256(reinterpret_cast<const __m256i*>(weights[0]) + quad * Vectors + first + v));
-        uppers[v] = dot_bytes(uppers[v], some, Vec{} + halves[0][quad]);
-        lowers[v] = dot_bytes(lowers[v], some, Vec{} + halves[1][quad]);
-      }
-    }
-    MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
-      Vec& sum = sums[0][first + v];
-      sum =
-          dot_pairs(dot_pairs(sum - 2 * INT16_MIN, uppers[v], Vec{} + 0x100010), lowers[v], Vec{} + 0x10001);
-    }
-  }
-}
-
 namespace {
 // clang-format off
 #include "kernels/vector/lanes.inc"
 #include "kernels/vector/panels.inc"
+#include "kernels/vector/byte_pairs.inc"
+#include "kernels/vector/pair_inputs.inc"
 #include "kernels/vector/pair_multiplier.inc"
 // clang-format on
+using ShortInputs = PairInputs;
 using Multiplier = PairMultiplier;
 }  // namespace
 

@@ -9,14 +9,14 @@ constexpr int kFetchLocality = 3;
 
 #include "kernels/vector/avx512_operations.inc"
 
-#include "kernels/vector/dot_rows.inc"
-
 namespace {
 // clang-format off
 #include "kernels/vector/lanes.inc"
 #include "kernels/vector/panels.inc"
+#include "kernels/vector/quad_inputs.inc"
 #include "kernels/vector/quad_multiplier.inc"
 // clang-format on
+using ShortInputs = QuadInputs;
 using Multiplier = QuadMultiplier;
 }  // namespace
 

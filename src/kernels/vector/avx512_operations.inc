@@ -21,6 +21,8 @@ MOEHUB_INLINE Vec load_int8(const void* from) { return vec(_mm512_cvtepi8_epi32(
 MOEHUB_INLINE void store_int16(Vec v, void* to) { _mm256_storeu_epi16(to, _mm512_cvtsepi32_epi16(raw(v))); }
 MOEHUB_INLINE Vec permute(Vec v, Vec index) { return vec(_mm512_permutexvar_epi32(raw(index), raw(v))); }
 MOEHUB_INLINE Vec pack_halves(Vec a, Vec b) { return vec(_mm512_packs_epi32(raw(a), raw(b))); }
+MOEHUB_INLINE Vec add_halves(Vec a, Vec b) { return vec(_mm512_adds_epi16(raw(a), raw(b))); }
+MOEHUB_INLINE Vec subtract_halves(Vec a, Vec b) { return vec(_mm512_subs_epi16(raw(a), raw(b))); }
 MOEHUB_INLINE Vec pack_bytes(const Vec (&v)[4]) {
   return permute(vec(_mm512_packs_epi16(raw(pack_halves(v[0], v[1])), raw(pack_halves(v[2], v[3])))),
                  Vec{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15});

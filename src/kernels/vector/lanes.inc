@@ -5,10 +5,8 @@ MOEHUB_INLINE Vec load(const void* from) {
   std::memcpy(&v, from, sizeof v);
   return v;
 }
-MOEHUB_INLINE void store(Vec v, int32_t* to) {
-  using Unaligned __attribute__((aligned(4))) = Vec;
-  *reinterpret_cast<Unaligned*>(to) = v;
-}
+using UnalignedVec __attribute__((aligned(4))) = Vec;
+MOEHUB_INLINE void store(Vec v, int32_t* to) { *reinterpret_cast<UnalignedVec*>(to) = v; }
 
 MOEHUB_INLINE void store_bytes(Vec v, void* to) { std::memcpy(to, &v, sizeof v); }
 

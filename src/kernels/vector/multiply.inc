@@ -158,8 +158,50 @@ void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const uint8_t*
   }
 }
 
+// One panel of Outputs times the rows of `inputs`, which have one block.
+template <size_t Outputs>
+MOEHUB_INLINE void multiply_short_panel(const ShortInputs& inputs, const Product& product, Fetcher fetcher) {
+  const Strip strip{.weights = product.matrix.data + PackedMatrix::kScaleBytes,
+                    .scales = product.matrix.data,
+                    .inputs = kBlockSize};
+  fetcher = fetcher.in_steps(product.row_count);
+  for (size_t row = 0; row < product.row_count; ++row) {
+    fetcher.step();
+    const BlockScale scale = *product.rows[row].blocks;
+    const auto weights_of = [&](size_t, size_t v) { return strip.weights + v * sizeof(Vec); };
+    Vec sums[1][Outputs / kLanes];
+    inputs.multiply<kBlockSize>(row * kBlockSize, &scale.correction, weights_of, 4 * Outputs, sums, [] {});
+    int32_t* const out = product.out + row * product.out_stride;
+    MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v)
+        store(rescale(sums[0][v], strip, v, scale.exponent, 0), out + v * kLanes);
+  }
+}
+
+// Narrow rows of one block, and a multiple of half a panel of outputs.
+__attribute__((flatten)) inline void multiply_short(const Product& product, const uint8_t* upcoming) {
+  constexpr size_t kRows = 4;
+  const Lookahead lookahead(product.matrix, upcoming, kPrefetchBytes);
+  for (size_t row = 0; row < product.row_count; row += kRows) {
+    const size_t count = std::min(product.row_count - row, kRows);
+    ShortInputs inputs;
+    for (size_t i = 0; i < count; ++i) inputs.put<kBlockSize>(i * kBlockSize, product.rows[row + i].values);
+    for (uint32_t first = 0; first < product.matrix.outputs; first += kPanelOutputs) {
+      const PackedMatrix panel = PackedMatrix{product.matrix.data, product.matrix.outputs, kBlockSize}.slice(first, kPanelOutputs);
+      const Product part{panel, product.rows + row, count, product.out + row * product.out_stride + first,
+                         product.out_stride};
+      const Fetcher fetcher = row == 0 ? lookahead.while_reading(panel.data, panel.bytes()) : Fetcher();
+      panel.outputs == kPanelOutputs ? multiply_short_panel<kPanelOutputs>(inputs, part, fetcher)
+                                     : multiply_short_panel<kPanelOutputs / 2>(inputs, part, fetcher);
+    }
+  }
+}
+
 void multiply_in_place(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
+  if constexpr (!kWide && ShortInputs::kBeatsSharing) {
+    if (matrix.inputs == kBlockSize && matrix.outputs % (kPanelOutputs / 2) == 0)
+      return multiply_short(product, upcoming);
+  }
   const size_t ahead = std::min(kPrefetchBytes, matrix.bytes());
   const uint8_t* turn = matrix.data + (matrix.bytes() - ahead);
   const size_t ahead_after_turn = reinterpret_cast<uintptr_t>(upcoming) - reinterpret_cast<uintptr_t>(turn);

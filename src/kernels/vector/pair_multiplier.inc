@@ -1,5 +1,4 @@
-// Adds up products two at a time in 16 bits, which AVX2 does at twice the speed of wider ones, and widens the
-// sums before they can overflow. Each starts from a number that cancels the offset of its weights.
+// AVX2's Multiplier, with the sums of byte_pairs.inc.
 class PairMultiplier {
  public:
   static constexpr size_t kMostRows = 32;
@@ -27,14 +26,13 @@ class PairMultiplier {
         if constexpr (Form == MatrixForm::kFourBits) {
           store_bytes(whole(halves(across<HalfSum>(pair_sums(load(bytes)))) * int16_t{-kCodeOffset}), starts);
         } else {
-          const Vec large = too_large(load(bytes));
-          const Vec kept = load(bytes) & ~large;
-          for (uint32_t left = _mm256_movemask_epi8(raw(large)); left != 0; left &= left - 1) {
+          const SmallInputs small(load(bytes));
+          for (uint32_t left = small.left_out; left != 0; left &= left - 1) {
             const int input = std::countr_zero(left);
             group.add_extra(row, segment * kFactorBlock + input, bytes[input]);
           }
-          store_bytes(kept, bytes);
-          store_bytes(whole(halves(with_next_quad(pair_sums(kept))) * int16_t{-kUnsignedOffset}), starts);
+          store_bytes(small.kept, bytes);
+          store_bytes(small.starts, starts);
         }
       }
       if (Form == MatrixForm::kFourBits) continue;
@@ -59,14 +57,7 @@ class PairMultiplier {
         fetcher.step();
 #pragma GCC unroll 1
         for (const int8_t* end = bytes + kBlockSize; bytes < end; bytes += 8, weights += 2 * kQuadBytes) {
-          const Vec start = splat_bytes(bytes + to_starts);
-          const Vec quads[] = {splat_bytes(bytes), splat_bytes(bytes + 4)};
-          MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-            const uint8_t* own = weights + v * sizeof(Vec);
-            const Vec first = HalfSum::of(start, multiply_bytes(load(own), quads[0]));
-            sums[v] =
-                settled(dot_pairs(sums[v], dot_bytes(first, load(own + kQuadBytes), quads[1]), splat(0x10001)));
-          }
+          dot_eight(sums, bytes, bytes + to_starts, [&](size_t v) { return weights + v * sizeof(Vec); }, kQuadBytes);
         }
       }
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] = sums[v];
@@ -113,23 +104,5 @@ class PairMultiplier {
     } while (at < end);
   }
 
- private:
   static_assert(sizeof(Vec) == kFactorBlock);
-
-  struct HalfSum {
-    static MOEHUB_INLINE Vec of(Vec a, Vec b) { return whole(halves(a) + halves(b)); }
-  };
-
-  static MOEHUB_INLINE Vec multiply_bytes(Vec a, Vec b) { return vec(_mm256_maddubs_epi16(raw(a), raw(b))); }
-  static MOEHUB_INLINE Vec pair_sums(Vec bytes) { return multiply_bytes(splat(0x01010101), bytes); }
-  static MOEHUB_INLINE Vec with_next_quad(Vec pairs) { return HalfSum::of(pairs, exchange<1>(pairs)); }
-
-  // Which inputs must become extras, so that no int8 weights can overflow. Two neighbours' products with
-  // weights up to 255 saturate if the two add up to more than 128. Four products with weights within 128 wrap
-  // if the four magnitudes add up to more than 255. One mixed input in 200 is that large.
-  static MOEHUB_INLINE Vec too_large(Vec bytes) {
-    const Vec in_pairs = whole(halves(vec(_mm256_abs_epi16(raw(pair_sums(bytes))))) > 128) & 0x00ff00ff;
-    const Vec magnitudes = multiply_bytes(vec(_mm256_abs_epi8(raw(bytes & ~in_pairs))), splat(0x01010101));
-    return in_pairs | (whole(halves(with_next_quad(magnitudes)) > 255) & ((lane_numbers() & 1) - 1));
-  }
 };

@@ -115,6 +115,12 @@ MOEHUB_INLINE Vec load_pairs(const void* from) {
   return reinterpret_cast<Vec>(widen<int8_t, Halves, 2 * kLanes>(from));
 }
 MOEHUB_INLINE Vec low_half(Vec v) { return v << 16 >> 16; }
+// Each int16 of `a` plus or minus that of `b`. They saturate.
+MOEHUB_INLINE Vec add_halves(Vec a, Vec b, int32_t sign = 1) {
+  const auto limited = [](Vec v) { return v < INT16_MIN ? INT16_MIN : v > INT16_MAX ? INT16_MAX : v; };
+  return (limited(low_half(a) + sign * low_half(b)) & 0xffff) | limited((a >> 16) + sign * (b >> 16)) << 16;
+}
+MOEHUB_INLINE Vec subtract_halves(Vec a, Vec b) { return add_halves(a, b, -1); }
 // Adds to each lane the dot product of its two int16 in `a` and in `b`.
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return sum + low_half(a) * low_half(b) + (a >> 16) * (b >> 16);

@@ -17,6 +17,7 @@
 
 #include "kernels/kernels.h"
 #include "kernels/staged_rows.h"
+#include "kernels/tile_list.h"
 #include "kernels/vector/tables.h"
 #include "kernels/whole_row.h"
 

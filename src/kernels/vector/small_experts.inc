@@ -32,25 +32,30 @@ struct RowAndPanel {
 template <uint32_t Outputs, uint32_t Inputs>
 MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher,
                                  const auto& deliver) {
+  constexpr size_t kRows = ShortInputs::kRowsAtOnce;
   fetcher.step<PackedMatrix::kScaleBytes>();
-  for (size_t first = 0; first < count; first += kOwnRowsAtOnce) {
-    RowAndPanel factors[kOwnRowsAtOnce];
-    Vec sums[kOwnRowsAtOnce][Outputs / kLanes];
-    MOEHUB_UNROLL for (size_t i = 0; i < kOwnRowsAtOnce; ++i) {
+  ShortInputs inputs;
+  MOEHUB_UNROLL for (size_t i = 0; i < kVisitsAtOnce; ++i)
+      inputs.put<Inputs>(i * Inputs, factors_of(std::min(i, count - 1)).inputs);
+  for (size_t first = 0; first < count; first += kRows) {
+    RowAndPanel factors[kRows];
+    int32_t corrections[kRows];
+    MOEHUB_UNROLL for (size_t i = 0; i < kRows; ++i) {
       factors[i] = factors_of(std::min(first + i, count - 1));
-      MOEHUB_UNROLL for (Vec& sum : sums[i]) sum = splat(factors[i].scale.correction);
+      corrections[i] = factors[i].scale.correction;
     }
-    MOEHUB_UNROLL for (size_t input = 0; input < Inputs; input += kOwnInputsAtOnce) {
-      fetcher.step<kOwnRowsAtOnce * kOwnInputsAtOnce * Outputs / kVisitsAtOnce>();
-      const uint8_t* weights[kOwnRowsAtOnce];
-      const int8_t* inputs[kOwnRowsAtOnce];
-      MOEHUB_UNROLL for (size_t i = 0; i < kOwnRowsAtOnce; ++i) {
-        weights[i] = factors[i].panel + PackedMatrix::kScaleBytes + input * Outputs;
-        inputs[i] = factors[i].inputs + input;
-      }
-      dot_rows(sums, weights, inputs);
-    }
-    MOEHUB_UNROLL for (size_t i = 0; i < kOwnRowsAtOnce; ++i) {
+    Vec sums[kRows][Outputs / kLanes];
+    const auto multiply = [&](bool are_the_same) __attribute__((always_inline)) {
+      const auto weights_of = [&](size_t i, size_t v) {
+        return factors[are_the_same ? 0 : i].panel + PackedMatrix::kScaleBytes + v * sizeof(Vec);
+      };
+      inputs.multiply<Inputs>(first * Inputs, corrections, weights_of, 4 * Outputs, sums, [&] {
+        fetcher.step<kRows * ShortInputs::kInputsInAStep * Outputs / kVisitsAtOnce>();
+      });
+    };
+    // Loads are the limit, and the same weights need half as many.
+    factors[0].panel == factors[kRows - 1].panel ? multiply(true) : multiply(false);
+    MOEHUB_UNROLL for (size_t i = 0; i < kRows; ++i) {
       const Strip strip{.scales = factors[i].panel, .inputs = Inputs};
       MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v) sums[i][v] =
           rescale(sums[i][v], strip, v, factors[i].scale.exponent, 0);

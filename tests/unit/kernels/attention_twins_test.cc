@@ -102,7 +102,7 @@ struct SomePrompt {
         history(dice, arithmetic, kernel, shape, length) {
     const uint32_t rows = heads > 20 ? 1 : std::min(dice.one_of({1, 1, 2, 11}), length);
     const uint32_t window =
-        dice.between(0, 1) == 0 ? dice.between(1, length) : dice.one_of({1, 5, 256, 9999});
+        dice.between(0, 1) == 0 ? dice.between(1, length) : dice.one_of({1, 5, 16, 128, 256, 9999});
     const bool dithers = arithmetic == Arithmetic::kWide && dice.between(0, 1) == 1;
     const size_t width = size_t{heads} * shape.size;
     queries = dice.saturated(rows * width);
