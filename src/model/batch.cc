@@ -34,6 +34,12 @@ void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, 
   rotations_.reshape(rows(), 2);
 }
 
+void Batch::drop_rows_from(size_t first) {
+  export_bytes_ = places_[first].export_at;
+  places_.resize(first);
+  caches_.resize(first);
+}
+
 ByteView Batch::cache_rows(size_t row) const {
   const size_t next = row + places_[row].run_length;
   const size_t end = next < rows() ? places_[next].export_at : export_bytes_;

@@ -45,6 +45,13 @@ class Batch {
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
+  // The same in three steps, where the rows from `first` on follow positions that another runner is computing.
+  // The first step writes their keys and values, and only the last needs those positions.
+  void project_from(const LayerWeights& weights, size_t first);
+  void attend_and_route_before(const LayerWeights& weights, size_t first);
+  void attend_and_route_from(const LayerWeights& weights, size_t first);
+  // Takes back the add_rows() that began at `first`, and any after it. They have caches of their own.
+  void drop_rows_from(size_t first);
   // These do nothing if the model has none.
   void add_shared_expert(const LayerWeights& weights) { add_shared_expert(weights, 0, rows()); }
   void add_shared_expert(const LayerWeights& weights, size_t first_row, size_t end_row);
@@ -96,7 +103,8 @@ class Batch {
   const QuantizedRows& dense_inputs() const {
     return config_.expert_outliers > 0 ? mixed_inputs_ : expert_inputs_;
   }
-  void share_rows(const LayerWeights& weights);
+  void make_room(const LayerWeights& weights);
+  void share_rows(const LayerWeights& weights, size_t count);
   Attention attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const;
   // `qkv` is that of the run's first row.
   void project(const LayerWeights& weights, RowRun run, int32_t* qkv);
@@ -121,6 +129,7 @@ class Batch {
   size_t export_bytes_ = 0;
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;
+  Rows<int32_t> projected_;            // by project_from()
   Rows<int32_t> received_;             // the sums of add_partial()
   std::vector<uint8_t> has_received_;  // by row
   QuantizedRows expert_inputs_;

@@ -33,40 +33,61 @@ void multiply(const Kernels& kernel, const Product& product, ThreadPool* pool) {
 
 }  // namespace
 
-// Threads take rows all the way if each can afford to read all of a layer's dense weights, since that needs
-// the fewest rounds. Otherwise they split each product by outputs, and each step between two products by
-// rows.
 void Batch::attend_and_route(const LayerWeights& weights) {
-  constexpr size_t kSmallLayerBytes = 1 << 20;
-  constexpr size_t kLeastSharedRows = 6;
+  make_room(weights);
+  attend_and_route_before(weights, rows());
+}
+
+void Batch::make_room(const LayerWeights& weights) {
   const size_t count = rows();
-  if (count == 0) return;
   residuals_.reshape(count, config_.hidden);
   has_received_.assign(count, false);
   expert_inputs_.reshape(count, config_.hidden, config_.expert_outliers);
   if (config_.expert_outliers > 0) mixed_inputs_.reshape(count, config_.hidden);
   choices_.reshape(count, config_.is_dense(weights.layer()) ? 0 : config_.experts_per_token);
-  if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows &&
-      pays_to_share(dense_bytes_, count, pool_))
-    return share_rows(weights);
+}
+
+// Threads take rows all the way if each can afford to read all of a layer's dense weights, since that needs
+// the fewest rounds. Otherwise they split each product by outputs, and each step between two products by
+// rows.
+void Batch::attend_and_route_before(const LayerWeights& weights, size_t first) {
+  constexpr size_t kSmallLayerBytes = 1 << 20;
+  constexpr size_t kLeastSharedRows = 6;
+  if (first == 0) return;
+  if (dense_bytes_ <= kSmallLayerBytes && first >= kLeastSharedRows &&
+      pays_to_share(dense_bytes_, first, pool_))
+    return share_rows(weights, first);
   const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
-  run_dense(weights, {0, count, pool_});
+  run_dense(weights, {0, first, pool_});
+}
+
+void Batch::project_from(const LayerWeights& weights, size_t first) {
+  make_room(weights);
+  projected_.reshape(rows() - first, weights.qkv_.outputs);
+  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
+  project(weights, {first, rows(), pool_}, projected_[0]);
+}
+
+void Batch::attend_and_route_from(const LayerWeights& weights, size_t first) {
+  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
+  const RowRun run{first, rows(), pool_};
+  route(weights, run, attend(weights, run, projected_[0]));
 }
 
 // In short runs, since cores differ in speed and rows in cost. Rows that share a cache attend only when all
 // of them have written to it, which takes a round of its own.
-void Batch::share_rows(const LayerWeights& weights) {
+void Batch::share_rows(const LayerWeights& weights, size_t count) {
   constexpr size_t kMostRows = 6;
   constexpr size_t kEnoughTiles = 100;
-  const size_t most_rows = std::min(kMostRows, (rows() - 1) / pool_->threads() + 1);
+  const size_t most_rows = std::min(kMostRows, (count - 1) / pool_->threads() + 1);
   thread_local std::vector<RowRun> thread_runs[2];
   thread_local ThreadScratch<Rows<int32_t>> thread_qkv;
   auto& [together, runs] = thread_runs;
   Rows<int32_t>& qkv = thread_qkv;
   together.clear();
   runs.clear();
-  qkv.reshape(rows(), weights.qkv_.outputs);
-  for (size_t row = 0; row < rows();) {
+  qkv.reshape(count, weights.qkv_.outputs);
+  for (size_t row = 0; row < count;) {
     const size_t first = row;
     size_t tiles = 0;
     // A prompt's rows find each other's tiles at hand.
@@ -74,7 +95,7 @@ void Batch::share_rows(const LayerWeights& weights) {
     do {
       tiles += (config_.attends_to_all(weights.layer()) ? places_[row].position : config_.window) / kTile;
       ++row;
-    } while (row < rows() && places_[row].alone == places_[first].alone && row - first < most_rows &&
+    } while (row < count && places_[row].alone == places_[first].alone && row - first < most_rows &&
              tiles < enough);
     runs.push_back({first, row});
     if (!places_[first].alone) together.push_back(runs.back());

@@ -77,13 +77,28 @@ void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers,
   });
 }
 
-bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows) {
-  if (from > to || to > capacity_ || rows.size() != (to - from) * row_bytes(with_window_layers)) return false;
+bool SpanCache::has_sound_exponents(ByteView rows) const {
   const size_t head_row_bytes = shape_.head.row_bytes();
   for (size_t end = head_row_bytes; exponents_bounded_ && end <= rows.size(); end += head_row_bytes) {
     const uint8_t exponents = rows[end - 1];
     if (std::max(exponents & 15, exponents >> 4) > kCacheExponentLimit) return false;
   }
+  return true;
+}
+
+bool SpanCache::import_head(uint32_t layer, uint32_t kv_head, uint32_t from, ByteView rows) {
+  const size_t size = shape_.head.row_bytes();
+  if (rows.size() % size != 0 || from + rows.size() / size > capacity_ || !has_sound_exponents(rows))
+    return false;
+  place_imported();
+  const HeadCache cache = head(layer, kv_head);
+  for (; !rows.empty(); rows = rows.subspan(size)) cache.write(from++, rows.data());
+  return true;
+}
+
+bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows) {
+  if (from > to || to > capacity_ || rows.size() != (to - from) * row_bytes(with_window_layers)) return false;
+  if (!has_sound_exponents(rows)) return false;
   const bool can_wait = with_window_layers && to - from == 1;
   if (!can_wait || from != unplaced_to_) place_imported();
   if (!can_wait) {

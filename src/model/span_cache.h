@@ -46,6 +46,8 @@ class SpanCache {
   void export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out);
   // False, with nothing changed, if the range is past the capacity or `rows` cannot be an export of it.
   [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows);
+  // The same for one head of one layer.
+  [[nodiscard]] bool import_head(uint32_t layer, uint32_t kv_head, uint32_t from, ByteView rows);
   // Takes what a step at `length`, or up to slack() before it, reads. Both are of the same layers.
   void copy_from(SpanCache& other, uint32_t length);
 
@@ -73,6 +75,7 @@ class SpanCache {
 
   // In the order of an export.
   void for_each_head(bool with_window_layers, const auto& visit) const;
+  bool has_sound_exponents(ByteView rows) const;
   void place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows);
 
   SpanShape shape_;
