@@ -5,8 +5,16 @@
 #include <utility>
 
 #include "base/check.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
+
+uint64_t prompt_backlog_limit(const ClusterConfig& config, const ModelConfig& model, GroupId group) {
+  // At the workers' best speed. Decoding and small batches take several times that.
+  constexpr int kBacklogsInADeadline = 8;
+  return positions_within(config.settings.deadline / kBacklogsInADeadline, config, model, group) /
+         config.coordinators(group).size();
+}
 
 void Admission::add_running(OwnerId owner) {
   ++owners_[owner].running;

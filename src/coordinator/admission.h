@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "model/config.h"
+#include "plan/cluster_config.h"
 #include "protocol/reading.h"
 #include "protocol/scheduling.h"
 
@@ -51,6 +53,11 @@ class Admission {
   // Streams already running stay, whatever the new limit.
   void set_max_running(uint32_t streams) { max_running_ = streams; }
   bool has_room(OwnerId owner, uint32_t prompt_positions) const;
+  // How many more would start at once.
+  uint32_t spare() const {
+    const bool has_backlog = queued_ + backlog_ > 0 || positions_ahead_of(UINT32_MAX) > max_prompt_positions_;
+    return has_backlog ? 0 : max_running_ - std::min(max_running_, running_);
+  }
   // For a request that has found no room.
   enum class Limit : uint8_t { kStreams, kPrompts, kCaches };
   Limit limit_reached() const {
@@ -101,6 +108,9 @@ class Admission {
   uint32_t backlog_ = 0;
   std::array<uint64_t, 2> prompt_positions_{};  // of short prompts and of long ones
 };
+
+// The prompt positions that each coordinator of the group may have under way, so that they end in time.
+uint64_t prompt_backlog_limit(const ClusterConfig& config, const ModelConfig& model, GroupId group);
 
 struct Admissions {
   Admission people;

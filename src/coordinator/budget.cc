@@ -43,6 +43,7 @@ MemberLoad sum_of(std::span<const MemberLoad> members) {
   std::vector<HubLoad> hubs;
   for (const MemberLoad& member : members) {
     hubs.push_back(member.hubs);
+    group.flex_at_lanes += member.flex_at_lanes;
     for (const auto tier : {&MemberLoad::people, &MemberLoad::flex}) {
       (group.*tier).running += (member.*tier).running;
       (group.*tier).queued += (member.*tier).queued;
@@ -248,6 +249,10 @@ uint8_t prompt_share_of(const Policy& policy, const Budget& budget, const HubLoa
   return whole(std::lerp(has_backlog && has_time ? kBacklogShare : kUsualPromptShare, kMostShare, flex_part));
 }
 
+bool flex_fills_the_plan(const Settings& settings, const HubLoad& load) {
+  return people_at_work(load) == 0 || settings.kept_tokens_per_s == 0;
+}
+
 }  // namespace
 
 // The step is a harmonic mean, so that one hub with slow links does not hold back the whole group.
@@ -296,21 +301,30 @@ Budget next_budget(const Policy& policy, Budget budget, std::span<const MemberLo
   return budget;
 }
 
+SchedulingState state_of(const Policy& policy, const Budget& budget, std::span<const MemberLoad> members) {
+  const Settings& settings = policy.settings;
+  SchedulingState state{sum_of(members), budget, std::max(budget.streams, settings.planned_streams),
+                        whole(budget.flex_streams)};
+  if (flex_fills_the_plan(settings, state.group.hubs)) {
+    const uint32_t people = std::min(settings.planned_streams, people_at_work(state.group.hubs));
+    state.most_flex_streams = std::max(state.most_flex_streams, settings.planned_streams - people);
+  }
+  return state;
+}
+
 BudgetShare share_of(const Policy& policy, const Budget& budget, std::span<const MemberLoad> members,
                      size_t self, std::span<const HubLoad> hubs) {
   const Settings& settings = policy.settings;
-  const MemberLoad group = sum_of(members);
+  const SchedulingState state = state_of(policy, budget, members);
+  const MemberLoad& group = state.group;
   const bool keeps_pace = settings.kept_tokens_per_s > 0;
-  uint32_t flex = whole(budget.flex_streams);
-  float flex_rows = kRowsPerFlexStream * flex;
-  if (const uint32_t people = people_at_work(group.hubs); people == 0 || !keeps_pace) {
-    flex = std::max(flex, settings.planned_streams - std::min(settings.planned_streams, people));
+  const uint32_t flex = state.most_flex_streams;
+  float flex_rows = kRowsPerFlexStream * whole(budget.flex_streams);
+  if (flex_fills_the_plan(settings, group.hubs))
     flex_rows = std::max<float>(flex_rows, policy.prompts.window_rows * members.size() * hubs.size());
-  }
 
   const auto answers = [](const HubLoad& load) { return load.flex_decoding + load.flex_paused; };
-  const uint32_t streams =
-      streams_of(settings, std::max(budget.streams, settings.planned_streams), members, self, group.people);
+  const uint32_t streams = streams_of(settings, state.most_streams, members, self, group.people);
   const uint32_t flex_streams =
       part_of(flex, members, self, [](const MemberLoad& one) { return one.flex.running + one.flex.queued; });
   BudgetShare share{std::min(keeps_pace ? streams : UINT32_MAX, settings.max_running_streams),

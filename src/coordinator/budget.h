@@ -33,4 +33,6 @@ Budget next_budget(const Policy& policy, Budget budget, std::span<const MemberLo
 BudgetShare share_of(const Policy& policy, const Budget& budget, std::span<const MemberLoad> members,
                      size_t self, std::span<const HubLoad> hubs);
 
+SchedulingState state_of(const Policy& policy, const Budget& budget, std::span<const MemberLoad> members);
+
 }  // namespace moehub

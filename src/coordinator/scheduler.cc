@@ -1,6 +1,7 @@
 #include "coordinator/scheduler.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace moehub {
 namespace {
@@ -8,7 +9,9 @@ namespace {
 constexpr Micros kNewsLife = kSecond;
 
 bool is_busy(const MemberLoad& load) {
-  return load.people.running + load.people.queued + load.flex.running + load.flex.queued > 0;
+  return load.people.running + load.people.queued + load.flex.running + load.flex.queued +
+             load.flex_at_lanes >
+         0;
 }
 
 TierLoad demand_of(const Admission& admission) { return {admission.running(), admission.queued()}; }
@@ -33,6 +36,9 @@ void Scheduler::on_message(const Envelope& envelope) {
     hubs_[hub] = load;
     policy_.prompts = load.sizes;
   });
+  envelope.handle<FlexAtLane>([&](const FlexAtLane& line) {
+    if (from.node() == self_) flex_at_lanes_[from.lane()] = line.requests;
+  });
   envelope.handle<LoadNews>([&](const LoadNews& news) {
     if (is_busy(news.load) && std::ranges::count(options_.members, from.node()) > 0) {
       // Until now, each of the two has taken the whole budget for its own.
@@ -46,7 +52,14 @@ void Scheduler::on_message(const Envelope& envelope) {
 MemberLoad Scheduler::own_load() const {
   return {.people = demand_of(admissions_.people),
           .flex = demand_of(admissions_.flex),
+          .flex_at_lanes = std::reduce(flex_at_lanes_.begin(), flex_at_lanes_.end()),
           .computes = clock_.now() - admissions_.computed_at < kNewsLife};
+}
+
+SchedulingState Scheduler::state(uint32_t queued_here) const {
+  SchedulingState state = state_;
+  state.queued_here = queued_here;
+  return state;
 }
 
 Micros Scheduler::next_due() const {
@@ -67,7 +80,7 @@ bool Scheduler::poll() {
   share_out(own);
   if (!std::exchange(was_busy_, is_busy(own)) && !was_busy_) return true;
   for (const NodeId member : options_.members) {
-    if (member != self_) transport_.send(Address::of(member), LoadNews{own, budget_});
+    if (member != self_) transport_.send(Address::of(member), LoadNews{own, state_.budget});
   }
   return true;
 }
@@ -83,8 +96,10 @@ void Scheduler::share_out(const MemberLoad& own) {
   admissions_.stalled_since = is_stalled ? std::min(admissions_.stalled_since, clock_.now()) : kNever;
 
   const bool leads = peers_.empty() || (self == 0 && was_busy_);
-  budget_ = next_budget(policy_, leads ? budget_ : peers_.begin()->second.news.budget, members);
-  const BudgetShare share = share_of(policy_, budget_, members, self, hubs_);
+  const Budget budget =
+      next_budget(policy_, leads ? state_.budget : peers_.begin()->second.news.budget, members);
+  state_ = state_of(policy_, budget, members);
+  const BudgetShare share = share_of(policy_, budget, members, self, hubs_);
   admissions_.people.set_max_running(share.streams);
   admissions_.flex.set_max_running(share.flex_streams);
   for (size_t hub = 0; hub < hubs_.size(); ++hub)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -24,6 +25,7 @@ class Scheduler {
   // True if it has set the limits anew.
   bool poll();
   Micros next_due() const;
+  SchedulingState state(uint32_t queued_here) const;
 
  private:
   struct Peer {
@@ -43,7 +45,8 @@ class Scheduler {
   Policy policy_{options_.settings};
   std::vector<HubLoad> hubs_;
   std::map<NodeId, Peer> peers_;  // that have any load
-  Budget budget_;
+  std::array<uint32_t, kLaneLimit> flex_at_lanes_{};
+  SchedulingState state_;
   Micros due_ = 0;
   bool was_busy_ = false;
   bool is_settled_ = false;  // the limits are those of an idle group

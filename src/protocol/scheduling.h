@@ -66,7 +66,8 @@ struct MemberLoad {
   HubLoad hubs;
   TierLoad people;
   TierLoad flex;
-  bool computes = false;  // a token or a piece has lately come back
+  uint32_t flex_at_lanes = 0;  // behind those that are queued
+  bool computes = false;       // a token or a piece has lately come back
 };
 
 // What a decoding step takes with no prompt or flex work beside it.
@@ -93,6 +94,21 @@ struct LoadNews {
   static constexpr MessageKind kKind = 0x0232;
   MemberLoad load;
   Budget budget;
+};
+
+// From an API lane to its own control lane, on each change: the flex requests that wait to be sent again.
+struct FlexAtLane {
+  static constexpr MessageKind kKind = 0x0233;
+  uint32_t requests = 0;
+};
+
+// What the status shows.
+struct SchedulingState {
+  MemberLoad group;
+  Budget budget;
+  uint32_t most_streams = 0;
+  uint32_t most_flex_streams = 0;
+  uint32_t queued_here = 0;  // for admission or cache room
 };
 
 }  // namespace moehub

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "model/presets.h"
+#include "plan/cost_model.h"
+#include "support/cluster_configs.h"
+
 namespace moehub {
 namespace {
 
@@ -137,6 +141,23 @@ TEST(Admission, WaitsWhileTheHubsAreShortOfCacheRoom) {
   gate.admission.set_backlog(0);
   gate.settle();
   EXPECT_THAT(gate.started, ElementsAre(1));
+}
+
+TEST(Admission, ThePromptsUnderWayNeedAboutAnEighthOfTheDeadline) {
+  constexpr uint32_t kPrompt = 100;
+  const ModelConfig model = *find_preset("full");
+  ClusterConfig config = cluster_of(15);
+  for (const Micros deadline : {600 * kSecond, 3600 * kSecond, 36'000 * kSecond}) {
+    config.settings.deadline = deadline;
+    Admission admission(1'000'000, 0, prompt_backlog_limit(config, model, 0));
+    while (admission.has_room(1, kPrompt)) {
+      admission.add_running(1);
+      admission.add_prompt(kPrompt);
+    }
+    EXPECT_EQ(admission.limit_reached(), Admission::Limit::kPrompts);
+    EXPECT_NEAR(3.0 * kPrompt * admission.running(), positions_within(deadline, config, model, 0) / 8.0,
+                3 * kPrompt + 1);
+  }
 }
 
 }  // namespace

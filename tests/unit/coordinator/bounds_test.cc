@@ -76,7 +76,9 @@ TEST_F(CoordinatorBounds, SavesNoRequestThatTheParserWouldRefuse) {
       [](Request& request) { request.generation.sampling.temperature = UINT32_MAX; },
       [](Request& request) { request.generation.stop = {""}; },
       [](Request& request) { request.generation.extras = Extras{.repetition_penalty = 0}; },
-      [](Request& request) { request.generation.extras = Extras{.biases = {{100, 1}}}; },
+      [](Request& request) {
+        request.generation.extras = Extras{.biases = {{100, 1}}};
+      },
       [](Request& request) { request.generation.extras = Extras{.top_logprobs = INT32_MAX}; },
       [](Request& request) { request.retention = -1; },
       [](Request& request) { request.presentation.resize(kMaxRequestBytes); }};
@@ -163,6 +165,37 @@ TEST_F(CoordinatorBounds, SavesOnlySoManyBytesOfNewRequestsAtOnce) {
     on_its_way_ = 0;
     return mail_.count<Opened>() == kRequests;
   }));
+}
+
+TEST_F(CoordinatorBounds, FlexIsToldToWaitOnOnlyWhileTheHubsGetSomethingDone) {
+  start();
+  Request person = plain_request();
+  person.background = true;
+  ask(Submit{0, kStream, person});
+  Request flex = plain_request();
+  flex.precedence.flex = true;
+  SimLane& hub = network_.lane(Address::of(1, kFirstHubLane));
+  HubReport report;
+  uint64_t attempt = 100;
+  const auto refusal_after_a_stall_timeout = [&](uint64_t tokens_in_a_report) {
+    for (const Micros end = network_.now() + Settings().stall_timeout + 2 * kSecond; network_.now() < end;) {
+      mail_.clear();
+      ++attempt;
+      ask(Submit{attempt, {1, attempt}, flex});
+      while (mail_.count<Refused>() + mail_.count<Opened>() == 0) {
+        report.tokens += tokens_in_a_report;
+        hub.send(control_.self(), report);
+        hub.send(control_.self(), HubLoad{.decoding = 1});
+        network_.run_for(125 * kMillisecond);
+      }
+    }
+    return mail_.all<Refused>().at(0).why;
+  };
+  hub.send(control_.self(), HubLoad{.decoding = 1});
+  network_.run_for(2 * kSchedulingPeriod);
+  EXPECT_EQ(refusal_after_a_stall_timeout(1), Refusal::kOverloaded);
+  EXPECT_EQ(refusal_after_a_stall_timeout(0), Refusal::kUnavailable) << "though a stream is at the hub";
+  EXPECT_EQ(refusal_after_a_stall_timeout(1), Refusal::kOverloaded);
 }
 
 }  // namespace
