@@ -6,9 +6,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/answer_layout.h"
-#include "engine/hub/block_names.h"
 #include "engine/hub/room_growth.h"
 #include "engine/hub/start_point.h"
+#include "protocol/block_names.h"
 #include "text/answer_text.h"
 #include "text/grammar/matcher.h"
 

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "protocol/block_names.h"
