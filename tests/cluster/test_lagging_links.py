@@ -29,9 +29,15 @@ def test_a_lagging_coordinator_says_so_and_hands_its_streams_over(start_cluster,
     cluster = start_cluster("--gateway", rtt_ms=4)
     laggard = cluster.node("c1")
     with slow_links(cluster, ["c1"]) as links:
-        bodies = [completion(seed, max_tokens=1200) for seed in range(6)]
-        responses = [cluster.node(entrance).stream(body) for body in bodies]
-        wait_until(lambda: streams_on(laggard) > 0)
+        bodies, responses = [], []
+
+        def add_stream():
+            bodies.append(completion(len(bodies), max_tokens=1200))
+            responses.append(cluster.node(entrance).stream(bodies[-1]))
+            return len(bodies)
+
+        # A gateway is healthy before it has heard that every coordinator serves, and uses only those that do.
+        wait_until(lambda: add_stream() >= 6 and streams_on(laggard) > 0)
         links.lag(["c1"], 15)
         wait_until(lambda: not laggard.healthy())
         assert "far slower" in laggard.get("/health").text()
