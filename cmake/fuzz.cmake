@@ -19,7 +19,7 @@ else()
   target_include_directories(fuzzers PRIVATE tests ${CMAKE_BINARY_DIR}/generated)
 endif()
 
-# Lists every struct that has a kKind, so that a new message is fuzzed without anyone remembering to add it.
+# Lists every struct that has a kKind, so that a new message is fuzzed and tested without anyone remembering to add it.
 file(GLOB_RECURSE headers RELATIVE ${CMAKE_SOURCE_DIR}/src src/*.h)
 foreach(header ${headers})
   file(READ src/${header} text)
@@ -34,3 +34,4 @@ endforeach()
 list(JOIN message_types ", " message_types)
 file(CONFIGURE OUTPUT generated/every_message.h CONTENT
   "#pragma once\n${message_includes}#define MOEHUB_EVERY_MESSAGE ${message_types}\n")
+target_include_directories(protocol_test PRIVATE ${CMAKE_BINARY_DIR}/generated)

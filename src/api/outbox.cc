@@ -18,7 +18,7 @@ void Outbox::send_bytes(Address to, MessageKind kind, ByteView body) {
   Waiting request{reader_in(body), gateway_ ? OnBehalf::kKind : kind};
   const Reading& reading = find_reading_(request.reader);
   if (gateway_) {
-    wire::encode(OnBehalf{reading.key, kind, body}, request.body);
+    encode_message(OnBehalf{reading.key, kind, body}, request.body);
   } else {
     request.body.assign(body.begin(), body.end());
   }

@@ -25,6 +25,8 @@ struct HashedBytes {
   Bytes& first;
   Bytes later;
 
+  void finish() { first.insert(first.end(), later.begin(), later.end()); }
+
   template <typename Part>
   void add(const Part& part) {
     if constexpr (kFirstFields<Part> == 0) {
@@ -57,13 +59,19 @@ struct HashedBytes {
 
 }  // namespace
 
+void append_identity(const Generation& generation, Bytes& out) {
+  HashedBytes identity{out};
+  identity.add(generation);
+  identity.finish();
+}
+
 void append_identity(const Request& request, Bytes& out) {
   HashedBytes identity{out};
   const auto add = [&](const auto&... fields) { (identity.add(fields), ...); };
   add(request.generation, request.owner, request.model_fingerprint, request.background, request.presentation,
       request.created_wall, request.deadline_wall);
   if (request.retention != kNever) add(request.retention);
-  out.insert(out.end(), identity.later.begin(), identity.later.end());
+  identity.finish();
 }
 
 }  // namespace moehub

@@ -1,7 +1,7 @@
 #pragma once
 
-// The one encoding of messages and stored values: an aggregate's fields in order, little-endian, with a
-// 32-bit count before each string, vector and byte view, and a flag before each optional.
+// The flat encoding, of hot messages and of what is hashed: an aggregate's fields in order, little-endian,
+// with a 32-bit count before each string, vector and byte view, and a flag before each optional.
 
 #include <cstdint>
 #include <cstring>
@@ -137,6 +137,20 @@ template <typename T>
 template <typename T>
 [[nodiscard]] __attribute__((flatten)) bool decode(ByteView in, T& value) {
   return decode_prefix(in, value) && in.empty();
+}
+
+// For an aggregate whose writer may know more fields at its end, or fewer, but knows the first.
+template <typename T>
+[[nodiscard]] __attribute__((flatten)) bool decode_common_fields(ByteView in, T& value) {
+  const auto take = [&]<size_t Place> {
+    if (Place == 0 || !in.empty()) return decode_prefix(in, boost::pfr::get<Place>(value));
+    T unset{};
+    boost::pfr::get<Place>(value) = std::move(boost::pfr::get<Place>(unset));
+    return true;
+  };
+  return [&]<size_t... Places>(std::index_sequence<Places...>) {
+    return (take.template operator()<Places>() && ...);
+  }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
 }
 
 }  // namespace wire

@@ -210,8 +210,7 @@ void Lookout::run_errands(const Informant* informant) {
       AdminCommand step = *errand.command;
       step.query = number;
       if (needs_ticket(errand.command)) step.action = AdminAction::kGiveTicket;
-      Bytes command;
-      wire::encode(step, command);
+      const Bytes command = encoded_message(step);
       transport_.send(Address::of(to), OnBehalf{errand.command->key, AdminCommand::kKind, command});
     } else {
       transport_.send(Address::of(to), StatusQuery{number});

@@ -246,10 +246,9 @@ class AsioDoor final : public Door {
   }
 
   void greet(Attempt& attempt) {
-    Bytes body;
+    const Hello hello{options_.identity, boot_, Address::of(node_, attempt.lane), attempt.peer};
     Bytes frame;
-    wire::encode(Hello{options_.identity, boot_, Address::of(node_, attempt.lane), attempt.peer}, body);
-    append_frame(frame, kHelloFrame, body);
+    append_frame(frame, kHelloFrame, encode_hello(hello));
     attempt.link->take(frame);
     attempt.greeted = true;
   }

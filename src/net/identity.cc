@@ -4,17 +4,26 @@
 
 namespace moehub {
 
+Bytes encode_hello(const Hello& hello) {
+  Bytes body;
+  wire::encode(hello.identity.protocol_version, body);
+  tagged::append(hello, body);
+  return body;
+}
+
 Result<Hello> check_hello(ByteView body, const Identity& self) {
-  ByteView front = body;
   uint32_t version = 0;
-  if (wire::decode_prefix(front, version) && version != self.protocol_version)
-    return fail(fmt::format("it speaks protocol version {} and this node version {}", version,
-                            self.protocol_version));
+  const auto too_far_apart = [&] {
+    return fail(fmt::format("it speaks protocol version {} and this node version {}, which are too far apart",
+                            version, self.protocol_version));
+  };
+  if (wire::decode_prefix(body, version) && version < self.oldest_protocol_version) return too_far_apart();
 
   Hello hello;
-  if (!wire::decode(body, hello) || hello.from.node() != node_id_of(hello.identity.name))
-    return fail("its hello is malformed");
+  if (!tagged::decode(body, hello) || hello.from.node() != node_id_of(hello.identity.name))
+    return version > self.protocol_version ? too_far_apart() : fail("its hello is malformed");
   const Identity& peer = hello.identity;
+  if (self.protocol_version < peer.oldest_protocol_version) return too_far_apart();
   const auto differs = [&](const char* what, const std::string& theirs, const std::string& ours) {
     return fail(fmt::format("{:?} has {} {:?} and this node has {:?}", peer.name, what, theirs, ours));
   };

@@ -11,13 +11,14 @@ namespace moehub {
 
 // What a node says about itself when a link opens.
 struct Identity {
-  uint32_t protocol_version = kProtocolVersion;  // first, so that every version can read it
+  uint32_t protocol_version = kProtocolVersion;
   std::string name;
   uint64_t model_fingerprint = 0;
   std::optional<GroupId> group;  // none for a spare worker
   // Compared within a group, and shown when they differ.
   std::string layout;
   std::string coordinators;
+  uint32_t oldest_protocol_version = kOldestProtocolVersion;
 };
 
 // The first frame in each direction.
@@ -27,6 +28,9 @@ struct Hello {
   Address from;
   Address to;
 };
+
+// The protocol version comes first, as 32 bits, so that every release can read it.
+Bytes encode_hello(const Hello& hello);
 
 // Decodes a peer's hello and checks it against this node. The error names both sides' values.
 Result<Hello> check_hello(ByteView body, const Identity& self);

@@ -10,12 +10,14 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
-#include "base/wire.h"
+#include "protocol/encoding.h"
 
 namespace moehub {
 
-// Raise it with any change to a message.
-constexpr uint32_t kProtocolVersion = 6;
+// Each release that changes a message raises it.
+constexpr uint32_t kProtocolVersion = 7;
+// The oldest that this release serves beside. It is never above that of the release before.
+constexpr uint32_t kOldestProtocolVersion = 7;
 
 // Each message struct has a kKind. Ranges: 0x01xx steps, 0x02xx driving, 0x03xx records, 0x04xx readers,
 // 0x05xx membership, 0x06xx groups.
@@ -51,7 +53,7 @@ class Transport {
 
   template <typename Message>
   void send(Address to, const Message& message) {
-    send_in_place(to, Message::kKind, [&message](Bytes& out) { wire::encode(message, out); });
+    send_in_place(to, Message::kKind, [&message](Bytes& out) { encode_message(message, out); });
   }
 
  protected:
@@ -72,7 +74,7 @@ struct Envelope {
   // True if this is a well-formed Message. Reuses the storage in `message`, for hot paths.
   template <typename Message>
   bool read(Message& message) const {
-    return kind == Message::kKind && wire::decode(body, message);
+    return kind == Message::kKind && decode_message(body, message);
   }
 
   // Calls `handler` and returns true if this is a well-formed Message.

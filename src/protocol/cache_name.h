@@ -6,7 +6,7 @@
 
 #include <xxhash.h>
 
-#include "base/request.h"
+#include "base/request_identity.h"
 
 namespace moehub {
 
@@ -19,7 +19,7 @@ struct CacheName {
   // Only one owner's streams can share an id, so the hash need not resist an attacker.
   static CacheName of(const StreamId& stream, const Generation& generation) {
     Bytes bytes;
-    wire::encode(generation, bytes);
+    append_identity(generation, bytes);
     return {stream, XXH3_64bits(bytes.data(), bytes.size())};
   }
   auto operator<=>(const CacheName&) const = default;

@@ -30,10 +30,7 @@ constexpr bool needs_clients_key(MessageKind kind) {
 }
 
 // Each of those, and Detach, begins with the number that its answer is to have.
-inline ReaderId reader_in(ByteView body) {
-  ReaderId reader = 0;
-  return wire::decode_prefix(body, reader) ? reader : 0;
-}
+inline ReaderId reader_in(ByteView body) { return first_field_in<ReaderId>(body).value_or(0); }
 
 // Any other message breaks its link.
 constexpr bool gateway_may_send(MessageKind kind) {

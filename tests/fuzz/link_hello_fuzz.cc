@@ -8,7 +8,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       .name = "c0", .model_fingerprint = 7, .group = 0, .layout = "spans", .coordinators = "c0"};
   const auto hello = moehub::check_hello({data, size}, self);
   if (hello) {
-    MOEHUB_CHECK(hello->identity.protocol_version == self.protocol_version);
+    MOEHUB_CHECK(hello->identity.oldest_protocol_version <= self.protocol_version);
     MOEHUB_CHECK(hello->identity.model_fingerprint == self.model_fingerprint);
   } else {
     MOEHUB_CHECK(hello.error().message.find('\n') == std::string::npos);

@@ -1,9 +1,8 @@
-// Any bytes, read as any message, are refused or give a value that encodes to as many bytes and reads back.
+// Any bytes, read as any message, are refused or give a value that reads back.
 
 #include <array>
 
 #include "base/check.h"
-#include "base/wire.h"
 #include "every_message.h"
 
 namespace moehub {
@@ -11,18 +10,12 @@ namespace {
 
 template <typename Message>
 void check_message(ByteView input) {
-  ByteView rest = input;
   Message message;
-  if (!wire::decode_prefix(rest, message)) return;
-  Bytes encoded;
-  wire::encode(message, encoded);
-  MOEHUB_CHECK(encoded.size() + rest.size() == input.size());
-
+  if (!decode_message(input, message)) return;
+  const Bytes encoded = encoded_message(message);
   Message again;
-  MOEHUB_CHECK(wire::decode(encoded, again));
-  Bytes encoded_again;
-  wire::encode(again, encoded_again);
-  MOEHUB_CHECK(encoded_again == encoded);
+  MOEHUB_CHECK(decode_message(encoded, again));
+  MOEHUB_CHECK(encoded_message(again) == encoded);
 }
 
 // The first byte chooses the type.

@@ -83,7 +83,7 @@ class SimApiLane::Socket final : public HttpExchange, public std::enable_shared_
   template <typename Message>
   void pass_on(const Message& message) {
     Bytes body;
-    wire::encode(message, body);
+    encode_message(message, body);
     api_.client_.on_message({api_.lane_.self(), Message::kKind, body});
   }
 

@@ -34,7 +34,7 @@ void Clients::note_reports(const Envelope& envelope) {
       node.starts == node.starts_before_damage + 1 && std::ranges::any_of(node.witnesses, is_in_reach);
   if (health.current || was_warned) return;
   DiskReports sent;
-  MOEHUB_CHECK(wire::decode(envelope.body.subspan(sizeof(uint64_t)), sent));
+  MOEHUB_CHECK(decode_message(envelope.body.subspan(sizeof(uint64_t)), sent));
   for (const DiskReport& report : sent.reports) {
     User& user = users_.at(report.id);
     const bool vouches = report.trust == Trust::kSaves || (report.trust == Trust::kFull && user.idempotent);

@@ -37,7 +37,7 @@ void SimGateway::detach(ReaderId reader) {
 template <typename Message>
 void SimGateway::pass_on(const Message& message) {
   Bytes body;
-  wire::encode(message, body);
+  encode_message(message, body);
   deliver_({lane_.self(), Message::kKind, body});
 }
 

@@ -426,7 +426,7 @@ class Mailbox final : public Actor {
   std::vector<Message> all() {
     std::vector<Message> messages;
     for (const Bytes& body : bodies_[Message::kKind]) {
-      MOEHUB_CHECK(wire::decode(body, messages.emplace_back()));
+      MOEHUB_CHECK(decode_message(body, messages.emplace_back()));
     }
     return messages;
   }

@@ -149,9 +149,7 @@ void KeyLimits::send(const Account& account, NodeId counter, KeyUse& use) {
   use.is_first = std::ranges::count(account.reported_to, counter) == 0;
   multipath_.fan_out(use.itinerary, Address::of(counter), relays_to(counter), [&](Address hop) {
     if (!gateway_) return transport_.send(hop, use);
-    Bytes body;
-    wire::encode(use, body);
-    transport_.send(hop, OnBehalf{account.key, KeyUse::kKind, body});
+    transport_.send(hop, OnBehalf{account.key, KeyUse::kKind, encoded_message(use)});
   });
 }
 

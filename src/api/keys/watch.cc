@@ -41,10 +41,8 @@ void KeyWatch::on_message(const Envelope& envelope) {
   const NodeId from = envelope.from.node();
   if (envelope.kind == NewsForGateway::kKind) ask(from);
   // Only an answer comes over a link that this node keeps open.
-  if (bool wants_answer = true; envelope.kind == Gossip::kKind) {
-    ByteView body = envelope.body;
-    if (wire::decode_prefix(body, wants_answer) && !wants_answer) ask(from);
-  }
+  const auto wants_answer = [&] { return first_field_in<bool>(envelope.body).value_or(true); };
+  if (envelope.kind == Gossip::kKind && !wants_answer()) ask(from);
   envelope.handle<KeyFactsTold>([&](const KeyFactsTold& told) { hear(from, told); });
 }
 

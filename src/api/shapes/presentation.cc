@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/tagged.h"
 #include "base/wire.h"
-#include "streams/store/tagged.h"
 #include "text/utf8.h"
 
 namespace moehub {

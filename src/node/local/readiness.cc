@@ -39,7 +39,7 @@ Result<std::unique_ptr<Readiness>> Readiness::watch(const LocalCluster& cluster)
           if (node.role == Role::kCoordinator)
             self->unready_[Address::of(node.id())] = node.name + " is starting";
         }
-        wire::encode(StatusQuery{}, self->query_);
+        encode_message(StatusQuery{}, self->query_);
         self->network_ = std::move(network);
         self->lane_ = &self->network_->lane(kControlLane);
         self->lane_->add(*self);

@@ -8,7 +8,7 @@
 #include <spdlog/spdlog.h>
 #include <boost/algorithm/hex.hpp>
 
-#include "streams/store/tagged.h"
+#include "base/tagged.h"
 
 namespace moehub {
 

@@ -44,7 +44,7 @@ class ReplicaGroup {
   void send(MemberSet to, const Message& message) {
     if ((to & live_peers()) == 0) return;
     scratch_.resize(sizeof(uint64_t));
-    wire::encode(message, scratch_);
+    encode_message(message, scratch_);
     send_scratch(to, Message::kKind);
   }
 

@@ -6,11 +6,11 @@
 #include <cstring>
 #include <string>
 
+#include "base/tagged.h"
 #include "protocol/records.h"
 #include "streams/records/record.h"
 #include "streams/replication/group.h"
 #include "streams/store/store.h"
-#include "streams/store/tagged.h"
 
 namespace moehub {
 

@@ -789,8 +789,8 @@ TEST_F(ApiBounds, AGatewaysRequestPassesOnlyWithAKeyThatMayMakeIt) {
   const auto passes = [&]<typename Message>(const std::string& key, const Message& message) {
     Bytes inner;
     Bytes outer;
-    wire::encode(message, inner);
-    wire::encode(OnBehalf{key, Message::kKind, inner}, outer);
+    encode_message(message, inner);
+    encode_message(OnBehalf{key, Message::kKind, inner}, outer);
     control_.clear();
     gatekeeper.on_message({lane_.self(), OnBehalf::kKind, outer});
     EXPECT_FALSE(gateway_may_send(Message::kKind));

@@ -60,7 +60,7 @@ class DeskRig : public testing::Test {
 
   void deliver(const auto& message) {
     Bytes body;
-    wire::encode(message, body);
+    encode_message(message, body);
     desk_->on_message({Address::of(2), message.kKind, body});
   }
 

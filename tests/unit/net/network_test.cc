@@ -429,7 +429,7 @@ TEST_F(NetworkTest, TheGatewaysSecretMakesNobodyANode) {
 
 TEST_F(NetworkTest, RefusesAnotherVersion) {
   NetworkOptions stranger = options_for("b");
-  stranger.identity.protocol_version = 999;
+  stranger.identity.protocol_version = stranger.identity.oldest_protocol_version = 999;
   expect_refused(stranger, fmt::format("(999 .* {0}|{0} .* 999)", kProtocolVersion));
 }
 
