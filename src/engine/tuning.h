@@ -20,6 +20,9 @@ constexpr uint32_t kVeryLongContext = 8192;
 // A pass through a heavy model takes all the decoding rows that are waiting, up to this.
 constexpr uint32_t kMostHeavyRows = 256;
 
+// Of runners that share a prompt. Each sends every other a message in each layer.
+constexpr uint32_t kLargestCrew = 16;
+
 // Runners then measure their pace, and hubs share streams by it.
 inline bool is_paced(const ModelConfig& config, const Layout& layout) {
   return has_large_experts(config) && layout.kind == LayoutKind::kSpans;
@@ -33,6 +36,7 @@ struct Tuning {
         gathers(large_experts || layout.in_step),
         remote_experts(!layout.shards.empty()),
         runs_at_hubs(layout.kind == LayoutKind::kPerLayer),
+        has_crews(layout.in_step && !runs_at_hubs && layout.spans.size() == 1),
         pass_prompt_rows(prompt_rows_in_a_pass(config)),
         prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows) {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
@@ -49,6 +53,14 @@ struct Tuning {
     return heavy && !large_experts && position >= kVeryLongContext ? pass_prompt_rows / 2 : pass_prompt_rows;
   }
 
+  // Of a prompt that has `left` positions to go. In step a round takes from only one piece of a prompt, so
+  // the last two are equal: a short tail would need a round of its own.
+  uint32_t next_piece(uint32_t position, uint32_t left) const {
+    const uint32_t most = piece_rows(position);
+    if (has_crews && left < most + most / 2) return left <= most ? left : (left + 1) / 2;
+    return std::min(most - position % most, left);
+  }
+
   // Reading the weights takes most of a pass, so threads share each layer rather than the rows.
   bool heavy;
   bool large_experts;
@@ -56,6 +68,7 @@ struct Tuning {
   bool gathers;
   bool remote_experts;
   bool runs_at_hubs;
+  bool has_crews;  // see protocol/crews.h
   uint32_t pass_prompt_rows;
   // A prompt's positions that may be on their way: enough to keep every span busy.
   uint32_t prompt_window;

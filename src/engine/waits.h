@@ -52,6 +52,13 @@ constexpr Micros kLongestMoveRetry = 10 * kSecond;
 constexpr Micros kFirstDetour = 2 * kSecond;
 constexpr Micros kLongestDetour = 60 * kSecond;
 
+// An aide leaves a lead that has not asked again for this long.
+constexpr Micros kSeatLife = 5 * kSecond;
+// A slice that is given up has held up every stream, so its lead then works alone. It doubles up to the
+// second.
+constexpr Micros kFirstCrewRest = 100 * kMillisecond;
+constexpr Micros kLongestCrewRest = 60 * kSecond;
+
 // The mean time between a stream's requests for cache room. Collisions stretch it up to 9 times.
 constexpr Micros kRoomRetry = 100 * kMillisecond;
 // The oldest of those streams then has room kept for it, for as long as it keeps asking.

@@ -87,6 +87,13 @@ struct OwnerPlan {
   std::vector<NodeId> owners;     // one for each of those
 };
 
+// From a runner that has given up on a server, to the others of its span. They probe it at once, since
+// runners with few rows would otherwise hold up the round one after another.
+struct ServerIsSilent {
+  static constexpr MessageKind kKind = 0x0187;
+  Address server;
+};
+
 // Asks a hub to pass a message on, across a cut between two workers.
 struct PassOn {
   static constexpr MessageKind kKind = 0x0183;
@@ -109,7 +116,7 @@ template <typename Message>
 void send_via(Transport& transport, Address via, Address to, const Message& message) {
   if (!via) return transport.send(to, message);
   Bytes body;
-  wire::encode(message, body);
+  encode_message(message, body);
   transport.send(via, PassOn{to, Message::kKind, body});
 }
 

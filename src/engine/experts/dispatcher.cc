@@ -160,6 +160,8 @@ void Dispatcher::on_message(const Envelope& envelope) {
   envelope.handle<NextCalls>(
       [&](const NextCalls& next) { lockstep_.on_promise(from, next, context_.clock.now()); });
   envelope.handle<AskNextCalls>([&](const AskNextCalls& ask) { lockstep_.repeat_to(from, ask.span); });
+  envelope.handle<ServerIsSilent>(
+      [&](const ServerIsSilent& news) { probe(news.server, context_.clock.now()); });
   envelope.handle<OwnerPlan>([&](OwnerPlan& plan) { destinations_.on_plan(std::move(plan)); });
   envelope.handle<Roster>(
       [&](const Roster& roster) { on_roster(rosters_.add(from.node(), roster, context_.clock.now())); });
@@ -272,6 +274,19 @@ void Dispatcher::shun(Address address, Micros now) {
   deal_again_if(can_move, now);
 }
 
+void Dispatcher::probe(Address address, Micros now) {
+  const auto server = holders_.servers.find(address);
+  if (server == holders_.servers.end() || server->second.silent || server->second.asked_at != 0) return;
+  send_via(context_.transport, server->second.via, address, ExpertCall{});
+  server->second.asked_at = now;
+}
+
+void Dispatcher::tell_of_silence(Address server) {
+  const Call& call = *std::ranges::find(calls_, server, &Call::server);
+  for (const Address runner : holders_.runners(context_.layout.span_of(call.exchange->layer)))
+    context_.transport.send(runner, ServerIsSilent{server});
+}
+
 // In step, a healthy server may hold a call for long, so it is asked before it is doubted.
 Micros Dispatcher::watch_servers(Micros now) {
   if (holders_.servers.empty()) return kNever;
@@ -289,11 +304,11 @@ Micros Dispatcher::watch_servers(Micros now) {
   for (auto& [address, server] : holders_.servers) {
     if (now < due(server)) continue;
     if (in_step_ && server.asked_at == 0) {
-      send_via(context_.transport, server.via, address, ExpertCall{});
-      server.asked_at = now;
-    } else {
-      shun(address, now);
+      probe(address, now);
+      continue;
     }
+    if (in_step_) tell_of_silence(address);
+    shun(address, now);
   }
   Micros next = kNever;
   for (const auto& [address, server] : holders_.servers) next = std::min(next, due(server));

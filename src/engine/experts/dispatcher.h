@@ -22,6 +22,7 @@ class Dispatcher {
   // Sets the exchange's `calls_open`, which falls to 0 as the replies come. It must live until then.
   void dispatch(LayerExchange& exchange);
   Lockstep& lockstep() { return lockstep_; }
+  ExpertHolders& holders() { return holders_; }
   // Some call has no holder that answers.
   bool is_stalled();
   // Probes through `hub` the holders that such calls have long been waiting for.
@@ -61,6 +62,8 @@ class Dispatcher {
   void combine(Calls::iterator call, Address from, Micros now);
   Micros repeat_at(const Call& call);
   void shun(Address address, Micros now);
+  void probe(Address address, Micros now);
+  void tell_of_silence(Address server);
   Micros watch_servers(Micros now);
 
   EngineContext context_;

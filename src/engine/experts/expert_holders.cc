@@ -1,7 +1,5 @@
 #include "engine/experts/expert_holders.h"
 
-#include <set>
-
 #include "protocol/experts.h"
 
 namespace moehub {
@@ -49,9 +47,12 @@ void ExpertHolders::follow_delays(Micros now) {
 }
 
 void ExpertHolders::leave_out_laggards() {
+  lagging_.clear();
   for (PartId part = 0; part < holders_.size(); ++part) {
-    quick_holders_[part] = holders_[part];
-    std::erase_if(quick_holders_[part], [&](Address holder) { return laggards_.lags(part, holder); });
+    quick_holders_[part].clear();
+    std::ranges::partition_copy(holders_[part], std::inserter(lagging_, lagging_.end()),
+                                std::back_inserter(quick_holders_[part]),
+                                [&](Address holder) { return laggards_.lags(part, holder); });
   }
 }
 
@@ -68,6 +69,14 @@ void ExpertHolders::form_teams() {
   }
   for (PartId span = 0; span < teams.size(); ++span)
     teams_[span].assign(teams[span].begin(), teams[span].end());
+}
+
+std::vector<Address> ExpertHolders::sound_runners(PartId span, Micros now) {
+  std::vector<Address> runners = runners_[span];
+  std::erase_if(runners, [&](Address it) {
+    return lagging_.contains(it) || (servers.contains(it) && doubt(it, now) > 0);
+  });
+  return runners;
 }
 
 std::span<const Address> ExpertHolders::trusted(PartId shard, Micros now) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,8 @@ class ExpertHolders {
   // But for those that lag.
   const std::vector<Address>& of(PartId shard) const { return quick_holders_[shard]; }
   const std::vector<Address>& runners(PartId span) const { return runners_[span]; }
+  // But for those whose servers lag or are doubted.
+  std::vector<Address> sound_runners(PartId span, Micros now);
   // Those that hold any of the span's experts, ascending.
   const std::vector<Address>& team(PartId span) const { return teams_[span]; }
   bool are_all_here(PartId span) const { return are_all_here_[span]; }
@@ -60,6 +63,7 @@ class ExpertHolders {
   std::vector<std::vector<Address>> holders_;  // of shards, by part
   std::vector<std::vector<Address>> quick_holders_;
   Laggards laggards_;
+  std::set<Address> lagging_;                  // for any shard
   std::vector<std::vector<Address>> runners_;  // by span
   std::vector<std::vector<Address>> teams_;    // by span
   std::vector<bool> are_all_here_;             // by span

@@ -59,9 +59,17 @@ bool Lockstep::is_quicker_alone(PartId span, uint32_t rows) {
 
 void Lockstep::combined(const LayerExchange& pass, Micros now) {
   patience_.add_layer(now - pass.began);
-  for (Promise& promise : spans_[context_.layout.span_of(pass.layer)].promises) {
-    if (promise.pass == &pass) promise.lapses_at = now + kWaitForNextLayer * patience();
+  const PartId span = context_.layout.span_of(pass.layer);
+  for (Promise& promise : spans_[span].promises) {
+    if (promise.pass != &pass) continue;
+    promise.lapses_at = now + kWaitForNextLayer * patience();
+    // It may have just learned that its round is over, and must not hold up a crew that it waits for.
+    promise.tick = tick_of(context_.layout.spans[span], pass.layer + 1, spans_[span].front, pass.decodes);
   }
+}
+
+void Lockstep::withdraw(const LayerExchange& pass, PartId span) {
+  std::erase_if(spans_[span].promises, [&](const Promise& promise) { return promise.pass == &pass; });
 }
 
 void Lockstep::keep_place(PartId span, Micros until) {

@@ -18,6 +18,8 @@ class Lockstep {
   Tick take_tick(const LayerExchange& pass, Micros now);
   // All of its calls have been answered.
   void combined(const LayerExchange& pass, Micros now);
+  // It has no rows left, and ends before its last layer.
+  void withdraw(const LayerExchange& pass, PartId span);
   // Between two passes: servers hold the span's next round for this runner, but no longer than `until`.
   void keep_place(PartId span, Micros until);
   void note_pass_begun(PartId span, Micros now);
@@ -30,6 +32,7 @@ class Lockstep {
   // Sends what has changed.
   Micros poll(Micros now);
 
+  Micros wire_us() const { return static_cast<Micros>(wire_us_); }
   Micros patience() const { return patience_.us(); }
 
  private:

@@ -40,8 +40,7 @@ void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us
   awaited_until_ = now + std::max(wait, 2 * least_wait_);
   for (const QueuedStep& step : steps) {
     const StepBatch& batch = step.open->batch;
-    if (!batch.is_inside_prompt && step.later_rows() == 0 && batch.span == 0)
-      expected_hubs_.insert(batch.hub);
+    if (step.needs_output() && batch.span == 0) expected_hubs_.insert(batch.hub);
   }
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "model/weights.h"
-
 namespace moehub {
 namespace {
 
@@ -97,23 +95,6 @@ std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuni
   choice->on_lane |= load.threads == 0 || tuning.remote_experts;
   choice->takes_team |= tuning.remote_experts;
   return choice;
-}
-
-uint32_t prompt_rows_in_step(const ModelConfig& model, const RunnerLoad& load, uint32_t share) {
-  constexpr double kUsualRows = 88;
-  constexpr double kUsualShare = 33;
-  constexpr double kLeastRows = 8;
-  const uint32_t piece = prompt_rows_in_a_pass(model);
-  // Where few runners have many streams each, more prompts come to each too.
-  const double rows = std::max<double>(kUsualRows, load.decoding.ready_rows) * share / kUsualShare;
-  const double backlog = std::max(1.0, load.pieces.ready_rows / (2.0 * piece));
-  // Only the runner can attend, and late in a long prompt that is most of a row's work.
-  const double attention = 2.0 * model.query_heads * model.head_size * load.piece_position /
-                           model.full_attention_period / LayerWeights::bytes_for(model);
-  const uint32_t most =
-      std::clamp<double>(rows * backlog / std::max(1.0, 0.75 + attention), kLeastRows, piece);
-  // Equal slices take no more rounds.
-  return load.piece_rows <= most ? most : divide_up(load.piece_rows, divide_up(load.piece_rows, most));
 }
 
 }  // namespace moehub

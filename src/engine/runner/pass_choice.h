@@ -19,6 +19,7 @@ struct RunnerLoad {
   Backlog pieces;
   uint32_t threads = 0;                // beside the lane
   Micros row_us = 1;                   // what a decoding row has lately taken on one thread
+  std::optional<double> layer_row_us;  // about the least that a row takes in one layer, on all threads
   uint32_t leading_rows = 0;           // the decoding rows at the head of the line that will leave together
   uint32_t piece_position = 0;         // where the first piece in its line begins
   uint32_t piece_rows = 0;             // that it has left
@@ -36,9 +37,5 @@ struct PassChoice {
 
 // Nothing if the ready rows should wait, and so gather more. Large experts are left to Gathering.
 std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuning);
-
-// In step every layer waits for the runner with the most rows. So beside decoding a pass takes only this many
-// rows of prompts, given the percentage `share` that they ask for.
-uint32_t prompt_rows_in_step(const ModelConfig& model, const RunnerLoad& load, uint32_t share);
 
 }  // namespace moehub

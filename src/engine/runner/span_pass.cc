@@ -7,27 +7,38 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   layer_index_ = 0;
   stage_ = Stage::kAttend;
   began_ = advanced_at_ = now;
-  busy_us_ = attention_.busy_us = shared_expert_.busy_us = 0;
+  busy_us_ = 0;
+  has_part_ = slice != nullptr;
   is_done = false;
-  // The whole team waits for it, and only this runner for the shared expert of another pass.
-  attention_.goes_first = true;
+  // The whole team waits for these, and only this runner for the shared expert of another pass.
+  part_projection_.goes_first = attention_.goes_first = part_attention_.goes_first = true;
   batch_ = takes_team || welcomes_help ? &shared_ : &alone_;
   batch_->clear();
-  exchange_ = {batch_, steps.front().open->batch.decoding};
+  exchange_ = {batch_, decodes()};
   storages_.clear();
-  for (const QueuedStep& step : steps) storages_.push_back(step.cache->lend(step.end));
+  for (const QueuedStep& step : whole_steps()) storages_.push_back(step.cache->lend(step.end));
+}
+
+std::span<const QueuedStep> SpanPass::whole_steps() const {
+  const bool leads = slice && !steps.empty() && steps.back().cache == slice->cache();
+  return std::span(steps).first(steps.size() - leads);
 }
 
 void SpanPass::fill_batch() {
   began_ = context_.clock.now();
-  for (size_t index = 0; index < steps.size(); ++index)
+  for (size_t index = 0; index < storages_.size(); ++index)
     batch_->add_rows(storages_[index], steps[index].position, steps[index].rows(),
                      steps[index].hidden.data());
+  part_row_ = batch_->rows();
+  if (slice) slice->add_own_rows_to(*batch_);
+  rows_ = batch_->rows();
 }
 
 void SpanPass::end() {
-  for (size_t index = 0, row = 0; index < steps.size(); row += steps[index++].rows())
+  for (size_t index = 0, row = 0; index < storages_.size(); row += steps[index++].rows())
     std::copy_n(batch_->hidden(row).data(), steps[index].hidden.size(), steps[index].hidden.begin());
+  if (has_part_ && steps.size() > storages_.size())
+    std::ranges::copy_backward(batch_->hidden(batch_->rows() - 1), steps.back().hidden.end());
   weights_.reset();
 }
 
@@ -56,59 +67,126 @@ bool SpanPass::nobody_reads_next_layer() const {
 }
 
 bool SpanPass::can_advance() const {
-  if (stage_ == Stage::kDispatch) return attention_.is_done;
-  return stage_ != Stage::kCombine || (exchange_.calls_open == 0 && shared_expert_.is_done);
+  switch (stage_) {
+    case Stage::kSendPart:
+      return part_projection_.is_done;
+    case Stage::kAttendPart:
+      return slice->has_earlier_rows() || slice->is_given_up();
+    case Stage::kDispatch:
+      return attention_.is_done && part_attention_.is_done;
+    case Stage::kCombine:
+      return exchange_.calls_open == 0 && shared_expert_.is_done;
+    default:
+      return true;
+  }
 }
 
 void SpanPass::advance(Dispatcher& dispatcher) {
   // Bounds how long the lane's messages wait.
   constexpr Micros kSliceUs = 200;
   advanced_at_ = context_.clock.now();
-  if (weights_->experts.empty()) return advance_with_remote_experts(dispatcher);
+  if (weights_->experts.empty()) {
+    advance_with_remote_experts(dispatcher);
+    if (stage_ == Stage::kDispatch && can_advance()) dispatch(dispatcher);
+    return;
+  }
   do {
     is_done = run_slice();
   } while (!is_done && context_.clock.now() < advanced_at_ + kSliceUs);
 }
 
 void SpanPass::advance_with_remote_experts(Dispatcher& dispatcher) {
-  if (stage_ == Stage::kSharedExpert) {
-    stage_ = Stage::kCombine;
-    shared_expert_.run_slice();
-    return;
+  switch (stage_) {
+    case Stage::kAttend:
+      fill_batch();
+      return begin_layer();
+    case Stage::kSendPart:
+      return send_part();
+    case Stage::kAttendPart:
+      return begin_part();
+    case Stage::kDispatch:
+      return dispatch(dispatcher);
+    case Stage::kSharedExpert:
+      stage_ = Stage::kCombine;
+      return start(shared_expert_);
+    case Stage::kCombine:
+      if (++layer_index_ < weights_->layers.size() && batch_->rows() > 0) return begin_layer();
+      if (batch_->rows() > 0) batch_->finish_layer();
+      end();
+      is_done = true;
   }
-  if (stage_ == Stage::kCombine && ++layer_index_ == weights_->layers.size()) {
-    batch_->finish_layer();
-    end();
-    is_done = true;
-    return;
-  }
-  if (stage_ != Stage::kDispatch) {
-    if (layer_index_ == 0) fill_batch();
-    stage_ = Stage::kDispatch;
-    if (hands_over()) {
-      // They run in this order, so the second is under way while the lane sends the rows.
-      context_.machine.executor->start(attention_);
-      return context_.machine.executor->start(shared_expert_);
-    }
-    attention_.run_slice();
-  }
+}
+
+// Jobs run in the order of their starts.
+void SpanPass::start(LayerJob& job) {
+  if (hands_over()) return context_.machine.executor->start(job);
+  job.run_slice();
+}
+
+// The second is under way while the lane sends the rows.
+void SpanPass::start_with_shared_expert(LayerJob& job) {
+  stage_ = Stage::kDispatch;
+  start(job);
+  if (hands_over()) start(shared_expert_);
+}
+
+// A part's keys and values travel while the other rows attend.
+void SpanPass::begin_layer() {
+  if (!has_part_) return start_with_shared_expert(attention_);
+  stage_ = Stage::kSendPart;
+  start(part_projection_);
+  start(attention_);
+}
+
+void SpanPass::send_part() {
+  slice->send_on(layer_index_, batch_->cache_rows(part_row_), advanced_at_);
+  stage_ = Stage::kAttendPart;
+}
+
+// Of the last layer, most parts need only their keys and values.
+void SpanPass::begin_part() {
+  const bool needs_output = steps.size() > storages_.size() && steps.back().needs_output();
+  part_goes_on_ = !slice->is_given_up() && (needs_output || layer_index_ + 1 < weights_->layers.size());
+  slice->take_arrivals();
+  start_with_shared_expert(part_attention_);
+}
+
+void SpanPass::dispatch(Dispatcher& dispatcher) {
   exchange_.layer = weights_->layers[layer_index_].layer();
-  dispatcher.dispatch(exchange_);
+  batch_->rows() > 0 ? dispatcher.dispatch(exchange_) : dispatcher.lockstep().withdraw(exchange_, span);
+  if (has_part_) {
+    part_is_sound_ ? slice->send_back() : slice->give_up();
+    has_part_ = batch_->rows() > part_row_;
+  }
   // Returning first lets the rows leave.
   stage_ = hands_over() ? Stage::kCombine : Stage::kSharedExpert;
 }
 
+void SpanPass::project_part() {
+  if (layer_index_ > 0) batch_->finish_layer();
+  batch_->project_from(weights_->layers[layer_index_], part_row_);
+}
+
 void SpanPass::attend() {
+  if (has_part_) return batch_->attend_and_route_before(weights_->layers[layer_index_], part_row_);
   if (layer_index_ > 0) batch_->finish_layer();
   batch_->attend_and_route(weights_->layers[layer_index_]);
 }
 
-void SpanPass::add_shared_expert() { batch_->add_shared_expert(weights_->layers[layer_index_]); }
+void SpanPass::attend_part() {
+  part_is_sound_ = slice->write_arrivals();
+  if (!part_is_sound_ || !part_goes_on_) return batch_->drop_rows_from(part_row_);
+  batch_->attend_and_route_from(weights_->layers[layer_index_], part_row_);
+}
+
+void SpanPass::add_shared_expert() {
+  if (batch_->rows() > 0) batch_->add_shared_expert(weights_->layers[layer_index_]);
+}
 
 bool SpanPass::LayerJob::run_slice() {
   const Micros started = pass_.context_.clock.now();
   (pass_.*work_)();
-  busy_us += pass_.context_.clock.now() - started;
+  pass_.busy_us_ += pass_.context_.clock.now() - started;
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include "engine/context.h"
 #include "engine/experts/dispatcher.h"
 #include "engine/holdings.h"
+#include "engine/runner/shared_slice.h"
 #include "engine/runner/step_queue.h"
 
 namespace moehub {
@@ -19,6 +20,9 @@ class SpanPass final : public Job {
 
   // Filled before begin(), and emptied by the caller once done.
   std::vector<QueuedStep> steps;
+  // Its part of this slice goes last, if there is one. In a lead, the last step is the whole slice's.
+  SharedSlice* slice = nullptr;
+  PartId span = 0;
   bool on_lane = false;
   // Idle threads join in, but unlike one that takes the team it does not wait for another to end.
   bool welcomes_help = false;
@@ -33,18 +37,23 @@ class SpanPass final : public Job {
   bool can_advance() const;
   void advance(Dispatcher& dispatcher);
 
+  bool decodes() const { return !steps.empty() && steps.front().open->batch.decoding; }
+  bool has_own_pieces() const { return !steps.empty() && !steps.back().open->batch.decoding; }
+  // Once done: the slice's part has come through every layer.
+  bool has_part() const { return has_part_; }
+
   Micros began() const { return began_; }
   Micros advanced_at() const { return advanced_at_; }
   // Once done: spent computing, by the thread that ran it.
-  Micros busy_us() const { return busy_us_ + attention_.busy_us + shared_expert_.busy_us; }
+  Micros busy_us() const { return busy_us_; }
   uint32_t layers_done() const { return layer_index_; }
-  uint32_t rows() const { return batch_->rows(); }
+  uint32_t rows() const { return rows_; }
   // Once done: the new cache rows of the step that begins at `row`.
   ByteView cache_rows(size_t row) const { return batch_->cache_rows(row); }
 
  private:
   // Of a layer whose experts are remote: what is to be done next.
-  enum class Stage : uint8_t { kAttend, kDispatch, kSharedExpert, kCombine };
+  enum class Stage : uint8_t { kAttend, kSendPart, kAttendPart, kDispatch, kSharedExpert, kCombine };
 
   // Some of such a layer's arithmetic.
   class LayerJob final : public Job {
@@ -54,18 +63,27 @@ class SpanPass final : public Job {
     }
     bool run_slice() override;
 
-    Micros busy_us = 0;
-
    private:
     SpanPass& pass_;
     void (SpanPass::*work_)();
   };
 
+  // All but that of a slice.
+  std::span<const QueuedStep> whole_steps() const;
   void fill_batch();
   void end();
   bool nobody_reads_next_layer() const;
   void advance_with_remote_experts(Dispatcher& dispatcher);
+  void begin_layer();
+  void send_part();
+  void begin_part();
+  void dispatch(Dispatcher& dispatcher);
+  void start(LayerJob& job);
+  void start_with_shared_expert(LayerJob& job);
+  // The jobs.
+  void project_part();
   void attend();
+  void attend_part();
   void add_shared_expert();
   // Small experts' layers take less time than handing them over would.
   bool hands_over() const { return context_.layout.in_step && context_.machine.executor; }
@@ -79,7 +97,14 @@ class SpanPass final : public Job {
   uint32_t layer_index_ = 0;
   Stage stage_ = Stage::kAttend;
   LayerExchange exchange_;
+  uint32_t rows_ = 0;
+  size_t part_row_ = 0;  // in the batch
+  bool has_part_ = false;
+  bool part_goes_on_ = false;  // through this layer
+  bool part_is_sound_ = false;
+  LayerJob part_projection_{*this, &SpanPass::project_part};
   LayerJob attention_{*this, &SpanPass::attend};
+  LayerJob part_attention_{*this, &SpanPass::attend_part};
   LayerJob shared_expert_{*this, &SpanPass::add_shared_expert};
   Micros began_ = 0;
   Micros advanced_at_ = 0;

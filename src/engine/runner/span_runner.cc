@@ -5,6 +5,7 @@
 #include "engine/experts/pace_meter.h"
 #include "engine/runner/gathering.h"
 #include "engine/runner/pass_choice.h"
+#include "engine/runner/prompt_sharing.h"
 #include "engine/runner/span_pass.h"
 #include "engine/waits.h"
 
@@ -26,6 +27,7 @@ class SpanRunner final : public Actor {
         caches_(context, holdings, std::bind_front(&SpanRunner::add_load, this)),
         queue_(context, caches_),
         dispatcher_(context),
+        sharing_(context, caches_, queue_, dispatcher_),
         gathering_(context) {
     load_.threads = executor_ ? executor_->threads() : 0;
   }
@@ -36,6 +38,7 @@ class SpanRunner final : public Actor {
     if (envelope.kind == StepBatch::kKind) return queue_.receive(envelope, now());
     caches_.on_message(envelope);
     dispatcher_.on_message(envelope);
+    if (tuning_.has_crews) sharing_.on_message(envelope);
     envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(),
                                                 now() < pieces_move_until_, check.asked_at});
@@ -45,14 +48,16 @@ class SpanRunner final : public Actor {
 
   void on_link_down(Address peer) override {
     dispatcher_.on_link_down(peer);
+    sharing_.on_link_down(peer);
     caches_.on_link_down(peer);
   }
 
   Micros poll() override {
     const Micros now = context_.clock.now();
     finish_passes(now);
+    const Micros shared_at = tuning_.has_crews ? share_prompts(now) : kNever;
     const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : start_passes(now);
-    const Micros next = std::min({gathered_at, caches_.poll(now), dispatcher_.poll(now)});
+    const Micros next = std::min({shared_at, gathered_at, caches_.poll(now), dispatcher_.poll(now)});
     return advance_on_lane() ? 0 : next;
   }
 
@@ -62,12 +67,11 @@ class SpanRunner final : public Actor {
     queue_.drop_buffers();
     caches_.drop_buffers();
     dispatcher_.drop_buffers();
+    sharing_.drop_buffers();
   }
 
  private:
-  Backlog& backlog_of(const SpanPass& pass) {
-    return pass.steps.front().open->batch.decoding ? load_.decoding : load_.pieces;
-  }
+  Backlog& backlog_of(const SpanPass& pass) { return pass.decodes() ? load_.decoding : load_.pieces; }
 
   void note_load() {
     load_.decoding.ready_rows = queue_.ready_rows(true);
@@ -95,41 +99,52 @@ class SpanRunner final : public Actor {
   // In a single stage, steps that come just too late can catch up with the round, and streams that are back
   // need not wait for a pass that has fallen behind. But they do wait for one that is about to end.
   bool may_begin(bool decoding) const {
-    if (queue_.ready_rows(decoding) == 0) return false;
     if (passes_.empty()) return true;
     if (!context_.layout.in_step || context_.layout.spans.size() > 1 || passes_.size() >= kMostPassesInARound)
       return false;
     const auto is_in_the_way = [&](const SpanPass& pass) {
-      return pass.layers_done() + 1 == context_.config.layers ||
-             (!decoding && !pass.steps.back().open->batch.decoding);
+      return pass.layers_done() + 1 == context_.config.layers || (!decoding && pass.has_own_pieces());
     };
     return std::ranges::none_of(passes_, is_in_the_way) &&
            ((decoding && gathering_.expects_streams()) ||
             passes_.front().layers_done() + 1 < layers_to_catch_up(context_.layout.spans[0], decoding));
   }
 
+  Slicing slicing(PartId span, Micros now) {
+    note_load();
+    const bool streams_wait = load_.decoding.ready_rows + load_.decoding.passes > 0 ||
+                              gathering_.awaits_streams(now) ||
+                              dispatcher_.lockstep().others_decode(span, now);
+    return {context_.config, load_, queue_.prompt_share(), context_.layout.in_step && streams_wait,
+            dispatcher_.lockstep().wire_us()};
+  }
+
+  Micros share_prompts(Micros now) {
+    const bool holds_span = holdings_.holds(0);
+    return sharing_.poll({.is_in_a_pass = !passes_.empty(),
+                          .computes_own_pieces = std::ranges::any_of(passes_, &SpanPass::has_own_pieces),
+                          .can_begin = holds_span && may_begin(false),
+                          .is_leaving = holdings_.draining},
+                         slicing(0, now), now);
+  }
+
   // Usually one pass at a time, with prompts riding along. Returns when to look again.
   Micros start_gathered_pass(Micros now) {
-    const bool decodes = may_begin(true);
-    const bool takes_pieces = may_begin(false);
-    if (!decodes && !takes_pieces) return kNever;
+    const bool decodes = queue_.ready_rows(true) > 0 && may_begin(true);
+    const bool takes_pieces = queue_.ready_rows(false) > 0 && may_begin(false);
+    if (!decodes && !sharing_.waiting_slice() && (!takes_pieces || sharing_.awaits_aides(now))) return kNever;
     const std::deque<QueuedStep>& line = queue_.ready_steps(true);
-    if (const Micros begin_at = gathering_.begin_at(line, !passes_.empty()); now < begin_at) return begin_at;
-    const PartId span = queue_.next_span(decodes);
+    const Micros begin_at =
+        std::max(gathering_.begin_at(line, !passes_.empty()), sharing_.plan_awaited_until());
+    if (now < begin_at) return begin_at;
+    const PartId span = sharing_.waiting_slice() ? 0 : queue_.next_span(decodes);
+    if (takes_pieces) sharing_.plan(slicing(span, now), now);
     start_pass({.decoding_rows = gathering_.rows_to_take(line),
-                .piece_rows = takes_pieces ? riding_rows(span, now) : 0,
+                .piece_rows = takes_pieces && !sharing_.waiting_slice() ? slicing(span, now).rows(1) : 0,
                 .on_lane = !executor_ || tuning_.remote_experts,
                 .takes_team = tuning_.heavy || tuning_.remote_experts},
                span, now);
     return 0;
-  }
-
-  uint32_t riding_rows(PartId span, Micros now) {
-    note_load();
-    const bool streams_wait =
-        load_.decoding.ready_rows > 0 || dispatcher_.lockstep().others_decode(span, now);
-    if (!context_.layout.in_step || !streams_wait) return tuning_.pass_prompt_rows;
-    return prompt_rows_in_step(context_.config, load_, queue_.prompt_share());
   }
 
   void start_pass(const PassChoice& choice, PartId span, Micros now) {
@@ -142,7 +157,9 @@ class SpanRunner final : public Actor {
     if (!holdings_.holds(span)) {
       for (const QueuedStep& step : std::exchange(pass.steps, {})) queue_.refuse(step, now);
     }
-    if (pass.steps.empty()) return;
+    pass.span = span;
+    pass.slice = sharing_.take_slice(pass.steps);
+    if (pass.steps.empty() && !pass.slice) return;
     passes_.splice(passes_.end(), spare_passes_, spare_passes_.begin());
     ++backlog_of(pass).passes;
     backlog_of(pass).on_lane |= choice.on_lane;
@@ -182,9 +199,11 @@ class SpanRunner final : public Actor {
       if (tuning_.gathers)
         gathering_.note_finished(pass->steps, (now - pass->began()) / pass->layers_done(), now);
       if (context_.layout.in_step)
-        dispatcher_.lockstep().keep_place(pass->steps.front().cache->span(), gathering_.place_kept_until());
+        dispatcher_.lockstep().keep_place(pass->span, gathering_.place_kept_until());
+      if (pass->has_own_pieces()) pieces_move_until_ = now + waits::kCacheRenewal;
+      for (const QueuedStep& step : pass->steps) step.open->began = std::min(step.open->began, pass->began());
+      if (pass->slice) sharing_.finish_slice(pass->steps, pass->has_part(), now);
       for (size_t row = 0; const QueuedStep& step : pass->steps) {
-        step.open->began = std::min(step.open->began, pass->began());
         keep_result(step, pass->cache_rows(row), now);
         row += step.rows();
         queue_.finish(step, now);
@@ -196,7 +215,7 @@ class SpanRunner final : public Actor {
   }
 
   void note_work(const SpanPass& pass) {
-    Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span()];
+    Holdings::Part& part = holdings_.parts[pass.span];
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
     if (is_paced(context_.config, context_.layout))
@@ -204,6 +223,8 @@ class SpanRunner final : public Actor {
     --backlog_of(pass).passes;
     backlog_of(pass).on_lane &= !pass.on_lane;
     if (!pass.is_urgent) return;
+    if (const double us = 1.0 * pass.busy_us() / pass.rows() / pass.layers_done(); us > 0)
+      load_.layer_row_us = std::min(us, 1.01 * load_.layer_row_us.value_or(us));
     // Slow to rise, since a thread that lost its core says nothing about the rows.
     const Micros row_us = std::max<Micros>(1, pass.busy_us() / pass.rows());
     load_.row_us = row_us < load_.row_us ? (load_.row_us + row_us) / 2
@@ -215,7 +236,6 @@ class SpanRunner final : public Actor {
     const StepBatch& batch = step.open->batch;
     cache.note_result(step.end, step.hidden, hidden_bytes(context_.config),
                       batch.decoding ? 0 : tuning_.prompt_window + tuning_.pass_prompt_rows);
-    if (!batch.decoding) pieces_move_until_ = now + waits::kCacheRenewal;
     if (cache.is_retired()) return;
     cache.note_use({}, now);
     caches_.keep_rows(step.cache, batch, step.step(), step.position, new_rows, now);
@@ -252,6 +272,7 @@ class SpanRunner final : public Actor {
   CacheDesk caches_;
   StepQueue queue_;
   Dispatcher dispatcher_;
+  PromptSharing sharing_;
   Gathering gathering_;
   PaceMeter pace_;
   RunnerLoad load_;

@@ -185,10 +185,14 @@ void StepQueue::refuse(const QueuedStep& step, Micros now) {
 
 void StepQueue::finish(const QueuedStep& step, Micros now) {
   if (step.later_rows() > 0 && !step.open->refused[step.index]) return put_back_rest(step);
-  step.cache->end_step();
   count_finished(step.open, now);
+  end_step(step.cache, now);
+}
+
+void StepQueue::end_step(const CachePtr& cache, Micros now) {
+  cache->end_step();
   if (behind_busy_caches_.empty()) return;
-  const auto behind = behind_busy_caches_.find(step.cache.get());
+  const auto behind = behind_busy_caches_.find(cache.get());
   if (behind == behind_busy_caches_.end()) return;
   QueuedStep next = std::move(behind->second.front());
   behind->second.pop_front();

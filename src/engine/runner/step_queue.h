@@ -35,6 +35,8 @@ struct QueuedStep {
   uint32_t rows() const { return end - position; }
   // Those that are left for a later pass.
   uint32_t later_rows() const { return step().position + step().count - end; }
+  // Of the last span: a token may be drawn from its last row.
+  bool needs_output() const { return !open->batch.is_inside_prompt && later_rows() == 0; }
 };
 
 // Takes in batches, has their steps wait until they can run, and sends each batch on when it is whole. A
@@ -58,6 +60,8 @@ class StepQueue {
   // For a step that was taken, once its cache has the result.
   void finish(const QueuedStep& step, Micros now);
   void refuse(const QueuedStep& step, Micros now);
+  // For a cache that something else has kept busy.
+  void end_step(const CachePtr& cache, Micros now);
   bool has_pieces() const;
   std::vector<uint64_t> serials_of(Address hub) const;
   void drop_buffers();

@@ -136,6 +136,16 @@ class EngineCluster {
     if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
   }
 
+  // Before any stream starts.
+  void give_every_worker(PartId part) {
+    for (auto& [id, parts] : parts_of_) {
+      if (id < kFirstWorker || holdings(id).holds(part)) continue;
+      parts.insert(std::ranges::lower_bound(parts, part), part);
+      holdings(id).parts[part].weights = weights_[part];
+    }
+    publish_roster();
+  }
+
   void kill(NodeId id) {
     network.crash(id);
     nodes_.erase(id);

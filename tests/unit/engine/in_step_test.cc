@@ -118,11 +118,13 @@ size_t most_rows_until_first_tokens(EngineCluster& cluster) {
 TEST(InStep, APromptGoesInSlicesOnlyWhileOthersDecode) {
   EngineCluster cluster(in_step(1), kWorkers, 3);
   const uint32_t piece = prompt_rows_in_a_pass(cluster.config());
+  const auto third = [](uint32_t rows) { return (rows + 2) / 3; };
   cluster.start(cluster.random_generation(3 * piece, 100));
-  EXPECT_EQ(most_rows_until_first_tokens(cluster), piece);
+  EXPECT_EQ(most_rows_until_first_tokens(cluster), third(piece));
   for (int prompt = 0; prompt < 3; ++prompt) {
     cluster.start(cluster.random_generation(3 * piece, 2));
-    EXPECT_EQ(most_rows_until_first_tokens(cluster), piece / 2);
+    // One runner also has the decoding row.
+    EXPECT_NEAR(most_rows_until_first_tokens(cluster), third(piece / 2), 1);
   }
   cluster.expect_reference_answers();
 }
@@ -162,7 +164,7 @@ TEST(InStep, WideRowsGoInSeveralCalls) {
   model.experts = model.experts_per_token = kWorkers;
   model.hidden = 8192;
   model.vocabulary = 64;
-  EngineCluster cluster(in_step(1, model), kWorkers, 2, 1, model);
+  EngineCluster cluster(in_step(1, model), kWorkers, 1, 1, model);
   size_t largest = 0;
   cluster.network.on_send = [&](Address, const Envelope& envelope) {
     if (envelope.kind == ExpertReply::kKind) largest = std::max(largest, envelope.body.size());

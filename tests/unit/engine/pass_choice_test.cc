@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/runner/slicing.h"
 #include "model/presets.h"
 #include "plan/planner.h"
 
@@ -19,8 +20,9 @@ TEST(PassChoice, AFreedPlaceIsKeptForTheStreamsThatAreComingBack) {
 
 TEST(PassChoice, SlicesAreEqualAndFollowTheShareTheBacklogAndTheContext) {
   const auto rows = [model = *find_preset("full")](uint32_t waiting, uint32_t position, uint32_t share = 33) {
-    return prompt_rows_in_step(
-        model, {.decoding = {27}, .pieces = {waiting}, .piece_position = position, .piece_rows = 240}, share);
+    const RunnerLoad load{
+        .decoding = {27}, .pieces = {waiting}, .piece_position = position, .piece_rows = 240};
+    return Slicing{model, load, share}.rows(1);
   };
   EXPECT_EQ(rows(240, 0), 80);
   EXPECT_EQ(rows(240, 0, 16), 40);

@@ -1,0 +1,59 @@
+#include "engine/runner/slicing.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/weights.h"
+#include "protocol/scheduling.h"
+
+namespace moehub {
+namespace {
+
+// At a short context. Fewer would delay the first token too much, even if one runner has to take them all.
+constexpr double kRowsAlone = 88;
+// What one runner can add to a round while the others' shared experts hide its lateness.
+constexpr double kRowsOfAPart = 24;
+// All streams also wait for these rows' experts, so a crew takes no more.
+constexpr double kRowsOfACrew = 144;
+constexpr double kLeastRows = 8;
+
+constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
+
+// Over an early row's. Late in a long prompt, attention is most of it.
+double row_cost(const Slicing& it) {
+  const ModelConfig& model = it.model;
+  return std::max(1.0, 0.75 + 2.0 * model.query_heads * model.head_size * it.load.piece_position /
+                                  model.full_attention_period / LayerWeights::bytes_for(model));
+}
+
+// Equal slices take no more rounds.
+uint32_t slice_of(const Slicing& it, double usual_rows, double least_rows) {
+  const uint32_t piece = prompt_rows_in_a_pass(it.model);
+  if (!it.streams_wait) return piece;
+  const double backlog = std::max(1.0, it.load.pieces.ready_rows / (2.0 * piece));
+  const uint32_t most =
+      std::min<double>(std::max(usual_rows * it.share / kUsualPromptShare * backlog, least_rows), piece);
+  const uint32_t left = it.load.piece_rows;
+  return left <= most ? most : divide_up(left, divide_up(left, most));
+}
+
+}  // namespace
+
+uint32_t Slicing::runners_wanted() const {
+  const uint32_t most = std::min(slice_of(*this, kRowsOfACrew, kLeastRows), load.piece_rows);
+  const uint32_t parts = std::ceil(most / std::max(kRowsOfAPart / row_cost(*this), kLeastRows / 2));
+  const uint32_t runners = std::clamp(parts, 1U, kLargestCrew);
+  if (!load.layer_row_us) return runners;
+  // Each layer may have to wait for the keys and values.
+  const double saved_us = most * (1 - 1.0 / runners) * row_cost(*this) * *load.layer_row_us;
+  return saved_us > round_trip_us / 2.0 ? runners : 1;
+}
+
+uint32_t Slicing::rows(uint32_t runners) const {
+  // Where few runners have many streams each, more prompts come to each too.
+  const double alone = std::max<double>(kRowsAlone, load.decoding.ready_rows) / row_cost(*this);
+  const double together = std::min(runners * kRowsOfAPart / row_cost(*this), kRowsOfACrew);
+  return slice_of(*this, std::max(alone, together), std::max(kLeastRows, runners * kLeastRows / 2));
+}
+
+}  // namespace moehub

@@ -1,0 +1,156 @@
+// Runners that share a prompt, on a simulated network.
+
+#include "protocol/crews.h"
+
+#include "engine_cluster.h"
+#include "plan/planner.h"
+#include "protocol/experts.h"
+
+namespace moehub {
+namespace {
+
+constexpr uint32_t kWorkers = 6;
+
+ModelConfig small_model(uint32_t layers = 8) {
+  ModelConfig model = *find_preset("tiny");
+  model.layers = layers;
+  model.kv_heads = 2;
+  model.full_attention_period = 2;
+  model.vocabulary = 64;
+  return model;
+}
+
+// Every worker is a runner, and each has streams that are decoding.
+class CrewCluster : public EngineCluster {
+ public:
+  explicit CrewCluster(uint64_t seed = 1, uint32_t answer = 30, const ModelConfig& model = small_model(),
+                       Micros delay = 150)
+      : EngineCluster(one_stage(model), kWorkers, 2, seed, model) {
+    give_every_worker(0);
+    network.set_delay({delay, 100});
+    network.on_send = [this](Address to, const Envelope& envelope) {
+      envelope.handle<SlicePlan>([&](const SlicePlan& plan) { plans[plan.slice] = plan; });
+      given_up += envelope.kind == SliceGivenUp::kKind;
+      on_send(to, envelope);
+    };
+    start_many(2 * kWorkers, 2, answer);
+    EXPECT_TRUE(run_to_token(2));
+  }
+
+  bool run_to_plan(size_t count) {
+    return network.run_until([&] { return plans.size() >= count; }, 60 * kSecond);
+  }
+  uint32_t shared_rows() const {
+    uint32_t rows = 0;
+    for (const auto& [id, plan] : plans) {
+      for (const SlicePart& part : plan.parts) rows += part.rows;
+    }
+    return rows;
+  }
+
+  std::map<uint64_t, SlicePlan> plans;
+  uint32_t given_up = 0;
+  std::function<void(Address, const Envelope&)> on_send = [](Address, const Envelope&) {};
+
+ private:
+  static Layout one_stage(const ModelConfig& model) {
+    Layout layout = make_layout({LayoutKind::kMixed, 1, 3}, model);
+    layout.in_step = true;
+    return layout;
+  }
+};
+
+TEST(Crews, APromptIsSpreadOverTheRunnersAndLeavesNoLeaseBehind) {
+  CrewCluster cluster;
+  cluster.start(cluster.random_generation(500, 3));
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.shared_rows(), 500);
+  EXPECT_EQ(cluster.given_up, 0);
+  for (const auto& [id, plan] : cluster.plans) {
+    for (const SlicePart& part : plan.parts) EXPECT_LE(part.rows, 24);
+  }
+  for (NodeId worker = 0; worker < kWorkers; ++worker)
+    EXPECT_EQ(cluster.holdings(EngineCluster::kFirstWorker + worker).cache_leased_bytes, 0);
+}
+
+TEST(Crews, MirrorsInTheCrewAreSentNothingTwiceAndCanTakeOver) {
+  CrewCluster cluster;
+  const StreamId id = cluster.start(cluster.random_generation(500, 8));
+  cluster.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<MirrorRows>([&](const MirrorRows& rows) {
+      for (const MirrorEntry& entry : rows.entries)
+        EXPECT_TRUE(entry.name.stream != id || entry.block.from >= 500);
+    });
+  };
+  ASSERT_TRUE(cluster.run_to_token(3));
+  cluster.network.on_send = nullptr;
+  cluster.kill(cluster.plans.begin()->second.parts.back().runner.node());
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.control().report.replays, 0);
+}
+
+TEST(Crews, AidesThatLackAPrefixAreSentIt) {
+  CrewCluster cluster(1, 60);
+  Generation generation = cluster.random_generation(900, 2);
+  Generation prefix = generation;
+  prefix.prompt.resize(300);
+  for (NodeId worker = 2; worker < kWorkers; ++worker)
+    cluster.holdings(EngineCluster::kFirstWorker + worker).cache_capacity_bytes = 0;
+  cluster.start(prefix);
+  ASSERT_TRUE(cluster.run_to_token(2));
+  for (NodeId worker = 2; worker < kWorkers; ++worker)
+    cluster.holdings(EngineCluster::kFirstWorker + worker).cache_capacity_bytes = 1 << 30;
+  cluster.plans.clear();
+  cluster.start(generation);
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.shared_rows(), 900 - 256);
+  EXPECT_TRUE(
+      std::ranges::any_of(cluster.plans, [](auto& it) { return it.second.parts.size() == kWorkers; }));
+}
+
+TEST(Crews, ASecondPromptTakesAidesFromTheFirst) {
+  CrewCluster cluster(1, 60);
+  cluster.start(cluster.random_generation(2000, 1));
+  ASSERT_TRUE(cluster.run_to_plan(1));
+  ASSERT_EQ(cluster.plans.begin()->second.parts.size(), kWorkers);
+  const StreamId second = cluster.start(cluster.random_generation(800, 1));
+  cluster.expect_reference_answers();
+  EXPECT_TRUE(std::ranges::any_of(cluster.plans, [&](auto& it) {
+    return it.second.name.stream == second && it.second.parts.size() == 3;
+  }));
+}
+
+TEST(Crews, ALeadWhoseAidesCannotReachEachOtherTriesEverLessOften) {
+  CrewCluster cluster(1, 60);
+  cluster.start(cluster.random_generation(2000, 1));
+  ASSERT_TRUE(cluster.run_to_plan(1));
+  const std::vector<SlicePart> parts = cluster.plans.begin()->second.parts;
+  cluster.network.cut_one_way(parts[0].runner.node(), parts[1].runner.node());
+  cluster.expect_reference_answers();
+  EXPECT_GT(cluster.given_up, 0);
+  EXPECT_LT(cluster.plans.size(), 8);
+}
+
+TEST(Crews, NoPauseExceedsThreeRoundsWhicheverOfACrewStopsAndWhen) {
+  constexpr int kMoments = 12;
+  for (int trial = 0; trial < 2 * kMoments; ++trial) {
+    CrewCluster cluster(trial, 14, small_model(48), 3 * kMillisecond);
+    ASSERT_TRUE(cluster.run_to_token(4));
+    const Micros began = cluster.network.now();
+    ASSERT_TRUE(cluster.run_to_token(5));
+    const Micros round = cluster.network.now() - began;
+    cluster.start(cluster.random_generation(250, 2));
+    ASSERT_TRUE(cluster.run_to_plan(1));
+    const std::vector<SlicePart> parts = cluster.plans.begin()->second.parts;
+    cluster.network.run_for(round * (trial / 2) / (kMoments - 1));
+    const NodeId victim = parts[trial / 2 % parts.size()].runner.node();
+    trial % 2 == 0 ? cluster.network.pause(victim) : cluster.kill(victim);
+    ASSERT_TRUE(cluster.run_to_token(10));
+    if (trial % 2 == 0) cluster.network.resume(victim);
+    cluster.expect_reference_answers();
+    EXPECT_LT(cluster.control().longest_pause, 3 * round) << trial;
+  }
+}
+
+}  // namespace
+}  // namespace moehub
