@@ -5,19 +5,16 @@
 
 #include <algorithm>
 
-#include "plan/cost_model.h"
-
 #include "coordinator/erasure_questions.h"
 #include "coordinator/kept_streams.h"
 #include "coordinator/loss_commands.h"
+#include "plan/cost_model.h"
 #include "protocol/groups.h"
 
 namespace moehub {
 namespace {
 
 constexpr Micros kAssessmentInterval = 100 * kMillisecond;
-// At the workers' best speed. Decoding and small batches take several times that.
-constexpr int kBacklogsInADeadline = 8;
 
 StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& model, NodeId self,
                              uint64_t model_fingerprint, uint64_t takeover) {
@@ -25,10 +22,9 @@ StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& mod
       .settings = config.settings, .model_fingerprint = model_fingerprint, .takeover = takeover};
   const GroupId group = config.find(self)->group;
   for (const NodeConfig* member : config.coordinators(group)) options.members.push_back(member->id());
-  options.limits = model;
-  options.max_prompt_positions =
-      positions_within(config.settings.deadline / kBacklogsInADeadline, config, model, group) /
-      options.members.size();
+  options.models = {{model_fingerprint, model}};
+  options.positions_per_second = std::max<uint64_t>(1, positions_within(kSecond, config, model, group));
+  options.max_prompt_positions = prompt_backlog_limit(config, model, group);
   return options;
 }
 
@@ -42,12 +38,15 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
       membership_(membership),
       api_lanes_(config.settings.api_lanes),
       streams_(stream_options(config, model, transport.self().node(), model_fingerprint, takeover), clock,
-               transport, store, seed) {}
+               transport, store, seed) {
+  membership.keep_links_to(std::bind_front(&StreamService::has_session_with, &streams_));
+  streams_.set_workers(membership.groups(), coverage_);
+}
 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);
   answer_about_erasures(envelope, streams_.options().members, streams_.replica(), transport_);
-  vouch_for_kept_streams(envelope, streams_.replica(), transport_);
+  vouch_for_kept_streams(envelope, streams_.replica(), streams_.hosts().groups(), transport_);
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
     if (const auto reply = answer_about_loss(command, streams_.options().members, streams_.replica()))
       transport_.send(envelope.from, *reply);
@@ -58,7 +57,7 @@ void Coordinator::on_link_down(Address peer) { streams_.on_link_down(peer); }
 
 Micros Coordinator::poll() {
   if (clock_.now() >= next_assessment_ || covered_ != membership_.missing_coverage().empty() ||
-      draining_ != membership_.draining()) {
+      coverage_ != membership_.coverage() || draining_ != membership_.draining()) {
     assess();
   }
   return std::min(streams_.poll(), next_assessment_);
@@ -82,8 +81,12 @@ void Coordinator::assess() {
   covered_ = membership_.missing_coverage().empty();
   draining_ = membership_.draining();
   const ReplicaHealth records = streams_.replica().health();
-  const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_,
-                                               membership_.peers_seem_to_serve(), membership_.lag());
+  coverage_ = membership_.coverage();
+  streams_.set_workers(membership_.groups(), coverage_);
+  const bool has_workers = covered_ || streams_.others_compute();
+  const Condition condition =
+      assess_condition(records, has_workers ? "" : membership_.missing_coverage(), draining_,
+                       membership_.peers_seem_to_serve() || !covered_, membership_.lag());
   streams_.set_condition(condition);
   correct_api_lanes_clocks(records.clock_far_off);
 
@@ -95,7 +98,7 @@ void Coordinator::assess() {
   state.disk_damaged = !records.damage.empty();
   state.damaged_wall = records.damaged_wall;
   membership_.set_state(state);
-  membership_.set_queued_requests(streams_.queued_requests());
+  membership_.set_scheduling(streams_.scheduling());
 
   if (condition.health == announced_) return;
   announced_ = condition.health;

@@ -24,6 +24,9 @@ class Coordinator final : public Actor {
   void on_link_down(Address peer) override;
   Micros poll() override;
 
+  // Those that some group has workers for. At first that is only its own.
+  void set_models(ServedModels models) { streams_.set_models(std::move(models)); }
+
   const StreamService& streams() const { return streams_; }
   Replica& replica() { return streams_.replica(); }
 
@@ -40,6 +43,7 @@ class Coordinator final : public Actor {
   StreamService streams_;
   Micros next_assessment_ = 0;
   bool covered_ = false;
+  Coverage coverage_ = Coverage::kLacking;
   bool draining_ = false;
   bool clock_corrected_ = false;
   Health announced_;

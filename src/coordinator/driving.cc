@@ -23,9 +23,6 @@ constexpr uint32_t kMostDoublings = 5;
 // Well over the time that two such coordinators take to swap a stream and swap it back.
 constexpr Micros kLossMemory = 30 * kSecond;
 constexpr Micros kReviewWhileUnfit = 100 * kMillisecond;
-// An outranked hub runs on for this long. Stopping at once could free the caches before the new driver's
-// first step has claimed them.
-constexpr Micros kHandoverTime = kSecond;
 constexpr Micros kFitnessLifetime = kSecond;
 constexpr uint32_t kTokensPerSavedNotice = kRunAhead / 8;
 
@@ -47,19 +44,19 @@ Result<> check_record(const RecordView& record, const TokenLimits& limits) {
 }  // namespace
 
 Driving::Driving(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-                 Transport& transport, Replica& replica, Admissions& admissions)
+                 Transport& transport, Replica& replica, Admissions& admissions, Hosts& hosts)
     : options_(options),
       condition_(condition),
       clock_(clock),
       transport_(transport),
       replica_(replica),
       admissions_(admissions),
-      self_(transport.self().node()),
-      untold_(kLaneLimit) {}
+      hosts_(hosts),
+      self_(transport.self().node()) {}
 
 Micros Driving::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
-  if (!record || record->request.model_fingerprint != options_.model_fingerprint) return kNever;
+  if (!record || !options_.models.contains(record->request.model_fingerprint)) return kNever;
   if (record->ending_put_off) {
     MOEHUB_PROBE("driving.stopped_before_the_ending");
     stop(stream);
@@ -72,9 +69,9 @@ Micros Driving::review(Stream& stream) {
   if (stream.drive.number != 0) return review_as_driver(stream, background);
 
   if (clock_.now() >= stream.lost_at + kHandoverTime) stop_hub(stream);
-  hold_slot(stream, false);
+  stream.slot.hold(admissions_, false);
   if (stream.reading > 0 || (background && !condition_.draining)) return review_as_follower(stream, *record);
-  return stream.drive.hub_running ? stream.lost_at + kHandoverTime : kNever;
+  return stream.drive.is_computing ? stream.lost_at + kHandoverTime : kNever;
 }
 
 Micros Driving::review_as_driver(Stream& stream, bool background) {
@@ -139,38 +136,59 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
 }
 
 Micros Driving::take_over(Stream& stream, const RecordView& found) {
-  if (const Result<> valid = check_record(found, options_.limits); !valid) {
+  const TokenLimits& limits = options_.models.at(found.request.model_fingerprint);
+  if (const Result<> valid = check_record(found, limits); !valid) {
     MOEHUB_PROBE("driving.invalid_request");
     if (!std::exchange(stream.cancelled_here, true))
       spdlog::error("ending stream {}: {}", stream.id.to_string(), valid.error().message);
-    const bool was_miscomputed = check_generation(found.request.generation, options_.limits).has_value();
+    const bool was_miscomputed = check_generation(found.request.generation, limits).has_value();
     replica_.end(stream.id, was_miscomputed ? Finish::kDiverged : Finish::kCancelled);
     return clock_.now() + kReviewInterval;
   }
   const bool never_claimed = stream.following.number == 0 && stream.losses == 0;
-  const uint64_t number = replica_.claim(stream.id, stream.lost_to);
-  const std::optional<RecordView> record = replica_.view(stream.id);
-  if (number != 0 && record) {
-    MOEHUB_CHECK(number >> 56 == 0);
-    const auto saved = static_cast<uint32_t>(record->saved.size());
-    stream.drive = {.number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved};
+  if (const uint64_t number = replica_.claim(stream.id, stream.lost_to); number != 0) {
+    stream.drive = {.number = number, .is_computing = true, .is_fresh = stream.creating && never_claimed};
     stream.following = {};
-    stream.has_reserved_room = false;
-    hold_slot(stream, true);
-    transport_.send(hub_of(stream), StartStream{.id = stream.id,
-                                                .driver = number,
-                                                .owner = record->request.owner,
-                                                .generation = record->request.generation,
-                                                .tokens = {record->saved.begin(), record->saved.end()},
-                                                .fresh = stream.creating && never_claimed && saved == 0,
-                                                .has_reader = stream.reading > 0 || stream.creating,
-                                                .cache_salt = record->request.cache_salt,
-                                                .cached_tokens = record->request.cached_tokens,
-                                                .precedence = record->request.precedence,
-                                                .team = record->request.team,
-                                                .created_wall = record->request.created_wall});
+    start(stream);
   }
   return clock_.now() + kReviewInterval;
+}
+
+void Driving::start(Stream& stream) {
+  Drive& drive = stream.drive;
+  if (drive.number == 0 || !drive.is_computing) return;
+  if (drive.number == drive.started_as) drive.number = replica_.claim(stream.id, stream.lost_to);
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  if (drive.number == 0 || !record) return;
+  MOEHUB_CHECK(drive.number >> 56 == 0);
+  const Request& request = record->request;
+  const bool is_placed = hosts_.place(Hosts::Purpose::kTokens, stream.id, request, record->saved);
+  stream.slot.hold(admissions_, !hosts_.is_away(stream.id));
+  if (!is_placed) return;
+  drive.started_as = drive.number;
+  drive.started_at = clock_.now();
+  drive.next_index = drive.saved_as_told = record->saved.size();
+  stream.has_reserved_room = false;
+  hosts_.start({.id = stream.id,
+                .driver = drive.number,
+                .owner = request.owner,
+                .generation = request.generation,
+                .tokens = {record->saved.begin(), record->saved.end()},
+                .fresh = std::exchange(drive.is_fresh, false) && record->saved.empty(),
+                .has_reader = stream.reading > 0 || stream.creating,
+                .cache_salt = request.cache_salt,
+                .cached_tokens = request.cached_tokens,
+                .precedence = request.precedence,
+                .team = request.team,
+                .created_wall = request.created_wall,
+                .model_fingerprint = request.model_fingerprint});
+}
+
+void Driving::on_lack_of_room(const Stream& stream) {
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  if (!record || stream.drive.number == 0 || !stream.drive.is_computing) return;
+  hosts_.move_for_room(stream.id, record->request, stream.saved,
+                       std::max(stream.progress_at, stream.drive.started_at));
 }
 
 void Driving::lose(Stream& stream, uint64_t number) {
@@ -182,34 +200,25 @@ void Driving::lose(Stream& stream, uint64_t number) {
 }
 
 void Driving::stop(Stream& stream) {
-  if (std::exchange(stream.has_reserved_room, false)) transport_.send(hub_of(stream), GiveUpRoom{stream.id});
+  if (std::exchange(stream.has_reserved_room, false)) hosts_.give_up_room(stream.id);
   stop_hub(stream);
-  hold_slot(stream, false);
+  stream.slot.hold(admissions_, false);
   stream.drive.number = 0;
 }
 
 void Driving::stop_hub(Stream& stream) {
-  if (std::exchange(stream.drive.hub_running, false)) transport_.send(hub_of(stream), StopStream{stream.id});
-}
-
-void Driving::hold_slot(Stream& stream, bool held) {
-  if (std::exchange(stream.holds_slot, held) == held) return;
-  Admission& admission = admissions_.of(stream.precedence);
-  if (held) {
-    admission.add_running(stream.owner);
-    admission.add_prompt(stream.prompt_positions);
-  } else {
-    admission.remove_running(stream.owner);
-    admission.remove_prompt(stream.prompt_positions);
-  }
+  if (std::exchange(stream.drive.is_computing, false)) hosts_.stop(stream.id);
 }
 
 void Driving::on_token(Stream& stream, const TokenMade& made) {
   Drive& drive = stream.drive;
-  // Any other index comes from a start that has been replaced.
-  if (!drive.hub_running || made.index != drive.next_index) return;
+  // A start that has been replaced may even be that of another stream with the same key.
+  if (!drive.is_computing || made.driver != drive.started_as || made.index != drive.next_index) return;
   ++drive.next_index;
-  if (made.finish != Finish::kNone) drive.hub_running = false;
+  if (made.finish != Finish::kNone) {
+    drive.is_computing = false;
+    hosts_.note_finished(stream.id);
+  }
   if (drive.timed_at == kNever && made.index >= stream.saved) {
     drive.timed_index = made.index;
     drive.timed_at = clock_.now();
@@ -218,16 +227,15 @@ void Driving::on_token(Stream& stream, const TokenMade& made) {
 }
 
 void Driving::on_saved(Stream& stream) {
-  if (stream.holds_slot) admissions_.of(stream.precedence).remove_prompt(stream.prompt_positions);
-  stream.prompt_positions = 0;
+  stream.slot.end_prompt(admissions_);
   Drive& drive = stream.drive;
   if (drive.timed_at != kNever && stream.saved > drive.timed_index) {
     ++totals_.timed_saves;
     totals_.save_us += clock_.now() - std::exchange(drive.timed_at, kNever);
   }
-  if (drive.hub_running && stream.saved >= drive.saved_as_told + kTokensPerSavedNotice) {
+  if (drive.is_computing && stream.saved >= drive.saved_as_told + kTokensPerSavedNotice) {
     drive.saved_as_told = stream.saved;
-    untold_[hub_of(stream).lane()].streams.push_back({stream.id, stream.saved});
+    hosts_.note_saved(stream.id, stream.saved);
   }
 }
 
@@ -254,14 +262,6 @@ void Driving::on_ended(const Stream& stream, const RecordView& record) {
     finished.prompt_took = std::min(finished.took, age_at(stream.first_token_wall.value_or(kNever)));
   finished.longest_gap = stream.longest_gap;
   transport_.send(Address::of(self_, kFirstApiLane), finished);
-}
-
-void Driving::tell_hubs() {
-  for (size_t lane = 0; lane < untold_.size(); ++lane) {
-    if (untold_[lane].streams.empty()) continue;
-    transport_.send(Address::of(self_, lane), untold_[lane]);
-    untold_[lane].streams.clear();
-  }
 }
 
 void Driving::on_superseded(Stream& stream, uint64_t number) {
@@ -310,10 +310,6 @@ NodeId Driving::fit_peer(const StreamId& id) const {
     if (peer != fit_until_.end() && clock_.now() < peer->second) return peer->first;
   }
   return 0;
-}
-
-Address Driving::hub_of(const Stream& stream) const {
-  return Address::of(self_, hub_lane_of(stream.id, options_.settings.hub_lanes));
 }
 
 }  // namespace moehub

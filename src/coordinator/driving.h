@@ -1,10 +1,10 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "coordinator/awake_clock.h"
 #include "coordinator/condition.h"
+#include "coordinator/hosts.h"
 #include "coordinator/stream.h"
 #include "protocol/driving.h"
 #include "protocol/handover.h"
@@ -14,23 +14,23 @@
 namespace moehub {
 
 // Decides for each opened, unfinished stream whether this coordinator drives it, follows another driver or
-// leaves it parked, and carries tokens from the hub lanes to the record.
+// leaves it parked, and carries tokens from its host to the record.
 class Driving {
  public:
   Driving(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-          Transport& transport, Replica& replica, Admissions& admissions);
+          Transport& transport, Replica& replica, Admissions& admissions, Hosts& hosts);
 
   // Call after any change to the stream but a new token. Returns when to call again, or kNever if nothing
   // here needs the stream any more.
   Micros review(Stream& stream);
   void stop(Stream& stream);
-  void hold_slot(Stream& stream, bool held);
+  // Gives the stream to its host, if it is driven here. Call it again when Hosts names the stream as due.
+  void start(Stream& stream);
+  void on_lack_of_room(const Stream& stream);
 
   void on_token(Stream& stream, const TokenMade& made);
   // After stream.saved has grown.
   void on_saved(Stream& stream);
-  // Sends each hub lane one message for all the on_saved() since the last call.
-  void tell_hubs();
   void on_ended(const Stream& stream, const RecordView& record);
   // Follow these with review().
   void on_superseded(Stream& stream, uint64_t number);
@@ -54,7 +54,6 @@ class Driving {
   Micros take_over(Stream& stream, const RecordView& found);
   void lose(Stream& stream, uint64_t number);
   void stop_hub(Stream& stream);
-  Address hub_of(const Stream& stream) const;
 
   const StreamOptions& options_;
   const Condition& condition_;
@@ -62,9 +61,9 @@ class Driving {
   Transport& transport_;
   Replica& replica_;
   Admissions& admissions_;
+  Hosts& hosts_;
   const NodeId self_;
   std::map<NodeId, Micros> fit_until_;
-  std::vector<TokensSaved> untold_;  // by hub lane
   bool drain_over_ = false;
   CoordinatorState totals_;
 };

@@ -21,6 +21,7 @@ constexpr Micros kShortestWait = kSecond;
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
+constexpr const char* kNoHost = "no workers that this coordinator knows of are computing this model";
 
 const char* message_of(Admission::Limit limit, const Precedence& precedence) {
   if (precedence.flex)
@@ -41,24 +42,25 @@ Reader::Unsaved& unsaved_of(Reader& reader) {
   return *reader.unsaved;
 }
 
-uint32_t prompt_length_of(Reader& reader) {
-  return unsaved_of(reader).submit.request.generation.prompt.size();
-}
+const Request& request_of(Reader& reader) { return unsaved_of(reader).submit.request; }
+
+uint32_t prompt_length_of(Reader& reader) { return request_of(reader).generation.prompt.size(); }
 
 }  // namespace
 
 Intake::Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-               Transport& transport, Replica& replica, Admissions& admissions, Driving& driving,
+               Replica& replica, Admissions& admissions, Hosts& hosts, Guests& guests,
                WatchedStreams& streams, StreamReaders& readers)
     : options_(options),
       condition_(condition),
       clock_(clock),
       replica_(replica),
       admissions_(admissions),
-      driving_(driving),
+      hosts_(hosts),
+      guests_(guests),
       streams_(streams),
       readers_(readers),
-      room_(options, transport, admissions) {}
+      room_(options, hosts, admissions) {}
 
 void Intake::on_submit(Address from, Submit& submit) {
   Reader& reader = readers_.add({.key = {from, submit.reader},
@@ -67,7 +69,9 @@ void Intake::on_submit(Address from, Submit& submit) {
                                  .purpose = Purpose::kSubmit,
                                  .up_to_date = submit.up_to_date && submit.idempotent,
                                  .precedence = submit.request.precedence});
-  if (const Result<> valid = check_new_request(submit.request, options_.limits); !valid) {
+  const auto model = options_.models.find(submit.request.model_fingerprint);
+  if (model == options_.models.end()) return readers_.refuse(reader, Refusal::kUnavailable, kNoHost);
+  if (const Result<> valid = check_new_request(submit.request, model->second); !valid) {
     MOEHUB_PROBE("admission.invalid_request");
     return readers_.refuse(reader, Refusal::kUnavailable,
                            "the request is not valid: " + valid.error().message);
@@ -128,6 +132,21 @@ void Intake::on_room_found(const RoomFound& found) {
   }
 }
 
+void Intake::on_declined(const StreamId& id) {
+  for (const ReaderKey& key : room_.readers_of(id)) {
+    Reader* reader = finding_room(key);
+    if (reader != nullptr && !look_for_twin(*reader)) turn_away(*reader);
+    stop_finding_room(key);
+  }
+}
+
+void Intake::find_room_again(const StreamId& id) {
+  for (const ReaderKey& key : room_.readers_of(id)) {
+    if (const Reader* reader = finding_room(key)) room_.ask(*reader);
+  }
+  note_room();
+}
+
 void Intake::try_again(Reader& reader) {
   if (std::optional<Reader::Unsaved>& unsaved = reader.unsaved) {
     unsaved->twin = std::max(unsaved->twin, Twin::kLookedFor);
@@ -142,13 +161,30 @@ void Intake::try_again(Reader& reader) {
 void Intake::tick() {
   join_twins();
   admit_waiting();
+  if (condition_.health.serving) send_queued_away();
   for (const ReaderKey& key : waiting_since(clock_.now() - longest_wait())) turn_away(readers_.at(key));
   review_room_requests();
 }
 
+void Intake::send_queued_away() {
+  if (hosts_.groups().groups.size() == 1) return;
+  for (const ReaderKey& key : waiting_since(clock_.now())) {
+    Reader& reader = readers_.at(key);
+    const Request& request = request_of(reader);
+    if (hosts_.must_go_away(reader.stream, request.model_fingerprint) ||
+        (hosts_.host_of(reader.stream) == 0 &&
+         hosts_.move_for_room(reader.stream, request, 0, unsaved_of(reader).first_queued_at))) {
+      admissions_.of(reader.precedence).withdraw(reader.owner, key);
+      find_room(reader);
+    }
+  }
+}
+
+// Guests are timed by their keepers.
 std::vector<ReaderKey> Intake::waiting_since(Micros time) const {
   std::vector<ReaderKey> keys = admissions_.people.waiting_since(time);
   std::ranges::copy(admissions_.flex.waiting_since(time), std::back_inserter(keys));
+  std::erase_if(keys, [this](ReaderKey key) { return guests_.has_queued(key); });
   return keys;
 }
 
@@ -167,10 +203,11 @@ void Intake::review_room_requests() {
   for (const ReaderKey& key : room_.readers()) {
     Reader* reader = finding_room(key);
     const Micros waited = reader == nullptr ? 0 : clock_.now() - unsaved_of(*reader).first_queued_at;
-    if (reader != nullptr && waited >= longest_wait()) {
+    if (reader != nullptr &&
+        (waited >= longest_wait() || (waited >= kHoldTime && hosts_.is_homeless(reader->stream)))) {
       turn_away(*reader);
-    } else if (waited >= kUsualRoomSearch) {
-      look_for_twin(*reader);
+    } else if (waited >= kUsualRoomSearch && !look_for_twin(*reader)) {
+      hosts_.move_for_room(reader->stream, request_of(*reader), 0, unsaved_of(*reader).let_in_at);
     }
     if (finding_room(key) == nullptr) stop_finding_room(key);
   }
@@ -204,12 +241,20 @@ void Intake::enqueue(Reader& reader) {
   reader.stage.enter(RequestStage::kQueued);
   Micros& first_queued_at = unsaved_of(reader).first_queued_at;
   first_queued_at = std::min(first_queued_at, clock_.now());
-  Admission& admission = admissions_.of(reader.precedence);
-  admission.enqueue(reader.owner,
-                    {reader.key, first_queued_at, reader.precedence.priority, prompt_length_of(reader),
-                     reader.precedence.flex ? unsaved_of(reader).submit.queued_for : 0});
+  if (condition_.health.serving && hosts_.must_go_away(reader.stream, request_of(reader).model_fingerprint))
+    return find_room(reader);
+  admissions_.of(reader.precedence)
+      .enqueue(reader.owner,
+               {reader.key, first_queued_at, reader.precedence.priority, prompt_length_of(reader),
+                reader.precedence.flex ? unsaved_of(reader).submit.queued_for : 0});
   admit_waiting();
-  while (const auto excess = admission.pop_excess()) turn_away(readers_.at(*excess));
+}
+
+void Intake::trim_queues() {
+  for (Admission* admission : {&admissions_.people, &admissions_.flex}) {
+    while (const std::optional<ReaderKey> excess = admission->pop_excess())
+      guests_.has_queued(*excess) ? guests_.decline(*excess) : turn_away(readers_.at(*excess));
+  }
 }
 
 // A waiting request becomes a resume once another attempt at it is accepted, here or by a peer.
@@ -241,16 +286,22 @@ void Intake::admit_waiting() {
       Reader* reader = finding_room(*key);
       room_.remove(*key, reader != nullptr && save(*reader, room_.cached_tokens(*key)));
     } else if (const std::optional<ReaderKey> next = admissions_.people.pop_next()) {
-      find_room(readers_.at(*next));
+      let_in(*next);
     } else if (const std::optional<ReaderKey> flex = admissions_.flex.pop_next()) {
-      find_room(readers_.at(*flex));
+      let_in(*flex);
     } else {
-      return;
+      break;
     }
   }
+  trim_queues();
+}
+
+void Intake::let_in(ReaderKey key) {
+  guests_.has_queued(key) ? guests_.admit(key) : find_room(readers_.at(key));
 }
 
 void Intake::find_room(Reader& reader) {
+  unsaved_of(reader).let_in_at = clock_.now();
   reader.stage.enter(RequestStage::kFindingRoom);
   const Stream* twin = streams_.find(reader.stream);
   if ((twin != nullptr && (twin->opened || twin->creating)) ||
@@ -280,10 +331,10 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     stream.creating = true;
     bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(request)).second;
     stream.owner = reader.owner;
-    stream.precedence = request.precedence;
-    stream.prompt_positions = request.generation.prompt.size() - cached_tokens;
+    stream.slot = {reader.owner, request.precedence,
+                   static_cast<uint32_t>(request.generation.prompt.size() - cached_tokens)};
+    stream.slot.hold(admissions_, !hosts_.is_away(stream.id));
     stream.has_reserved_room = true;
-    driving_.hold_slot(stream, true);
     request.cached_tokens = cached_tokens;
     request.queued_for = std::max(request.queued_for, submit.queued_for) + clock_.now() - reader.came_at;
     request.created_wall = wall;
@@ -299,7 +350,11 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
 
 void Intake::turn_away(Reader& reader) {
   const bool is_stalled = admissions_.stalled_since <= clock_.now() - options_.settings.stall_timeout;
-  if (condition_.health.serving && is_stalled && reader.precedence.flex) {
+  const bool is_away = hosts_.is_away(reader.stream);
+  if (condition_.health.serving && hosts_.is_homeless(reader.stream)) {
+    MOEHUB_PROBE("admission.no_host");
+    readers_.refuse(reader, Refusal::kUnavailable, kNoHost);
+  } else if (condition_.health.serving && is_stalled && reader.precedence.flex && !is_away) {
     // Its lane would go on waiting in a line that does not move.
     MOEHUB_PROBE("admission.flex_line_stalled");
     readers_.refuse(reader, Refusal::kUnavailable, "the group has computed nothing for `stall_timeout_s`");
@@ -309,10 +364,12 @@ void Intake::turn_away(Reader& reader) {
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
     const Micros retry_after = std::clamp(admission.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
     const bool was_let_in = reader.stage == RequestStage::kFindingRoom;
-    readers_.refuse(
-        reader, Refusal::kOverloaded,
-        message_of(was_let_in ? Admission::Limit::kCaches : admission.limit_reached(), reader.precedence),
-        retry_after / kSecond);
+    readers_.refuse(reader, Refusal::kOverloaded,
+                    is_away && !reader.precedence.flex
+                        ? "the group whose workers would compute this request is full"
+                        : message_of(was_let_in ? Admission::Limit::kCaches : admission.limit_reached(),
+                                     reader.precedence),
+                    retry_after / kSecond);
   } else {
     MOEHUB_PROBE("admission.not_serving");
     readers_.refuse(reader, Refusal::kUnavailable, condition_.health.reason);

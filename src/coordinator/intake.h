@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/guests.h"
 #include "coordinator/room_requests.h"
 #include "coordinator/stream_readers.h"
 
@@ -13,14 +14,17 @@ namespace moehub {
 // and its hub has reserved cache room, or turns it away.
 class Intake {
  public:
-  Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-         Transport& transport, Replica& replica, Admissions& admissions, Driving& driving,
-         WatchedStreams& streams, StreamReaders& readers);
+  Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock, Replica& replica,
+         Admissions& admissions, Hosts& hosts, Guests& guests, WatchedStreams& streams,
+         StreamReaders& readers);
 
   void on_submit(Address from, Submit& submit);
   void on_attach(Address from, const Attach& attach, bool cancels);
   void on_hub_report(Lane hub, const HubReport& report);
   void on_room_found(const RoomFound& found);
+  void on_declined(const StreamId& id);
+  // For a stream that Hosts names as due.
+  void find_room_again(const StreamId& id);
   // For a reader whose stream could not be opened.
   void try_again(Reader& reader);
 
@@ -38,6 +42,9 @@ class Intake {
   Micros longest_wait() const;
   std::vector<ReaderKey> waiting_since(Micros time) const;
   void join_twins();
+  void send_queued_away();
+  void trim_queues();
+  void let_in(ReaderKey key);
   void find_room(Reader& reader);
   // Null if that reader has left.
   Reader* finding_room(ReaderKey key);
@@ -57,7 +64,8 @@ class Intake {
   const AwakeClock& clock_;
   Replica& replica_;
   Admissions& admissions_;
-  Driving& driving_;
+  Hosts& hosts_;
+  Guests& guests_;
   WatchedStreams& streams_;
   StreamReaders& readers_;
 

@@ -31,6 +31,7 @@ struct Reader {
     Submit submit;
     Micros first_queued_at = kNever;
     Twin twin = Twin::kUnsought;
+    Micros let_in_at = 0;
   };
   // For kConfirming.
   struct Confirmation {

@@ -8,8 +8,7 @@ namespace moehub {
 
 void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   MOEHUB_CHECK(reader.unsaved.has_value());
-  const Submit& submit = reader.unsaved->submit;
-  const Generation& generation = submit.request.generation;
+  const Generation& generation = reader.unsaved->submit.request.generation;
   const auto prompt = static_cast<uint32_t>(generation.prompt.size());
   remove(reader.key);
   Admission& admission = admissions_.of(reader.precedence);
@@ -19,28 +18,38 @@ void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
                            : admission.runs_less_than_its_share(reader.owner) ? 1
                                                                               : 2;
   const Micros turn = arrived_wall + handicaps * options_.settings.queue_timeout;
-  const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, reader.precedence, prompt,
-                                               CacheName::of(reader.stream, generation).generation_hash};
+  entries_[reader.key] = {reader.stream,
+                          {reader.owner, reader.precedence, prompt},
+                          static_cast<uint64_t>(turn),
+                          CacheName::of(reader.stream, generation).generation_hash};
   by_stream_.emplace(reader.stream, reader.key);
-  admission.add_running(entry.owner);
-  admission.add_prompt(entry.prompt_positions);
-  transport_.send(
-      hub_of(reader.stream),
-      FindRoom{reader.stream, generation, static_cast<uint64_t>(turn), submit.may_displace_mirrors,
-               reader.owner, submit.request.cache_salt, reader.precedence.flex, submit.request.team});
+  ask(reader);
+}
+
+void RoomRequests::ask(const Reader& reader) {
+  MOEHUB_CHECK(reader.unsaved.has_value());
+  const Submit& submit = reader.unsaved->submit;
+  const Request& request = submit.request;
+  Entry& entry = entries_.at(reader.key);
+  std::erase(with_room_, reader.key);
+  entry.cached_tokens = 0;
+  const bool is_placed = hosts_.place(Hosts::Purpose::kRoom, reader.stream, request);
+  entry.slot.hold(admissions_, !hosts_.is_away(reader.stream));
+  if (!is_placed) return;
+  hosts_.find_room({reader.stream, request.generation, entry.turn, submit.may_displace_mirrors, reader.owner,
+                    request.cache_salt, reader.precedence.flex, request.team, reader.precedence.priority,
+                    request.model_fingerprint});
 }
 
 void RoomRequests::remove(ReaderKey key, bool takes_it) {
   const auto removed = entries_.extract(key);
   if (!removed) return;
-  const Entry& entry = removed.mapped();
-  admissions_.of(entry.precedence).remove_running(entry.owner);
-  admissions_.of(entry.precedence).remove_prompt(entry.prompt_positions);
+  Entry& entry = removed.mapped();
+  entry.slot.hold(admissions_, false);
   std::erase(with_room_, key);
   const auto [first, end] = by_stream_.equal_range(entry.stream);
   by_stream_.erase(std::find_if(first, end, [&](const auto& it) { return it.second == key; }));
-  if (!takes_it && !by_stream_.contains(entry.stream))
-    transport_.send(hub_of(entry.stream), GiveUpRoom{entry.stream});
+  if (!takes_it && !by_stream_.contains(entry.stream)) hosts_.give_up_room(entry.stream);
 }
 
 void RoomRequests::on_found(const RoomFound& found) {
@@ -67,10 +76,6 @@ std::vector<ReaderKey> RoomRequests::readers_of(const StreamId& id) const {
   std::vector<ReaderKey> keys;
   for (auto [it, end] = by_stream_.equal_range(id); it != end; ++it) keys.push_back(it->second);
   return keys;
-}
-
-Address RoomRequests::hub_of(const StreamId& id) const {
-  return Address::of(transport_.self().node(), hub_lane_of(id, options_.settings.hub_lanes));
 }
 
 }  // namespace moehub

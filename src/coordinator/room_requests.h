@@ -5,20 +5,23 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/hosts.h"
 #include "coordinator/stream.h"
 #include "protocol/driving.h"
 
 namespace moehub {
 
 // The requests that Admission has let in, while their hubs reserve cache room for them. They are not saved
-// yet, but count as running.
+// yet, but count as running, unless another group's Admission has them.
 class RoomRequests {
  public:
-  RoomRequests(const StreamOptions& options, Transport& transport, Admissions& admissions)
-      : options_(options), transport_(transport), admissions_(admissions) {}
+  RoomRequests(const StreamOptions& options, Hosts& hosts, Admissions& admissions)
+      : options_(options), hosts_(hosts), admissions_(admissions) {}
 
   // For a reader that has its unsaved request. `arrived_wall` orders it among those that wait.
   void add(const Reader& reader, Micros arrived_wall);
+  // For a reader whose stream Hosts names as due.
+  void ask(const Reader& reader);
   // The room is given up, unless the stream `takes_it` or another reader waits for it.
   void remove(ReaderKey key, bool takes_it = false);
   void on_found(const RoomFound& found);
@@ -33,17 +36,14 @@ class RoomRequests {
  private:
   struct Entry {
     StreamId stream;
-    OwnerId owner = 0;
-    Precedence precedence;
-    uint32_t prompt_positions = 0;
+    AdmissionSlot slot;
+    uint64_t turn = 0;
     uint64_t generation_hash = 0;
     uint32_t cached_tokens = 0;
   };
 
-  Address hub_of(const StreamId& id) const;
-
   const StreamOptions& options_;
-  Transport& transport_;
+  Hosts& hosts_;
   Admissions& admissions_;
   std::map<ReaderKey, Entry> entries_;
   std::multimap<StreamId, ReaderKey> by_stream_;

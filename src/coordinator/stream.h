@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "coordinator/admission_slot.h"
 #include "coordinator/reader.h"
 #include "plan/settings.h"
 #include "protocol/time_limits.h"
@@ -13,22 +15,30 @@
 
 namespace moehub {
 
+// By fingerprint.
+using ServedModels = std::map<uint64_t, TokenLimits>;
+
 struct StreamOptions {
   Settings settings;
-  uint64_t model_fingerprint = 0;
-  std::vector<NodeId> members;  // the group's coordinators, in the same order on each
-  uint64_t takeover = 0;        // as in ReplicaOptions
+  uint64_t model_fingerprint = 0;  // of this group's workers
+  std::vector<NodeId> members;     // the group's coordinators, in the same order on each
+  uint64_t takeover = 0;           // as in ReplicaOptions
   // Of the prompts under way at one coordinator, so that all are done well within their deadline.
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
-  TokenLimits limits{.vocabulary = UINT32_MAX, .context_limit = UINT32_MAX};
+  uint64_t positions_per_second = std::numeric_limits<uint64_t>::max();  // of prompts, by this group
+  // Those that some group has workers for.
+  ServedModels models{{model_fingerprint, {.vocabulary = UINT32_MAX, .context_limit = UINT32_MAX}}};
 };
 
 // Times below are on the AwakeClock.
 
 // This coordinator's own computing of a stream.
 struct Drive {
-  uint64_t number = 0;  // 0 while it is not the driver
-  bool hub_running = false;
+  uint64_t number = 0;        // 0 while it is not the driver
+  uint64_t started_as = 0;    // the number of its latest start
+  bool is_computing = false;  // a host makes its tokens, or is to
+  bool is_fresh = false;      // as in StartStream
+  Micros started_at = 0;
   uint32_t next_index = 0;
   uint32_t saved_as_told = 0;
   NodeId follower = 0;
@@ -52,11 +62,9 @@ struct Following {
 struct Stream {
   StreamId id;
   OwnerId owner = 0;
-  Precedence precedence;
   bool creating = false;
   bool opened = false;
-  bool holds_slot = false;         // counted by Admission
-  uint32_t prompt_positions = 0;   // counted with the slot, until the first token
+  AdmissionSlot slot;
   bool has_reserved_room = false;  // at its hub, until it is started
   bool overdue = false;
   bool cancelled_here = false;

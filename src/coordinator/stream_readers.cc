@@ -21,7 +21,7 @@ constexpr Micros kLeastGapBetweenQuestions = 100 * kMillisecond;
 constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
 
 bool needs_another_model(const RecordView& record, const StreamOptions& options) {
-  return record.ending == Finish::kNone && record.request.model_fingerprint != options.model_fingerprint;
+  return record.ending == Finish::kNone && !options.models.contains(record.request.model_fingerprint);
 }
 
 }  // namespace

@@ -34,10 +34,14 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
                store, *this, seed),
       admissions_{admission_for(options_), admission_for(options_)},
       scheduler_(options_, condition_, clock_, transport, admissions_),
-      driving_(options_, condition_, clock_, transport, replica_, admissions_),
+      hubs_(transport, options_.settings.hub_lanes),
+      seeker_(clock, transport, options_.settings.hub_lanes, seed),
+      hosts_(options_, clock_, transport, hubs_, seeker_, admissions_, seed),
+      guests_(options_, clock_, transport, hubs_, admissions_),
+      driving_(options_, condition_, clock_, transport, replica_, admissions_, hosts_),
       streams_(replica_, clock_),
       readers_(options_, condition_, clock_, transport, replica_, admissions_, driving_, streams_),
-      intake_(options_, condition_, clock_, transport, replica_, admissions_, driving_, streams_, readers_) {}
+      intake_(options_, condition_, clock_, replica_, admissions_, hosts_, guests_, streams_, readers_) {}
 
 void StreamService::on_message(const Envelope& envelope) {
   switch (envelope.kind >> 8) {
@@ -45,6 +49,8 @@ void StreamService::on_message(const Envelope& envelope) {
       return on_driving_message(envelope);
     case Submit::kKind >> 8:
       return on_reader_message(envelope);
+    case RowsHeld::kKind >> 8:
+      return seeker_.on_message(envelope);
     default:
       return replica_.on_message(envelope);
   }
@@ -104,15 +110,37 @@ void StreamService::on_erase(Address from, const Erase& erase) {
   carry_out(erase, from, replica_, transport_);
 }
 
-void StreamService::on_driving_message(const Envelope& envelope) {
-  const Address from = envelope.from;
+void StreamService::on_visit_message(const Envelope& envelope) {
+  if (const std::optional<Envelope> carried = hosts_.on_message(envelope)) return on_hub_message(*carried);
+  envelope.handle<VisitMessage>([&](const VisitMessage& visit) {
+    if (visit.from_host) return;
+    guests_.on_visit(envelope.from.node(), visit);
+    if (visit.kind != 0 && visit.kind != TokensSaved::kKind) intake_.note_room();
+  });
+}
+
+void StreamService::on_hub_message(const Envelope& envelope) {
+  const NodeId host = envelope.from.node();
   if (envelope.read(made_)) {
     replica_.expect(made_.tokens);
     for (const TokenMade& made : made_.tokens) {
-      if (Stream* stream = streams_.find_opened(made.id)) driving_.on_token(*stream, made);
+      if (Stream* stream = streams_.find_opened(made.id)) {
+        driving_.on_token(*stream, made);
+      } else if (guests_.on_token(made)) {
+        intake_.note_room();
+      }
     }
+    return;
   }
-  scheduler_.on_message(envelope);
+  guests_.on_hub_message(envelope);
+  envelope.handle<RoomFound>([&](const RoomFound& found) {
+    if (hosts_.host_of(found.id) != host) return;
+    hosts_.note_room_found(found.id);
+    intake_.on_room_found(found);
+  });
+  envelope.handle<GuestDeclined>([&](const GuestDeclined& declined) {
+    if (hosts_.host_of(declined.id) == host) intake_.on_declined(declined.id);
+  });
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) {
     Stream* stream = streams_.find_opened(rows.id);
     if (stream == nullptr || rows.end <= stream->rows_computed) return;
@@ -121,7 +149,10 @@ void StreamService::on_driving_message(const Envelope& envelope) {
   });
   envelope.handle<StreamsInLine>([&](const StreamsInLine& in_line) {
     for (const StreamId& id : in_line.ids) {
-      if (Stream* stream = streams_.find_opened(id)) note_computing(*stream);
+      Stream* stream = streams_.find_opened(id);
+      if (stream == nullptr) continue;
+      note_computing(*stream);
+      if (in_line.lack_room) driving_.on_lack_of_room(*stream);
     }
   });
   envelope.handle<Superseded>([&](const Superseded& superseded) {
@@ -130,6 +161,12 @@ void StreamService::on_driving_message(const Envelope& envelope) {
       streams_.review_soon(*stream);
     }
   });
+}
+
+void StreamService::on_driving_message(const Envelope& envelope) {
+  const Address from = envelope.from;
+  from.node() == transport_.self().node() ? on_hub_message(envelope) : on_visit_message(envelope);
+  scheduler_.on_message(envelope);
   envelope.handle<AskDriver>(
       [&](const AskDriver& ask) { driving_.on_ask(streams_.find_opened(ask.id), from, ask); });
   envelope.handle<DriverIntent>([&](const DriverIntent& intent) {
@@ -140,7 +177,6 @@ void StreamService::on_driving_message(const Envelope& envelope) {
     streams_.review_soon(stream);
   });
   envelope.handle<FitToDrive>([&](const FitToDrive& fitness) { driving_.on_fitness(from.node(), fitness); });
-  envelope.handle<RoomFound>([&](const RoomFound& found) { intake_.on_room_found(found); });
   envelope.handle<HubReport>([&](const HubReport& report) { intake_.on_hub_report(from.lane(), report); });
 }
 
@@ -152,7 +188,11 @@ void StreamService::note_computing(Stream& stream) {
 void StreamService::on_link_down(Address peer) {
   replica_.on_link_down(peer);
   readers_.detach_lane(peer);
-  if (peer.lane() != kControlLane || std::ranges::count(options_.members, peer.node()) == 0) return;
+  if (peer.lane() != kControlLane) return;
+  seeker_.on_link_down(peer);
+  hosts_.on_link_down(peer.node());
+  guests_.on_link_down(peer.node());
+  if (std::ranges::count(options_.members, peer.node()) == 0) return;
   scheduler_.on_link_down(peer.node());
   for (auto& [id, stream] : streams_) {
     if (stream.opened && stream.drive.number == 0) streams_.review_soon(stream);
@@ -164,16 +204,23 @@ Micros StreamService::poll() {
   if (now >= next_tick_) tick();
   readers_.serve_owed();
   while (streams_.next_review_at() <= now) review(streams_.next_to_review());
+  while (const std::optional<StreamId> id = hosts_.next_due()) {
+    if (Stream* stream = streams_.find_opened(*id)) driving_.start(*stream);
+    intake_.find_room_again(*id);
+  }
   if (scheduler_.poll()) intake_.note_room();
   if (intake_.may_admit()) intake_.admit_waiting();
   // The replica goes after those, since every call to it needs a poll afterwards.
   const Micros records_due = replica_.poll();
-  driving_.tell_hubs();
+  hubs_.tell_saved();
+  const Micros searches_due =
+      seeker_.poll([this](const StreamId& id, NodeId host) { hosts_.on_chosen(id, host); });
+  const Micros visits_due = std::min(hosts_.poll(), guests_.poll());
   const Micros due = intake_.may_admit()
                          ? now
                          : std::min({next_tick_, scheduler_.next_due(), streams_.next_review_at(),
-                                     readers_.next_look_for_room()});
-  return std::min(records_due, clock_.sleep_until(due));
+                                     readers_.next_look_for_room(), visits_due});
+  return std::min({records_due, searches_due, clock_.sleep_until(due)});
 }
 
 void StreamService::set_condition(const Condition& condition) {
@@ -181,6 +228,17 @@ void StreamService::set_condition(const Condition& condition) {
   if (condition.draining != condition_.draining) draining_since_ = condition.draining ? clock_.now() : kNever;
   if (condition.health != condition_.health) next_tick_ = 0;
   condition_ = condition;
+  guests_.set_open(hosts_.coverage() == Coverage::kWhole && condition.health.serving &&
+                   !condition.hands_over());
+}
+
+void StreamService::set_workers(GroupTable groups, Coverage coverage) {
+  hosts_.update(std::move(groups), coverage);
+}
+
+bool StreamService::others_compute() const {
+  return std::ranges::any_of(options_.models,
+                             [this](const auto& it) { return hosts_.others_compute(it.first); });
 }
 
 CoordinatorState StreamService::state() const {
@@ -188,6 +246,12 @@ CoordinatorState StreamService::state() const {
   state.streams = streams_.size();
   state.keys = replica_.keys_held();
   state.hindrance = condition_.hindrance;
+  state.hosting = {options_.model_fingerprint, guests_.is_open(), admissions_.people.spare(),
+                   static_cast<uint32_t>(guests_.size()), hosts_.streams_away()};
+  if (unfinished_) {
+    std::vector<UnfinishedStreams>& counts = state.unfinished.emplace();
+    for (const auto& [model, count] : *unfinished_) counts.push_back({model, count});
+  }
   if (!condition_.draining) return state;
   // Nobody needs to wait for unread streams that cannot go on here, or have had their time.
   if ((drain_over() || !condition_.can_drive) && readers_.empty()) state.streams = 0;
@@ -199,12 +263,15 @@ void StreamService::on_opened(const StreamId& id) {
   Stream& stream = streams_.at(id);
   const std::optional<RecordView> record = replica_.view(id);
   MOEHUB_CHECK(record.has_value());
-  driving_.hold_slot(stream, stream.holds_slot && stream.owner == record->request.owner &&
-                                 stream.precedence == record->request.precedence);
+  // Another attempt's request may have been saved instead.
+  AdmissionSlot& slot = stream.slot;
+  if (slot.owner != record->request.owner || slot.precedence != record->request.precedence) {
+    slot.hold(admissions_, false);
+    slot = {record->request.owner, record->request.precedence, slot.prompt_positions};
+  }
   stream.opened = true;
   if (stream.creating) intake_.note_room();
   stream.owner = record->request.owner;
-  stream.precedence = record->request.precedence;
   stream.saved = record->saved.size();
   if (stream.saved > 0) stream.last_token_at = record->active_at;
   readers_.on_opened(stream);
@@ -229,7 +296,7 @@ void StreamService::on_changed(const StreamId& id) {
     stream.progress_at = clock_.now();
     stream.rows_computed = 0;
     readers_.on_saved(stream, *record);
-    if (stream.prompt_positions > 0) intake_.note_room();
+    if (stream.slot.prompt_positions > 0) intake_.note_room();
     driving_.on_saved(stream);
   }
   readers_.let_confirmed_read(stream, *record);
@@ -304,6 +371,7 @@ void StreamService::tick() {
 
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;
+  unfinished_.reset();
   if (condition_.has_majority && !condition_.broken && !condition_.draining) adopt_and_expire();
 }
 
@@ -314,17 +382,20 @@ void StreamService::adopt_and_expire() {
       static_cast<uint64_t>(std::ranges::find(members, transport_.self().node()) - members.begin());
   const Micros wall = replica_.wall();
   std::vector<StreamId> neglected;
+  std::map<uint64_t, uint32_t> unfinished;
   replica_.for_each_unfinished([&](const RecordView& record) {
     const Request& request = record.request;
+    ++unfinished[request.model_fingerprint];
     const Micros delay = static_cast<Micros>((record.id.high + position) % members.size()) * kSweepInterval;
     const bool orphaned = record.runs_unread() && condition_.can_drive &&
-                          request.model_fingerprint == options_.model_fingerprint &&
+                          options_.models.contains(request.model_fingerprint) &&
                           lane_clock_.now() - record.active_at >= kSweepInterval + delay;
     if ((orphaned || wall >= request.deadline_wall + delay) && neglected.size() < kMostOpensPerSweep &&
         streams_.find(record.id) == nullptr) {
       neglected.push_back(record.id);
     }
   });
+  if (!replica_.health().catching_up) unfinished_ = std::move(unfinished);
   for (const StreamId& id : neglected) {
     MOEHUB_PROBE("driving.opened_neglected_stream");
     streams_.watch(id);

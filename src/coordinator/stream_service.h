@@ -19,12 +19,22 @@ class StreamService final : public Actor, private RecordListener {
   Micros poll() override;
 
   void set_condition(const Condition& condition);
+  void set_models(ServedModels models) { options_.models = std::move(models); }
+  // Call several times a second, and when `coverage` changes. Follow it with set_condition().
+  void set_workers(GroupTable groups, Coverage coverage);
+  // Some model's streams could be another group's guests.
+  bool others_compute() const;
+  bool has_session_with(NodeId node) const {
+    return hosts_.has_session_with(node) || guests_.has_session_with(node);
+  }
 
   const StreamOptions& options() const { return options_; }
+  const Hosts& hosts() const { return hosts_; }
   Replica& replica() { return replica_; }
   const Replica& replica() const { return replica_; }
   CoordinatorState state() const;
   uint32_t queued_requests() const { return intake_.queued(); }
+  SchedulingState scheduling() const { return scheduler_.state(queued_requests()); }
   // No reader, queued request or watched record is left.
   bool idle() const { return readers_.empty() && streams_.size() == 0 && admissions_.running() == 0; }
 
@@ -36,6 +46,9 @@ class StreamService final : public Actor, private RecordListener {
   template <typename Answer>
   void settle(Address from, OwnerId owner, const StreamId& id, ListVerdict verdict, const Answer& answer);
   void on_driving_message(const Envelope& envelope);
+  void on_visit_message(const Envelope& envelope);
+  // From this coordinator's hubs, or passed on by a host.
+  void on_hub_message(const Envelope& envelope);
   void note_computing(Stream& stream);
   void on_opened(const StreamId& id) override;
   void on_open_failed(const StreamId& id, OpenFailure why) override;
@@ -49,7 +62,7 @@ class StreamService final : public Actor, private RecordListener {
   void adopt_and_expire();
   bool drain_over() const;
 
-  const StreamOptions options_;
+  StreamOptions options_;
   const Clock& lane_clock_;
   AwakeClock clock_;
   Transport& transport_;
@@ -57,6 +70,10 @@ class StreamService final : public Actor, private RecordListener {
   Replica replica_;
   Admissions admissions_;
   Scheduler scheduler_;
+  OwnHubs hubs_;
+  RowSeeker seeker_;
+  Hosts hosts_;
+  Guests guests_;
   Driving driving_;
   WatchedStreams streams_;
   StreamReaders readers_;
@@ -64,6 +81,7 @@ class StreamService final : public Actor, private RecordListener {
 
   TokensMade made_;  // reused, so that a token needs no allocation
   std::bitset<kLaneLimit> lanes_with_answers_;
+  std::optional<std::map<uint64_t, uint32_t>> unfinished_;  // by model, at the last sweep
   Micros next_tick_ = 0;
   Micros next_sweep_ = 0;
   Micros draining_since_ = kNever;

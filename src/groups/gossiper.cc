@@ -35,15 +35,17 @@ GroupTable table_of(const ClusterConfig& config, GroupId home) {
 }
 
 Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, LinkDelays& delays,
-                   uint64_t seed, std::function<OwnNews()> observe)
+                   uint64_t seed, std::function<OwnNews()> observe, std::function<bool(NodeId)> has_other_use)
     : clock_(clock),
       transport_(transport),
       home_(config.find(transport.self().node())->group),
       api_lanes_(config.settings.api_lanes),
       observe_(std::move(observe)),
+      has_other_use_(std::move(has_other_use)),
       random_(seed),
-      distances_(delays, transport, seed,
-                 [this](NodeId node) { return is_partner(node) || std::ranges::count(peers_, node) > 0; }) {
+      distances_(delays, transport, seed, [this](NodeId node) {
+        return is_partner(node) || std::ranges::count(peers_, node) > 0 || has_other_use_(node);
+      }) {
   reconfigure(config);
 }
 
@@ -131,7 +133,7 @@ void Gossiper::on_message(const Envelope& envelope) {
     if (partner != partners_.end()) {
       partner->answered_at = clock_.now();
     } else if (std::ranges::count(peers_, envelope.from.node()) == 0) {
-      transport_.hang_up(envelope.from);  // a former partner dialled back, to answer late
+      hang_up(envelope.from.node());  // a former partner dialled back, to answer late
     }
   });
 }
@@ -209,12 +211,16 @@ bool Gossiper::is_partner(NodeId node) const {
   return std::ranges::count(partners_, node, &Partner::node) > 0;
 }
 
+void Gossiper::hang_up(NodeId node) {
+  if (!has_other_use_(node)) transport_.hang_up(Address::of(node));
+}
+
 void Gossiper::renew_partners(Micros now) {
   std::erase_if(partners_, [&](const Partner& partner) {
     const bool silent = now - partner.answered_at > kPartnerSilence;
     if (!silent && now < partner.until) return false;
     if (silent) MOEHUB_PROBE("groups.partner_silent");
-    transport_.hang_up(Address::of(partner.node));
+    hang_up(partner.node);
     return true;
   });
   while (partners_.size() < std::min(kPartners, strangers_.size())) {
@@ -225,9 +231,14 @@ void Gossiper::renew_partners(Micros now) {
   }
 }
 
-void Gossiper::tell_api_lanes() {
+GroupTable Gossiper::table_with_distances() const {
   GroupTable current = table();
   distances_.fill_in(current);
+  return current;
+}
+
+void Gossiper::tell_api_lanes() {
+  const GroupTable current = table_with_distances();
   for (uint32_t lane = 0; lane < api_lanes_; ++lane) {
     transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), current);
   }

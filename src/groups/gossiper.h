@@ -31,12 +31,16 @@ class Gossiper final : public Actor {
     Health health;
   };
 
-  Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, LinkDelays& delays,
-           uint64_t seed, std::function<OwnNews()> observe);
+  // It never hangs up on a node for which the lane `has_other_use`.
+  Gossiper(
+      const ClusterConfig& config, const Clock& clock, Transport& transport, LinkDelays& delays,
+      uint64_t seed, std::function<OwnNews()> observe,
+      std::function<bool(NodeId)> has_other_use = [](NodeId) { return false; });
 
   void reconfigure(const ClusterConfig& config);
   // As of now.
   GroupTable table() const;
+  GroupTable table_with_distances() const;
   // The API lanes hear of a change at once, even in a lone group, which has no rounds.
   void set_draining(bool draining) {
     if (std::exchange(own_.draining, draining) != draining) tell_api_lanes();
@@ -66,6 +70,7 @@ class Gossiper final : public Actor {
   void note_other_placement(Micros age);
   Gossip gossip(bool wants_answer) const;
   bool is_partner(NodeId node) const;
+  void hang_up(NodeId node);
   void renew_partners(Micros now);
   void tell_api_lanes();
 
@@ -74,6 +79,7 @@ class Gossiper final : public Actor {
   const GroupId home_;
   const uint32_t api_lanes_;
   const std::function<OwnNews()> observe_;
+  const std::function<bool(NodeId)> has_other_use_;
   std::mt19937_64 random_;
   Distances distances_;
   GroupTable listed_;

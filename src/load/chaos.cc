@@ -26,17 +26,19 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
 }
 
 // Each kind once, so that a short run has them all, and then by weight.
-Result<std::vector<ChaosScenario>> draw_faults(const ChaosOptions& options, size_t coordinators) {
+Result<std::vector<ChaosScenario>> draw_faults(const ChaosOptions& options, const ChaosCluster& cluster) {
   std::vector<ChaosScenario> kinds;
   std::vector<double> weights;
   for (const ChaosScenario& kind : chaos_scenarios()) {
     const bool wanted =
         options.only.empty() || std::ranges::find(options.only, kind.name) != options.only.end();
-    if (!wanted || coordinators < kind.least_coordinators) continue;
+    if (!wanted || cluster.coordinators().size() < kind.least_coordinators ||
+        cluster.groups() < kind.least_groups)
+      continue;
     kinds.push_back(kind);
     weights.push_back(kind.weight);
   }
-  if (kinds.empty()) return fail("those faults need three coordinators");
+  if (kinds.empty()) return fail("those faults need three coordinators, or two groups");
   std::mt19937_64 random(options.seed);
   std::discrete_distribution<size_t> by_weight(weights.begin(), weights.end());
   std::vector<ChaosScenario> faults = kinds;
@@ -95,7 +97,7 @@ Result<> run_in(const fs::path& dir, const ChaosOptions& options) {
   std::optional<ChaosCluster> cluster(std::in_place, dir, arguments, options.patience_s * kSecond);
   const Result<ModelFolder> model = open_model(cluster->local().model);
   if (!model) return tl::unexpected(model.error());
-  const Result<std::vector<ChaosScenario>> faults = draw_faults(options, cluster->coordinators().size());
+  const Result<std::vector<ChaosScenario>> faults = draw_faults(options, *cluster);
   if (!faults) return tl::unexpected(faults.error());
 
   LoadRun load = start_load(options, cluster->local(), model->config);

@@ -69,6 +69,8 @@ NodeList ChaosCluster::everyone() const {
   return nodes;
 }
 
+size_t ChaosCluster::groups() const { return local_.target.endpoints.size() / coordinators_.size(); }
+
 void ChaosCluster::kill(const NodeList& nodes, int signal) {
   check_alive();
   for (const LocalNode* node : nodes) {

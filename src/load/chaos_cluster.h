@@ -22,7 +22,7 @@ struct ChaosFailure : std::runtime_error {
 // ChaosFailure.
 class ChaosCluster {
  public:
-  // The nodes below are this group's. Other groups only serve, and pass clients on to it.
+  // The nodes below are this group's. Other groups only serve, pass clients on to it and host its streams.
   static constexpr GroupId kStruckGroup = 0;
 
   ChaosCluster(const std::filesystem::path& dir, const std::vector<std::string>& up_arguments,
@@ -35,6 +35,7 @@ class ChaosCluster {
   const NodeList& workers() const { return workers_; }
   LocalNode& gateway() { return local_.nodes.back(); }
   NodeList everyone() const;
+  size_t groups() const;
 
   void kill(const NodeList& nodes, int signal = SIGKILL);
   void restart(const NodeList& nodes);

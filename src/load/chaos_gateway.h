@@ -6,6 +6,8 @@ namespace moehub {
 
 // Kills, freezes or drains a coordinator while clients that never resume use the gateway. None may notice.
 void strike_behind_gateway(ChaosStage& stage);
+// The same while every worker of one group is dead or frozen.
+void lose_workers_behind_gateway(ChaosStage& stage);
 void kill_gateway(ChaosStage& stage);
 
 }  // namespace moehub

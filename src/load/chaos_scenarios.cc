@@ -101,9 +101,10 @@ void lose_layer(ChaosStage& stage) {
   const NodeList victims = stage.cluster.holders_of(layer);
   stage.cluster.kill(victims);
   hold_outage(stage, Outage::Kind::kNoLayer);
-  // It was no outage if another worker took the layer on meanwhile.
+  // It was no outage if another worker took the layer on meanwhile, or another group has it.
   const NodeList holders = stage.cluster.holders_of(layer);
-  if (std::ranges::any_of(holders, [](const LocalNode* node) { return node->process.alive(); })) {
+  if (stage.cluster.groups() > 1 ||
+      std::ranges::any_of(holders, [](const LocalNode* node) { return node->process.alive(); })) {
     stage.outages.pop_back();
   }
   stage.cluster.restart(victims);
@@ -272,6 +273,7 @@ constexpr auto kScenarios = std::to_array<ChaosScenario>({
     {"drain", 2, 1, drain},
     {"terminate", 2, 1, terminate},
     {"behind-gateway", 6, 3, strike_behind_gateway},
+    {"lose-workers", 3, 1, lose_workers_behind_gateway, 2},
     {"kill-gateway", 2, 1, kill_gateway},
 });
 

@@ -27,6 +27,7 @@ struct ChaosScenario {
   uint32_t weight = 1;
   uint32_t least_coordinators = 1;
   void (*play)(ChaosStage&) = nullptr;
+  uint32_t least_groups = 1;
 };
 
 std::span<const ChaosScenario> chaos_scenarios();

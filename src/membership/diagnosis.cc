@@ -172,7 +172,7 @@ std::vector<std::string> find_pending_changes(const GroupView& view) {
 
 std::vector<std::string> find_risks(const GroupView& view) {
   std::vector<std::string> risks;
-  if (!view.missing_parts().empty()) risks.push_back(view.missing_coverage());
+  if (!view.missing_parts().empty() && view.has_workers()) risks.push_back(view.missing_coverage());
   if (!view.sees_majority()) risks.emplace_back("most coordinators are unreachable");
   std::vector<PartId> fragile;
   for (PartId part = 0; part < view.layout().part_count(); ++part) {

@@ -11,7 +11,9 @@ GroupNews news_of(const GroupView& view, uint32_t tokens_per_second) {
                  .nodes = static_cast<uint32_t>(view.members().size()),
                  .min_copies = view.copies().empty() ? 0 : std::ranges::min(view.copies()),
                  .tokens_per_second = tokens_per_second,
-                 .keys = view.self().report.coordinator.keys};
+                 .keys = view.self().report.coordinator.keys,
+                 .model_fingerprint = view.self().report.coordinator.hosting.model_fingerprint,
+                 .standby = view.config().is_standby(view.group())};
   uint64_t admitted_at_most = 0;
   uint32_t waiting = 0;
   for (const Member& member : view.members()) {
@@ -24,8 +26,15 @@ GroupNews news_of(const GroupView& view, uint32_t tokens_per_second) {
     }
     const NodeReport& report = member.report;
     const bool serving = member.available() && report.coordinator.caught_up;
+    const Hosting& hosting = report.coordinator.hosting;
+    const uint32_t streams = report.coordinator.streams + hosting.guests;
     news.coordinators.push_back(
-        {member.id, serving, member.live ? report.coordinator.streams : 0, report.lags});
+        {.node = member.id,
+         .serving = serving,
+         .streams = member.live ? streams - std::min(streams, hosting.streams_away) : 0,
+         .lags = report.lags,
+         .hosts = member.staying() && hosting.is_open && hosting.model_fingerprint == news.model_fingerprint,
+         .spare_streams = hosting.spare_streams});
     if (serving) admitted_at_most += view.config().settings.max_running_streams;
     if (member.live) waiting += report.hubs.waiting_streams;
   }

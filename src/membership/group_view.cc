@@ -209,6 +209,18 @@ bool GroupView::sees_majority() const {
          majority();
 }
 
+bool GroupView::has_workers() const { return std::ranges::any_of(members_, &Member::is_worker); }
+
+bool GroupView::has_majority_on_silent_sites() const {
+  std::set<std::string_view> heard{""};
+  for (const Member& member : members_) {
+    if (member.live) heard.insert(member.config.site);
+  }
+  return std::ranges::count_if(members_, [&](const Member& member) {
+           return !member.is_worker() && !heard.contains(member.config.site);
+         }) >= majority();
+}
+
 uint32_t GroupView::workers_reached() const {
   return std::ranges::count_if(members_,
                                [](const Member& member) { return member.is_worker() && member.live; });
@@ -294,6 +306,10 @@ std::string GroupView::why_needed(const Member& member, const std::vector<NodeId
       return why;
     return member.config.name + " is the only coordinator in service that can read its keys file";
   }
+  const auto computes = [](const Member& one) {
+    return one.live && one.report.hubs.running_streams + one.report.hubs.waiting_streams > 0;
+  };
+  if (config_.is_standby(group_) && std::ranges::none_of(members_, computes)) return {};
   std::vector<PartId> last_copies = member.report.worker.loaded;
   for (const Holder& other : roster_.holders) {
     if (remains(other.node))

@@ -85,6 +85,10 @@ class GroupView {
   const std::vector<PartId>& missing_parts() const { return missing_parts_; }
   const std::string& missing_coverage() const { return missing_coverage_; }
   bool sees_majority() const;
+  // Without any it only saves streams, which other groups compute.
+  bool has_workers() const;
+  // Whether a majority of the coordinators stand on sites of which no node answers.
+  bool has_majority_on_silent_sites() const;
   uint32_t workers_reached() const;
   std::vector<NodeId> unplaced_workers() const;
   std::vector<NodeId> coordinators_unheard_since(Micros time) const;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "groups/gossiper.h"
+#include "membership/coverage_watch.h"
 #include "membership/drain_commands.h"
 #include "membership/drain_state.h"
 #include "membership/group_news.h"
@@ -40,7 +41,9 @@ class Membership::Impl {
         clock(clock),
         delays(clock, transport),
         own_lag(view, delays),
-        gossiper(config, clock, transport, delays, seed, [this] { return own_news(); }),
+        gossiper(
+            config, clock, transport, delays, seed, [this] { return own_news(); },
+            [this](NodeId node) { return is_link_in_use(node); }),
         transport_(transport),
         boot_(seed),
         link_bytes_(std::move(link_bytes)),
@@ -90,11 +93,12 @@ class Membership::Impl {
     if (due) tick(now);
     judge_own_lag(now);
     publish(due);
+    if (now >= coverage.next_look()) coverage.look(now);
     if (!queries_.empty()) answer_queries(now);
     commands_.answer(now);
     gossiper.set_draining(drain.is_on());
     return std::min({last_tick_ + kRollCallInterval, call_the_roll(now), own_lag.next_call(), gossiper.poll(),
-                     delays.poll()});
+                     delays.poll(), coverage.next_look()});
   }
 
   void set_draining(bool draining) {
@@ -107,12 +111,14 @@ class Membership::Impl {
   Clock& clock;
   LinkDelays delays;
   OwnLag own_lag;
+  CoverageWatch coverage{view};
+  std::function<bool(NodeId)> is_link_in_use = [](NodeId) { return false; };
   Gossiper gossiper;
   CoordinatorState state;
   Health health;
   Micros key_alarm_until = 0;
   DrainState drain;
-  uint32_t queued_requests = 0;
+  SchedulingState scheduling;
   Micros status_expires = 0;
 
  private:
@@ -222,6 +228,7 @@ class Membership::Impl {
       announce();
       view.refresh();
     }
+    coverage.look(clock.now());
     const bool changed = view.roster().holders != sent_roster_.holders;
     if (changed) {
       sent_roster_ = view.roster();
@@ -230,7 +237,7 @@ class Membership::Impl {
       }
     }
     if ((changed || repeat) && view.layout().kind == LayoutKind::kMixed) send_roster_to_runners();
-    proposer_.step(repeat);
+    if (view.has_workers()) proposer_.step(repeat);
   }
 
   void send_roster_to_runners() {
@@ -247,7 +254,7 @@ class Membership::Impl {
     if (now >= status_expires) {
       record_self();
       publish(false);
-      status_.json = status_json(view, ledger_, health, gossiper.table(), queued_requests);
+      status_.json = status_json(view, ledger_, health, gossiper.table(), scheduling);
       status_expires = now + kStatusLife;
     }
     for (const auto& [asker, query] : std::exchange(queries_, {})) {
@@ -293,11 +300,19 @@ void Membership::reconfigure(const ClusterConfig& config) {
 
 const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }
 
+Coverage Membership::coverage() const { return impl_->coverage.coverage(); }
+
+GroupTable Membership::groups() const { return impl_->gossiper.table_with_distances(); }
+
+void Membership::keep_links_to(std::function<bool(NodeId)> is_in_use) {
+  impl_->is_link_in_use = std::move(is_in_use);
+}
+
 const std::string& Membership::lag() const { return impl_->own_lag.reason(); }
 
 bool Membership::peers_seem_to_serve() const {
   const int64_t workers = std::ranges::count_if(impl_->view.members(), &Member::is_worker);
-  if (impl_->view.workers_reached() <= workers / 2) return true;
+  if (impl_->view.workers_reached() <= workers / 2 || impl_->view.has_majority_on_silent_sites()) return true;
   return std::ranges::any_of(impl_->view.members(), [](const Member& member) {
     return member.live && member.report.hears_another_serve;
   });
@@ -321,7 +336,7 @@ void Membership::drain() {
 }
 
 void Membership::set_state(const CoordinatorState& state) { impl_->state = state; }
-void Membership::set_queued_requests(uint32_t requests) { impl_->queued_requests = requests; }
+void Membership::set_scheduling(const SchedulingState& state) { impl_->scheduling = state; }
 void Membership::set_health(const Health& health) {
   if (std::exchange(impl_->health, health) != health) impl_->status_expires = 0;
 }

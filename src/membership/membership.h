@@ -8,9 +8,11 @@
 
 #include "model/config.h"
 #include "plan/cluster_config.h"
+#include "protocol/groups.h"
 #include "protocol/key_facts.h"
 #include "protocol/membership.h"
 #include "protocol/roster.h"
+#include "protocol/scheduling.h"
 #include "protocol/status.h"
 
 namespace moehub {
@@ -34,17 +36,24 @@ class Membership final : public Actor {
   // The cluster file has changed: workers, spares and groups may come and go.
   void reconfigure(const ClusterConfig& config);
 
-  // Workers hear both sides of a cut between coordinators. If half of them are out of reach too, this
-  // node's site has probably been cut off.
+  // Workers hear both sides of a cut between coordinators. If half of them are out of reach too, or
+  // all nodes on the peers' sites, this node's site has probably been cut off.
   bool peers_seem_to_serve() const;
   // Roll calls carry the alarm until then.
   void raise_key_alarm(Micros until);
   // One for each worker that the cluster file gives this group.
   std::vector<WorkerWord> workers_words() const;
 
+  // As of now, with distances.
+  GroupTable groups() const;
+  // Gossip closes no link to a node for which this is true.
+  void keep_links_to(std::function<bool(NodeId)> is_in_use);
+
   // The calls below are cheap enough for every poll.
   // Empty while every part has a live holder; else a reason for /health that names the layers.
   const std::string& missing_coverage() const;
+  // This notices silent workers sooner.
+  Coverage coverage() const;
   // Empty unless a peer's links are far quicker; else a reason for /health.
   const std::string& lag() const;
   // While draining, by an operator's command or drain(), the Coordinator takes no new streams and sends its
@@ -55,7 +64,7 @@ class Membership final : public Actor {
   bool drained() const;
   // From the Coordinator, whenever they may have changed.
   void set_state(const CoordinatorState& state);
-  void set_queued_requests(uint32_t requests);
+  void set_scheduling(const SchedulingState& state);
   void set_health(const Health& health);
 
  private:

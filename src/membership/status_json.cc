@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "membership/budget_json.h"
 #include "membership/diagnosis.h"
 #include "plan/config_keys.h"
 #include "plan/cost_model.h"
@@ -17,7 +18,7 @@ using Json = nlohmann::ordered_json;
 
 Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
-std::string fingerprint_of(const NodeFacts& facts) { return fmt::format("{:016x}", facts.model_fingerprint); }
+std::string fingerprint_of(const auto& told) { return fmt::format("{:016x}", told.model_fingerprint); }
 
 std::vector<PartId> parts_to_load(const Member& member) {
   std::vector<PartId> parts = member.live ? member.report.worker.assigned : std::vector<PartId>();
@@ -128,6 +129,9 @@ Json groups_json(const ClusterConfig& config, const GroupTable& table) {
                       {"coordinators", urls},
                       {"workers", config.workers(row.group).size()},
                       {"state", state_of(row)},
+                      {"model_fingerprint", row.fresh() ? Json(fingerprint_of(news)) : Json()},
+                      {"computes", news.computes()},
+                      {"standby", config.is_standby(row.group)},
                       {"nodes", news.nodes},
                       {"nodes_up", news.nodes_up},
                       {"min_copies", news.min_copies},
@@ -180,6 +184,13 @@ Json token_time_json(const Ledger& ledger) {
            (now.save_us - earlier.save_us) / std::max<uint64_t>(1, now.timed_saves - earlier.timed_saves)}};
 }
 
+Json unfinished_json(const CoordinatorState& state) {
+  if (!state.unfinished) return {};
+  Json counts = Json::object();
+  for (const UnfinishedStreams& one : *state.unfinished) counts[fingerprint_of(one)] = one.count;
+  return counts;
+}
+
 Json settings_json(const Settings& settings) {
   Json values = Json::object();
   for (const ConfigKey<Settings>& key : setting_keys()) values[key.name] = Json::parse(key.write(settings));
@@ -189,7 +200,7 @@ Json settings_json(const Settings& settings) {
 }  // namespace
 
 std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
-                        const GroupTable& groups, uint32_t queued_requests) {
+                        const GroupTable& groups, const SchedulingState& scheduling) {
   const std::vector<Straggler> stragglers = find_stragglers(view, ledger);
   Json slow = Json::array();
   for (const Straggler& straggler : stragglers) {
@@ -199,6 +210,8 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
   Json safe_to_stop = Json::array();
   uint32_t running = 0;
   uint32_t waiting = 0;
+  uint32_t guests = 0;
+  uint32_t away = 0;
   for (const Member& member : view.members()) {
     Json& node = nodes.emplace_back(node_json(member, view, ledger));
     node["slow"] = std::ranges::count(stragglers, &member, &Straggler::member) > 0;
@@ -206,6 +219,8 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
     if (node["safe_to_stop"]) safe_to_stop.push_back(member.config.name);
     running += member.report.hubs.running_streams;
     waiting += member.report.hubs.waiting_streams;
+    guests += member.report.coordinator.hosting.guests;
+    away += member.report.coordinator.hosting.streams_away;
   }
   Json spare_names = Json::array();
   for (const NodeConfig* spare : view.config().spares()) spare_names.push_back(spare->name);
@@ -229,7 +244,11 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
       {"round_trip_us", median_round_trip(view)},
       {"running_streams", running},
       {"waiting_streams", waiting},
-      {"queued_requests", queued_requests},
+      {"guest_streams", guests},
+      {"streams_away", away},
+      {"unfinished_streams", unfinished_json(view.self().report.coordinator)},
+      {"queued_requests", scheduling.queued_here},
+      {"budget", view.config().settings.kept_tokens_per_s > 0 ? budget_json(scheduling) : Json()},
       {"nodes", nodes},
       {"parts", parts_json(view)},
       {"coverage",

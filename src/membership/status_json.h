@@ -5,12 +5,13 @@
 #include "membership/group_view.h"
 #include "membership/ledger.h"
 #include "protocol/groups.h"
+#include "protocol/scheduling.h"
 #include "protocol/status.h"
 
 namespace moehub {
 
 // protocol/status.h gives the shape.
 std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
-                        const GroupTable& groups, uint32_t queued_requests);
+                        const GroupTable& groups, const SchedulingState& scheduling);
 
 }  // namespace moehub

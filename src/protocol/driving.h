@@ -15,6 +15,11 @@ namespace moehub {
 
 // Decoding runs at most this far past the saved tokens, so that a new driver can step back to them.
 constexpr uint32_t kRunAhead = 64;
+// A hub whose driver is outranked or gone runs on for this long. Stopping at once could free the caches
+// before the new driver's first step has claimed them.
+constexpr Micros kHandoverTime = kSecond;
+// Room that has been found is kept this long for the StartStream.
+constexpr Micros kRoomLife = 5 * kSecond;
 
 // Every coordinator uses the same lane for a stream, so that caches kept on coordinators can be found.
 inline Lane hub_lane_of(const StreamId& id, uint32_t hub_lanes) { return kFirstHubLane + id.low % hub_lanes; }
@@ -31,6 +36,8 @@ struct FindRoom {
   std::string cache_salt;
   bool flex = false;  // it gets only room that others are unlikely to need
   std::string team;
+  int32_t priority = 0;  // these two are for a host in another group
+  uint64_t model_fingerprint = 0;
 };
 
 struct RoomFound {
@@ -62,6 +69,7 @@ struct StartStream {
   Precedence precedence;
   std::string team;
   Micros created_wall = 0;
+  uint64_t model_fingerprint = 0;
 };
 
 struct SavedCount {
@@ -87,6 +95,7 @@ struct TokenMade {
   uint32_t index = 0;
   Token token = 0;
   Finish finish = Finish::kNone;
+  uint64_t driver = 0;  // of its start
 };
 
 // One batch's tokens. For each start they come in index order, without gaps.
@@ -106,6 +115,7 @@ struct RowsComputed {
 struct StreamsInLine {
   static constexpr MessageKind kKind = 0x0208;
   std::vector<StreamId> ids;
+  bool lack_room = false;  // in the caches
 };
 
 // The hub has dropped the stream, because a runner has seen the higher number `driver`.

@@ -2,6 +2,7 @@
 
 // Between groups, and from a control lane to its API lanes about the other groups.
 
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <optional>
@@ -19,15 +20,17 @@ constexpr Micros kNewsLife = 5 * kSecond;
 struct CoordinatorLoad {
   NodeId node = 0;
   bool serving = false;
-  uint32_t streams = 0;
+  uint32_t streams = 0;  // with its guests, and without those that another group computes
   bool lags = false;
+  bool hosts = false;  // it takes guests
+  uint32_t spare_streams = 0;
 };
 
 // A group as one of its own coordinators saw it, `age` ago. Ages need no agreement between clocks.
 struct GroupNews {
   GroupId group = 0;
   Micros age = kNever;
-  bool serving = false;
+  bool serving = false;  // with its own workers
   bool full = false;     // new streams would wait for cache room or for admission
   uint32_t workers = 0;  // in service, spares included
   uint32_t speed = 0;    // the sum of theirs
@@ -37,7 +40,10 @@ struct GroupNews {
   uint32_t tokens_per_second = 0;
   std::vector<CoordinatorLoad> coordinators;
   std::optional<KeysHeld> keys;  // in a table, the last that was heard, for as long as a stream can last
+  uint64_t model_fingerprint = 0;
+  bool standby = false;  // it is given a new stream only if no other group computes its model
 
+  bool computes() const { return std::ranges::any_of(coordinators, &CoordinatorLoad::hosts); }
   bool fresh() const { return age < kNewsLife; }
   uint32_t streams() const {
     uint32_t total = 0;
@@ -88,6 +94,12 @@ struct GroupTable {
   std::vector<GroupId> key_holders;  // of the Idempotency-Keys' slots
   std::vector<GroupNews> groups;     // ascending
   std::vector<Distance> distances;   // those that are known, by ascending node
+
+  // 0 if unknown.
+  Micros round_trip_to(NodeId coordinator) const {
+    const auto found = std::ranges::lower_bound(distances, coordinator, {}, &Distance::node);
+    return found != distances.end() && found->node == coordinator ? found->round_trip_us : 0;
+  }
 };
 
 // From an API lane to a control lane of another node.

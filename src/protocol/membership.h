@@ -47,6 +47,27 @@ struct WorkerState {
   WorkerLoad load;
 };
 
+// Of the model by a group's workers, as one coordinator hears them.
+enum class Coverage : uint8_t {
+  kLacking,
+  kLeaving,  // every holder of some part is draining
+  kWhole,
+};
+
+// A coordinator's dealings with other groups' streams and workers.
+struct Hosting {
+  uint64_t model_fingerprint = 0;
+  bool is_open = false;
+  uint32_t spare_streams = 0;  // that it would admit at once
+  uint32_t guests = 0;
+  uint32_t streams_away = 0;
+};
+
+struct UnfinishedStreams {
+  uint64_t model_fingerprint = 0;
+  uint32_t count = 0;
+};
+
 // What only the Coordinator knows about itself. Counts are totals since it started.
 struct CoordinatorState {
   bool caught_up = false;     // it takes part in saving
@@ -60,6 +81,8 @@ struct CoordinatorState {
   uint64_t timed_saves = 0;
   uint64_t save_us = 0;          // from a token being made until a majority has it, over timed_saves
   std::optional<KeysHeld> keys;  // absent while it may lack some
+  Hosting hosting;
+  std::optional<std::vector<UnfinishedStreams>> unfinished;  // parked ones too; absent if it may lack some
 };
 
 // What a coordinator's links add to each exchange with workers.

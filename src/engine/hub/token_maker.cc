@@ -129,7 +129,7 @@ void TokenMaker::hand_over(const Row& row, std::span<const uint32_t> entry, Micr
   if (entry.empty() || row.position != stream->wanted_row() + 1) return callbacks_.on_rows_lost(*stream, now);
   // An earlier driver may have saved the start of it.
   for (const uint32_t word : entry.subspan(stream->words % entry.size()))
-    made_.tokens.push_back({stream->id, stream->words++, word});
+    made_.tokens.push_back({stream->id, stream->words++, word, Finish::kNone, stream->stamp.driver});
   if (row.position < stream->prompt_length) return;
 
   const Token token = entry.back();

@@ -24,7 +24,7 @@ class CoordinatorBounds : public testing::Test, private Actor, private Transport
   void start(const TokenLimits& token_limits = limits()) {
     network_.crash(1);
     service_.reset();
-    StreamOptions options{.members = {1}, .limits = token_limits};
+    StreamOptions options{.members = {1}, .models = {{0, token_limits}}};
     options.settings.hub_lanes = 1;
     store_.emplace(disk_, control_, 1);
     service_.emplace(options, control_, static_cast<Transport&>(*this), *store_, network_.random()());
@@ -76,9 +76,7 @@ TEST_F(CoordinatorBounds, SavesNoRequestThatTheParserWouldRefuse) {
       [](Request& request) { request.generation.sampling.temperature = UINT32_MAX; },
       [](Request& request) { request.generation.stop = {""}; },
       [](Request& request) { request.generation.extras = Extras{.repetition_penalty = 0}; },
-      [](Request& request) {
-        request.generation.extras = Extras{.biases = {{100, 1}}};
-      },
+      [](Request& request) { request.generation.extras = Extras{.biases = {{100, 1}}}; },
       [](Request& request) { request.generation.extras = Extras{.top_logprobs = INT32_MAX}; },
       [](Request& request) { request.retention = -1; },
       [](Request& request) { request.presentation.resize(kMaxRequestBytes); }};

@@ -7,15 +7,22 @@
 namespace moehub {
 namespace {
 
-TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesFirst) {
+struct RoomRequestsTest : testing::Test {
+  StreamOptions options;
+  SimNetwork network;
+  SimLane& control = network.lane(Address::of(1));
+  AwakeClock clock{control};
+  Admissions admissions{{100, 100, UINT64_MAX}, {0, 0, 0}};
+  OwnHubs hubs{control, 1};
+  RowSeeker seeker{control, control, 1, 1};
+  Hosts hosts{options, clock, control, hubs, seeker, admissions, 1};
+  RoomRequests requests{options, hosts, admissions};
+};
+
+TEST_F(RoomRequestsTest, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesFirst) {
   constexpr OwnerId kHeavy = 1;
   constexpr OwnerId kLight = 2;
-  StreamOptions options;
-  options.settings.hub_lanes = 1;
-  SimNetwork network;
   Mailbox hub(network.lane(Address::of(1, kFirstHubLane)));
-  Admissions admissions{{100, 100, UINT64_MAX}, {0, 0, 0}};
-  RoomRequests requests(options, network.lane(Address::of(1)), admissions);
   const auto ask = [&](ReaderId reader, OwnerId owner) {
     requests.add(
         {.key = {{}, reader}, .stream = {reader, reader}, .owner = owner, .unsaved = Reader::Unsaved{}},
@@ -37,12 +44,7 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
   EXPECT_LT(running_nothing + options.settings.queue_timeout, running_little);
 }
 
-TEST(RoomRequests, APrefixCountsOnlyForTheAttemptWhosePromptItIs) {
-  StreamOptions options;
-  options.settings.hub_lanes = 1;
-  SimNetwork network;
-  Admissions admissions{{100, 100, UINT64_MAX}, {0, 0, 0}};
-  RoomRequests requests(options, network.lane(Address::of(1)), admissions);
+TEST_F(RoomRequestsTest, APrefixCountsOnlyForTheAttemptWhosePromptItIs) {
   const StreamId id{1, 2};
   const Request today{{.prompt = {1}}};
   requests.add({.key = {{}, 1}, .stream = id, .unsaved = Reader::Unsaved{{.request = today}}}, 1);

@@ -70,6 +70,48 @@ TEST_F(Liveness, ACoordinatorThatIsCutOffWithItsSiteTakesTheOthersToServe) {
   EXPECT_FALSE(membership("c1").peers_seem_to_serve());
 }
 
+TEST(Sites, ACutOffSiteWithEveryWorkerIsNotTakenForTwoDeadCoordinators) {
+  ClusterConfig config = fernhollow_cluster();
+  for (NodeConfig& node : config.nodes)
+    node.site = node.name == "c1" || node.name == "w0" ? "south" : node.name == "c2" ? "east" : "north";
+  SimulatedGroup group(config);
+  group.start_all();
+  for (const char* name : {"c1", "c2"}) group.network.pause(node_id_of(name));
+  group.network.run_for(3 * kSecond);
+  EXPECT_FALSE(group.membership().peers_seem_to_serve()) << "w0 would hear c1";
+
+  for (const char* name : {"c1", "c2"}) group.network.resume(node_id_of(name));
+  for (const NodeConfig& one : config.nodes) {
+    for (const NodeConfig& other : config.nodes) {
+      if (one.site == "north" && other.site != "north") group.network.cut(one.id(), other.id());
+    }
+  }
+  group.network.run_for(3 * kSecond);
+  EXPECT_EQ(group.membership().missing_coverage(), "");
+  EXPECT_TRUE(group.membership().peers_seem_to_serve());
+}
+
+TEST_F(Liveness, CoverageLacksBeforeSilentHoldersAreTakenForDead) {
+  const auto is = [&](Coverage coverage) {
+    return [this, coverage] { return membership().coverage() == coverage; };
+  };
+  std::vector<std::string> holders = holders_of(0);
+  for (const std::string& name : std::span(holders).subspan(1)) network.pause(node_id_of(name));
+  EXPECT_FALSE(network.run_until(is(Coverage::kLacking), 2 * kSecond));
+  network.pause(node_id_of(holders[0]));
+  EXPECT_TRUE(network.run_until(is(Coverage::kLacking), 510 * kMillisecond));
+  EXPECT_EQ(membership().missing_coverage(), "");
+  network.resume(node_id_of(holders[0]));
+  EXPECT_TRUE(network.run_until(is(Coverage::kWhole), 30 * kMillisecond));
+
+  network.pause(node_id_of("c0"));
+  network.run_for(800 * kMillisecond);
+  network.resume(node_id_of("c0"));
+  EXPECT_FALSE(network.run_until(is(Coverage::kLacking), kSecond)) << "its own pause is nobody's silence";
+  agent(holders[0]).drain();
+  EXPECT_TRUE(network.run_until(is(Coverage::kLeaving), 30 * kMillisecond));
+}
+
 TEST_F(Liveness, ACoordinatorLagsOnlyWhileAPeerThatServesIsFarQuicker) {
   const auto laggards = [&] {
     return std::ranges::count_if(std::array{"c0", "c1", "c2"},
