@@ -7,7 +7,8 @@ namespace moehub {
 
 void JobQueue::add(Job& job) {
   job.is_done = false;
-  kind_of(job).waiting.push_back(&job);
+  std::deque<Job*>& waiting = kind_of(job).waiting;
+  waiting.insert(take_place_in(waiting, job.ranking.rank, &Job::ranking), &job);
   ++kind_of(job).unfinished;
 }
 
@@ -37,7 +38,11 @@ void JobQueue::give_back(Job& job, Micros took, bool is_done) {
   if (is_done) {
     --kind_of(job).unfinished;
   } else {
-    kind_of(job).waiting.push_front(&job);
+    std::deque<Job*>& waiting = kind_of(job).waiting;
+    auto place = waiting.begin();
+    for (; place != waiting.end() && job.ranking.yields_to((*place)->ranking.rank); ++place)
+      ++job.ranking.times_passed;
+    waiting.insert(place, &job);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/clock.h"
+#include "engine/ranks.h"
 
 namespace moehub {
 
@@ -19,11 +20,12 @@ class Job {
   bool is_urgent = true;
   bool goes_first = false;  // it is short, and runs before the next slice of any other job
   bool takes_team = false;  // it uses the ThreadPool, so only one such job runs at a time
+  Ranking ranking;          // among the jobs of its kind
   std::atomic<bool> is_done = false;
 };
 
 // Runs jobs beside a lane, and has the lane polled after each. One thread keeps to the order of a kind's
-// jobs.
+// jobs of one rank.
 class Executor {
  public:
   virtual ~Executor() = default;

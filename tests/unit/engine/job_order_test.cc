@@ -27,5 +27,23 @@ TEST(JobOrder, AJobThatGoesFirstPassesOneThatHasBegunAndOneThatIsOwedTime) {
   EXPECT_EQ(queue.take(), &head);
 }
 
+TEST(JobOrder, ALowerRankPassesAJobBetweenItsSlicesButNotForEver) {
+  JobQueue queue;
+  EndlessJob long_piece;
+  EndlessJob short_piece;
+  long_piece.is_urgent = short_piece.is_urgent = false;
+  long_piece.ranking = {9};
+  queue.add(long_piece);
+  ASSERT_EQ(queue.take(), &long_piece);
+  queue.add(short_piece);
+  queue.give_back(long_piece, 1000, false);
+  for (int passed = 0; passed < Ranking::kMostTimesPassed; ++passed) {
+    ASSERT_EQ(queue.take(), &short_piece);
+    queue.give_back(short_piece, 1000, true);
+    queue.add(short_piece);
+  }
+  EXPECT_EQ(queue.take(), &long_piece);
+}
+
 }  // namespace
 }  // namespace moehub
