@@ -61,8 +61,10 @@ void PieceQueue::allow(const Allowance& allowance, Micros now) {
 }
 
 bool PieceQueue::may_send(const HubStream& stream) const {
+  // A scored prompt's rows wait at the hub until the head has had them.
+  const uint32_t settled = std::min(stream.confirmed, stream.wanted_row());
   return !stream.decoding && rows_left(stream) > 0 &&
-         stream.sent - stream.confirmed + tuning_.piece_rows(stream.sent) <= tuning_.prompt_window;
+         stream.sent - settled + tuning_.piece_rows(stream.sent) <= tuning_.prompt_window;
 }
 
 HubStream* PieceQueue::first_in(Line& line) {

@@ -54,9 +54,7 @@ void StepSender::send_pieces() {
   while (HubStream* stream = pieces_.next(now_)) {
     if (!keep_to_track_(*stream, now_)) continue;
     Flight flight{stream->route};
-    const uint32_t piece = tuning_.piece_rows(stream->sent);
-    const uint32_t end = stream->tokens.size();
-    add_step(flight, *stream, std::min(piece - stream->sent % piece, end - stream->sent));
+    add_step(flight, *stream, tuning_.next_piece(stream->sent, stream->tokens.size() - stream->sent));
     pieces_.note_sent(*stream, flight.rows);
     batch_.rank = pieces_.rank_of(*stream);
     batch_.prompt_share = stream->precedence.flex ? kUsualPromptShare : allowance_.prompt_share;
