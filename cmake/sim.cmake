@@ -1,7 +1,12 @@
-# The deterministic simulator. As a test it runs fresh seeds, as many as the cores allow.
+# The deterministic simulator.
 file(GLOB sim_sources CONFIGURE_DEPENDS tests/sim/*.cc)
 add_executable(moehub_sim ${sim_sources})
 target_include_directories(moehub_sim PRIVATE tests)
 target_link_libraries(moehub_sim moehub_node moehub_load)
-add_test(NAME simulator COMMAND moehub_sim)
-add_test(NAME simulator_long_faults COMMAND moehub_sim --long-faults)
+
+# As a test it runs as many seeds as the cores allow. The first is the sources' checksum, so every change meets
+# new ones, and a failure repeats.
+set(simulate sh -c [[exec "$@" --first $(find src -type f | LC_ALL=C sort | xargs cat | cksum | cut -d' ' -f1)]]
+    sh $<TARGET_FILE:moehub_sim>)
+add_test(NAME simulator COMMAND ${simulate} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME simulator_long_faults COMMAND ${simulate} --long-faults WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
