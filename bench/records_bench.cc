@@ -97,7 +97,7 @@ class Driver final : public Actor, private RecordListener {
     std::promise<std::vector<StreamId>> sample;
     on_lane([&] {
       recover(
-          *store_, ReplicaOptions{}.retention, ReplicaOptions{}.max_clock_skew,
+          *store_, {ReplicaOptions{}.retention, ReplicaOptions{}.max_clock_skew},
           [&](const Result<Recovered>& found) {
             std::vector<StreamId> ended;
             found.value().ended.for_each([&](const StreamId& id, const EndedEntry&) { ended.push_back(id); });

@@ -14,10 +14,11 @@ concept OneOf = (std::same_as<T, Listed> || ...);
 
 // What every token or layer sends is flat: its fields in turn, in the wire encoding. The rest is tagged.
 template <typename Message>
-concept FlatMessage = OneOf<Message, struct StepBatch, struct BatchDone, struct MirrorRows, struct ExpertCall,
-                            struct ExpertReply, struct NextCalls, struct OwnerPlan, struct PassOn,
-                            struct PassedOn, struct HeadCall, struct HeadReply, struct TokensMade,
-                            struct TokensSaved, struct TokenRuns, struct DiskReports, struct Delivered>;
+concept FlatMessage =
+    OneOf<Message, struct StepBatch, struct BatchDone, struct MirrorRows, struct SliceRows, struct ExpertCall,
+          struct ExpertReply, struct NextCalls, struct OwnerPlan, struct PassOn, struct PassedOn,
+          struct HeadCall, struct HeadReply, struct TokensMade, struct TokensSaved, struct TokenRuns,
+          struct DiskReports, struct Delivered>;
 
 // Appends to `out`.
 template <typename Message>

@@ -36,6 +36,13 @@ struct ClockReading {
   bool kept_pace = false;
 };
 
+struct StoreFormats {
+  uint32_t in_use = 0;
+  uint32_t newest = 0;  // that the program reads
+
+  bool reads(const StoreFormats& peer) const { return peer.in_use <= newest; }
+};
+
 // The greeting and the heartbeat.
 struct MemberStatus {
   static constexpr MessageKind kKind = 0x0301;
@@ -57,6 +64,7 @@ struct MemberStatus {
   ChangeCursor head;
   std::optional<OldRetention> old_retention;
   Micros life = 0;  // the longest deadline plus the retention that it gives new records
+  StoreFormats formats;
 };
 
 }  // namespace moehub

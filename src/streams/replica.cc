@@ -311,7 +311,9 @@ ReplicaHealth Replica::health() const {
                        .records_in_memory = table.in_memory().size(),
                        .finished_records = table.ended_count(),
                        .commits = table.committer().commits(),
-                       .commit_us = static_cast<uint64_t>(table.committer().commit_time())};
+                       .commit_us = static_cast<uint64_t>(table.committer().commit_time()),
+                       .format = group.format()};
+  if (health.store_error.empty()) health.store_error = group.why_program_is_too_old();
   if (!health.current) health.damage = damage_;
   for (Seat member = 0; member < group.size(); ++member) {
     if ((group.alive() & only(member)) == 0) health.absent.push_back(group.node(member));

@@ -14,6 +14,7 @@
 #include "protocol/follow_ups.h"
 #include "protocol/key_mark.h"
 #include "protocol/key_search.h"
+#include "streams/store/formats.h"
 #include "streams/store/store.h"
 
 namespace moehub {
@@ -43,6 +44,8 @@ struct ReplicaOptions {
   uint64_t takeover = 0;
   // Every start takes its disk for a possible older copy, as the setting distrust_restarts says.
   bool distrusts_restarts = false;
+  // Tests raise it to play a later release.
+  uint32_t newest_format = kNewestFormat;
 
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   Micros erasure_margin() const { return max_clock_skew + longest_delay; }
@@ -134,6 +137,7 @@ struct ReplicaHealth {
   uint64_t finished_records = 0;
   uint64_t commits = 0;  // totals since the start
   uint64_t commit_us = 0;
+  uint32_t format = 0;  // of its store, once that has been read
 };
 
 // One coordinator's share of the group's stream records; docs/records.md has the protocol. It lives on the

@@ -40,7 +40,8 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
 
 void RecordTable::read_disk() {
   read_disk_at_ = kNever;
-  recover(store_, options_.retention, options_.max_clock_skew, [this](Result<Recovered> recovered) {
+  const UpgradeOptions upgrade{options_.retention, options_.max_clock_skew, options_.newest_format};
+  recover(store_, upgrade, [this](Result<Recovered> recovered) {
     if (recovered) damage_ = recovered->damage;
     if (!damage().empty()) return;
     if (options_.distrusts_restarts && recovered && recovered->header) suspect(recovered->header->standing);
@@ -48,7 +49,7 @@ void RecordTable::read_disk() {
     if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     const Result<> started = recovered.and_then([this](const Recovered& found) {
       return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt, found.salvaged,
-                          store_.place(), options_.takeover);
+                          store_.place(), options_.takeover, {found.format, options_.newest_format});
     });
     if (started) return on_recovered(std::move(*recovered));
     if (start_error_.empty()) spdlog::error("cannot use the stream store: {}", started.error().message);

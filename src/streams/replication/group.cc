@@ -41,8 +41,8 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
   peers_[self_].status.boot = boot_;
 }
 
-Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint64_t place,
-                             uint64_t takeover) {
+Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint64_t place, uint64_t takeover,
+                             StoreFormats formats) {
   Result<Standing> resumed = resume_standing(standing_, std::move(stored), salvaged, place, takeover);
   if (!resumed) return tl::unexpected(resumed.error());
   former_standing_ = std::move(*resumed);
@@ -57,6 +57,8 @@ Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint
   polled_at_ = clock_.now();
   for (Peer& peer : peers_) peer.alive_at = polled_at_;
   started_ = standing_changed_ = true;
+  formats_ = formats;
+  raise_format();
   return {};
 }
 
@@ -105,12 +107,41 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   look_for_former_group();
   const bool waiting = awaits_former_group() || (peer.status.former && peer.status.former->awaited) ||
                        is_guess(condition_.old_retention) || is_guess(peer.status.old_retention);
-  const bool alive = knows_me && peer.status.hears_you && !waiting;
+  const bool share_format = formats_.reads(peer.status.formats) && peer.status.formats.reads(formats_);
+  const bool alive = knows_me && peer.status.hears_you && !waiting && share_format;
   peer.owed_status |= alive && (alive_ & only(from)) == 0;
   alive_ = alive ? alive_ | only(from) : alive_ & ~only(from);
   time_.update(live_peers());
+  raise_format();
   // It must have this member's session before anything else that is sent to it.
   if (alive && peer.owed_status) send_status(from, now);
+}
+
+void ReplicaGroup::raise_format() {
+  uint32_t read_by_all = (alive_ | lost()) == everyone() ? formats_.newest : 0;
+  uint32_t used_by_any = formats_.in_use;
+  for (Seat member = 0; member < size(); ++member) {
+    if ((live_peers() & only(member)) == 0) continue;
+    read_by_all = std::min(read_by_all, peers_[member].status.formats.newest);
+    used_by_any = std::max(used_by_any, peers_[member].status.formats.in_use);
+  }
+  const uint32_t format = std::max(read_by_all, used_by_any);
+  if (std::exchange(formats_.in_use, format) == format) return;
+  spdlog::info("the stream store goes on to format {}, which earlier releases cannot read", format);
+  standing_changed_ = true;
+  // A peer must mark its store before it is sent anything in this format.
+  for (Seat member = 0; member < size(); ++member) {
+    if (member != self_) send_status(member, clock_.now());
+  }
+}
+
+std::string ReplicaGroup::why_program_is_too_old() const {
+  for (const Peer& peer : peers_) {
+    if (formats_.reads(peer.status.formats) || polled_at_ - peer.heard_at > kSilence) continue;
+    return fmt::format("its group has gone on to store format {}, but this program reads 1 to {}; upgrade it",
+                       peer.status.formats.in_use, formats_.newest);
+  }
+  return {};
 }
 
 void ReplicaGroup::look_for_former_group() {
@@ -242,7 +273,8 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
                                .former = former(),
                                .head = condition_.head,
                                .old_retention = condition_.old_retention,
-                               .life = condition_.life});
+                               .life = condition_.life,
+                               .formats = formats_});
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {

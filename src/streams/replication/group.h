@@ -33,7 +33,8 @@ class ReplicaGroup {
                uint64_t seed);
 
   // Starts greeting, given what the disk held and Store::place(). Refuses a peer's disk.
-  Result<> start(std::optional<Standing> stored, bool salvaged, uint64_t place, uint64_t takeover);
+  Result<> start(std::optional<Standing> stored, bool salvaged, uint64_t place, uint64_t takeover,
+                 StoreFormats formats);
   // Handles a status itself, and returns any other message that came in the sender's present session.
   std::optional<Incoming> receive(const Envelope& envelope);
   void on_link_down(Address peer);
@@ -110,6 +111,11 @@ class ReplicaGroup {
   // Which of those two it waits for, in words, or empty.
   std::string why_disk_waits() const;
 
+  // What the next commit is in. Every live peer reads it.
+  uint32_t format() const { return formats_.in_use; }
+  // Empty unless a peer has gone on to a format that this program cannot read.
+  std::string why_program_is_too_old() const;
+
   bool standing_changed() const { return standing_changed_; }
   // Counts a commit, and returns what it must store.
   const Standing& begin_commit();
@@ -139,6 +145,7 @@ class ReplicaGroup {
   void stop_awaiting_former_group();
   void compare_write_counter(uint64_t remembered);
   void merge_lost_versions(Seat from, const std::vector<uint32_t>& versions);
+  void raise_format();
   void update_alive(Micros now);
   void update_longest_life();
   void send_status(Seat to, Micros now);
@@ -149,6 +156,7 @@ class ReplicaGroup {
   std::mt19937_64 random_;
   uint64_t boot_;
   Standing standing_;
+  StoreFormats formats_;
   bool recovered_ = false;
   Standing former_standing_;  // stored while that group is awaited, so a wrong cluster file changes nothing
   Seat self_ = 0;

@@ -34,7 +34,6 @@ void Committer::start(uint64_t log_position, Store::Entries corrections) {
   oldest_slot_ = log_.position = log_position + 1;
   clear_at_ = clock_.now() + kClearingPeriod;
   batch_ = std::move(corrections);
-  add(version_entry());
 }
 
 void Committer::mark(Record& record, Rewrite rewrite) {
@@ -90,6 +89,7 @@ Micros Committer::poll() {
     log_.saved.clear();
     ++log_.position;
   }
+  if (std::exchange(format_, group_.format()) != group_.format()) add(version_entry(format_));
   add(entry_of(key_of(KeyKind::kHeader), StoredHeader{group_.begin_commit(), log_.position - 1}));
   busy_ = true;
   write(std::exchange(batch_, {}));

@@ -93,6 +93,7 @@ class Committer {
   uint64_t clear_through_ = 0;
   uint64_t oldest_slot_ = 0;
 
+  uint32_t format_ = 0;  // as last written
   bool busy_ = false;
   std::vector<Record*> committing_;
   std::vector<DiskReport> reports_;  // of each of those

@@ -31,9 +31,9 @@ std::string key_of(const Erasure& erasure) {
   return key + static_cast<char>(erasure.cause);
 }
 
-Store::Entry version_entry() {
+Store::Entry version_entry(uint32_t format) {
   Store::Entry entry{key_of(KeyKind::kVersion), Bytes{}};
-  wire::encode(kStoreVersion, *entry.value);
+  wire::encode(format, *entry.value);
   return entry;
 }
 

@@ -10,12 +10,10 @@
 #include "protocol/records.h"
 #include "streams/records/record.h"
 #include "streams/replication/group.h"
+#include "streams/store/formats.h"
 #include "streams/store/store.h"
 
 namespace moehub {
-
-// Raise it only for a change that an earlier program must not ignore. A new field or kind of key needs none.
-constexpr uint32_t kStoreVersion = 5;
 
 // The first byte of a key. A start reads all but the last two kinds, in this order. The letters from 'n' to
 // 'u', less 'p', are free; the rest were those of earlier formats.
@@ -100,7 +98,7 @@ bool decode_entry(const Store::Entry& entry, auto& value) {
 }
 
 // Four bytes in every format, so that any release can refuse a later one.
-Store::Entry version_entry();
+Store::Entry version_entry(uint32_t format = kFirstFormat);
 std::optional<uint32_t> version_in(const Store::Entry& entry);
 
 }  // namespace moehub

@@ -64,9 +64,9 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         return false;
       }
       if (!take(entry)) discard(entry.key);
-      if (version_ > kStoreVersion) {
+      if (recovered_.format > upgrade_.newest_format) {
         done_(fail(fmt::format("the stream store has format version {}, but this program reads 1 to {}",
-                               version_, kStoreVersion)));
+                               recovered_.format, upgrade_.newest_format)));
         return false;
       }
     }
@@ -108,8 +108,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         recovered_.corrections.push_back({entry.key});
         return recovered_.salvaged = true;
       case KeyKind::kVersion:
-        version_ = version_in(entry).value_or(0);
-        return version_ != 0;
+        recovered_.format = version_in(entry).value_or(0);
+        return recovered_.format != 0;
       case KeyKind::kHeader:
         if (decode_into(entry, recovered_.header) && !recovered_.header->standing.provenance)
           recovered_.header.reset();
@@ -235,7 +235,6 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   Store& store_;
   const UpgradeOptions upgrade_;
   std::function<void(Result<Recovered>)> done_;
-  uint32_t version_ = 0;
   Recovered recovered_;
   std::map<StreamId, Found> found_;
   std::vector<LogEntry> log_;
@@ -243,9 +242,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
 }  // namespace
 
-void recover(Store& store, Micros retention, Micros max_clock_skew,
-             std::function<void(Result<Recovered>)> done) {
-  std::make_shared<DiskReader>(store, UpgradeOptions{retention, max_clock_skew}, std::move(done))->start();
+void recover(Store& store, UpgradeOptions options, std::function<void(Result<Recovered>)> done) {
+  std::make_shared<DiskReader>(store, options, std::move(done))->start();
 }
 
 }  // namespace moehub

@@ -9,11 +9,13 @@
 #include "streams/records/ended_index.h"
 #include "streams/store/disk_format.h"
 #include "streams/store/store.h"
+#include "streams/upgrade/upgrade.h"
 
 namespace moehub {
 
 // What a member's disk held when it started.
 struct Recovered {
+  uint32_t format = kFirstFormat;
   std::optional<StoredHeader> header;
   EndedIndex ended;
   std::vector<Erasure> erasures;
@@ -30,9 +32,7 @@ struct Recovered {
 };
 
 // Reads everything but the bodies of finished records, and after a salvage those too. A store of an earlier
-// format is upgraded first, with `retention` and `max_clock_skew` as in UpgradeOptions. `done` runs inside
-// the store's poll().
-void recover(Store& store, Micros retention, Micros max_clock_skew,
-             std::function<void(Result<Recovered>)> done);
+// format is upgraded first. `done` runs inside the store's poll().
+void recover(Store& store, UpgradeOptions options, std::function<void(Result<Recovered>)> done);
 
 }  // namespace moehub

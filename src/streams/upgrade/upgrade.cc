@@ -67,11 +67,11 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
 
   void on_facts(Store::Entries facts) {
     salvaged_ = facts[0].value.has_value();
-    const uint32_t version = version_in(facts[1]).value_or(kStoreVersion);
+    const uint32_t version = version_in(facts[1]).value_or(kFirstFormat);
     if (OldRetention known; decode_entry(facts[2], known)) retention_ = known;
     if (!retention_ && facts[3].value) retention_ = old::retention_in(*facts[3].value);
     if (version < kFirstVersionWithLifetimes) retention();
-    spdlog::info("converting the stream store to format {}", kStoreVersion);
+    spdlog::info("converting the stream store to format {}", kFirstFormat);
     // From the first write on, earlier programs refuse the store.
     batch_.push_back(version_entry());
     scan_from(start_of(move_->from));
@@ -266,8 +266,7 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
 }  // namespace
 
 bool awaits_upgrade(const Store::Entry& entry) {
-  if (entry.key == key_of(KeyKind::kVersion))
-    return version_in(entry).value_or(kStoreVersion) < kStoreVersion;
+  if (entry.key == key_of(KeyKind::kVersion)) return version_in(entry).value_or(kFirstFormat) < kFirstFormat;
   return std::ranges::count(kMoves, static_cast<old::KeyKind>(entry.key[0]), &Move::from) > 0;
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "streams/store/formats.h"
 #include "streams/store/store.h"
 
 namespace moehub {
@@ -15,6 +16,7 @@ bool awaits_upgrade(const Store::Entry& entry);
 struct UpgradeOptions {
   Micros retention = 0;  // the present setting, which is proposed as OldRetention
   Micros max_clock_skew = 0;
+  uint32_t newest_format = kNewestFormat;  // a later one is refused
 };
 
 // Each write replaces some entries by their new forms, so it can be cut short and begun again at any point.

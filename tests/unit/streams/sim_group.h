@@ -99,7 +99,7 @@ inline std::map<StreamId, uint32_t> stored_lengths(MemoryDisk disk) {
   } clock;
   MemoryStore store(disk, clock, 1);
   std::map<StreamId, uint32_t> lengths;
-  recover(store, ReplicaOptions{}.retention, 0, [&](const Result<Recovered>& found) {
+  recover(store, {ReplicaOptions{}.retention}, [&](const Result<Recovered>& found) {
     found.value().ended.for_each(
         [&](const StreamId& id, const EndedEntry& entry) { lengths[id] = entry.length; });
     for (const auto& [id, record] : found.value().unfinished) lengths[id] = record.length();

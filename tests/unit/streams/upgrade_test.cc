@@ -155,7 +155,7 @@ TEST_P(Upgrade, CanBeInterruptedAtAnyMoment) {
     wait(200 * kMillisecond);
     expect_readable({kRunning, kFinished, kUnstored});
   }
-  EXPECT_THAT(versions_left, testing::ElementsAre(bytes_in_turn(GetParam()), bytes_in_turn(kStoreVersion)));
+  EXPECT_THAT(versions_left, testing::ElementsAre(bytes_in_turn(GetParam()), bytes_in_turn(kFirstFormat)));
 }
 
 // The bytes that a member ends with, before it has heard a peer.
@@ -169,7 +169,7 @@ std::map<std::string, Bytes> converted(MemoryDisk disk,
   for (bool done = false; !done;) {
     MemoryStore store(disk, clock, 1);
     bool failed = false;
-    recover(store, kRetention, 0, [&](const Result<Recovered>& found) {
+    recover(store, {kRetention}, [&](const Result<Recovered>& found) {
       done = found.has_value();
       failed = !done;
       EXPECT_EQ(found ? found->damage : "", "");
