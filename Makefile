@@ -14,7 +14,7 @@ CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h'
 # $(call build,FOLDER,TARGET,CMAKE OPTIONS)
 build = { test -f $1/build.ninja || cmake -G Ninja -B $1 $3; } && cmake --build $1 --parallel $(JOBS) --target $2
 
-.PHONY: moehub demo chat test test-real-model test-clone sanitize sanitize-address sanitize-thread fuzz lint format \
+.PHONY: moehub demo chat test test-real-model test-rebuilds sanitize sanitize-address sanitize-thread fuzz lint format \
 	package install clean build-tools test-tools dev-tools
 .NOTPARALLEL:
 
@@ -33,11 +33,12 @@ test: test-tools
 	$(PYTEST) tests
 
 test-real-model: moehub $(VENV)/installed
-	$(VENV)/bin/pytest -rs tests/trained/real_model.py tests/trained/real_tools.py
+	$(VENV)/bin/pytest -rs tests/trained/real_*.py
 
-# Apart from the other tests, whose clusters its build would starve.
-test-clone: test-tools
-	MOEHUB_TEST_CLONE=1 $(VENV)/bin/pytest tests/cluster/test_package.py -k install_from_a_clone
+# Apart from the other tests, whose clusters these builds would starve.
+test-rebuilds: test-tools
+	MOEHUB_TEST_REBUILDS=1 $(VENV)/bin/pytest tests/cluster/test_package.py -k install_from_a_clone
+	MOEHUB_TEST_REBUILDS=1 $(VENV)/bin/pytest tests/cluster/test_rolling_upgrade.py
 
 sanitize: sanitize-address sanitize-thread
 

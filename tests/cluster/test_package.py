@@ -26,8 +26,8 @@ def unpack_the_deb(folder):
 
 
 def install_from_a_clone(folder):
-    if not os.environ.get("MOEHUB_TEST_CLONE"):
-        pytest.skip("it builds everything again, so only `make test-clone` runs it")
+    if not os.environ.get("MOEHUB_TEST_REBUILDS"):
+        pytest.skip("it builds everything again, so only `make test-rebuilds` runs it")
     # A repository of its own, so that the clone has the files under test even if they are not committed.
     git = ["git", "--git-dir", folder / "origin", "--work-tree", REPOSITORY]
     run("git", "init", "--bare", folder / "origin")
