@@ -12,6 +12,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from .cache_faults import CACHE_FAULTS
+from .change_faults import CHANGE_FAULTS
 from .faults import FAULTS, PLAIN_FAULTS
 from .group_faults import GROUP_FAULTS
 from .place_faults import LAG_FAULTS, SITE_FAULTS
@@ -70,7 +71,19 @@ SPLIT = {
 THREADED = "--set workers.max_expert_share=1/1 --set workers.threads=3 --rtt-ms 1"
 WAITERS = {"users": 4, "waiters": 8, "longest_prompt": 400, "longest_answer": 100}
 FAR = {"users": 5, "sdk_users": 8, "talkers": 1, "longest_prompt": 600, "carries_workers": True}
-GUESTS = FAR | {"faults": GROUP_FAULTS}
+GUESTS = FAR | {"faults": (*GROUP_FAULTS, "erased_rows")}
+TWO_MODELS = {
+    "has_models": True,
+    "users": 6,
+    "sdk_users": 6,
+    "talkers": 1,
+    "longest_prompt": 500,
+    "longest_answer": 150,
+}
+UPGRADE = {
+    "opening": ("half_an_upgrade",),
+    "closing": ("rest_of_an_upgrade", "replace_gateway", "everything"),
+}
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     # Enough streams for batches of many rows.
@@ -195,10 +208,36 @@ TRIALS = {
     ),
     "guests": Trial("--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4", **GUESTS),
     "guests-mixed": Trial("--layout mixed --preset tiny --groups 3 --workers 12 --rtt-ms 1", **GUESTS),
-    "guests-per-layer": Trial("--layout per-layer --preset tiny --groups 2 --workers 8 --rtt-ms 1", **GUESTS),
+    "guests-per-layer": Trial(
+        "--layout per-layer --preset tiny --groups 2 --workers 8 --rtt-ms 1", faults=GROUP_FAULTS, **FAR
+    ),
     "guests-tenants": Trial(
         "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4 --gateway",
         **GUESTS | {"users": 2, "sdk_users": 0, "talkers": 3, "waiters": 2, "tenants": True},
+    ),
+    "models": Trial(
+        "--layout spans --groups 3 --workers 12 --rtt-ms 4",
+        faults=(*PLAIN_FAULTS, "lost_workers", "lost_keeper", "lost_host", "flickering_workers"),
+        **TWO_MODELS,
+    ),
+    "models-tenants": Trial(
+        "--layout mixed --workers 8 --rtt-ms 1 --gateway", **TWO_MODELS | CUT_TENANTS | {"sdk_users": 0}
+    ),
+    "model-change": Trial(
+        "--layout spans --workers 8 --rtt-ms 4",
+        deadline_s=40,
+        faults=CHANGE_FAULTS,
+        closing=("change_of_model", "removed_workers", "everything"),
+        **TWO_MODELS,
+    ),
+    "upgrade": Trial(SMALL, talkers=1, **PLAIN, **UPGRADE),
+    "upgrade-groups": Trial(
+        "--layout mixed --preset tiny --groups 2 --workers 8 --rtt-ms 1 --gateway",
+        **TENANTS | {"faults": (*TENANTS["faults"], "lost_workers", "lost_keeper", "lost_host")},
+        **UPGRADE,
+    ),
+    "racks": Trial(
+        "--layout per-layer --preset tiny --workers 6 --racks 3 --rtt-ms 1", faults=SITE_FAULTS, **FAR
     ),
 }
 
@@ -253,7 +292,12 @@ def run(name: str, arguments: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"moehub-independent-{name}-"))
     seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
     earlier = arguments.upgrade_from if name == "cold" else None
-    trial = replace(TRIALS[name], earlier=earlier, referee=arguments.upgrade_from)
+    trial = replace(
+        TRIALS[name],
+        earlier=earlier,
+        referee=arguments.upgrade_from,
+        successor=arguments.upgrade_to.resolve(),
+    )
     if name == "any-shape":
         trial = with_random_shape(trial, random.Random(seed))
     if arguments.faults:
@@ -275,6 +319,13 @@ def main() -> int:
         type=lambda path: Path(path).resolve(),
         metavar="MOEHUB",
         help="an earlier release, whose reference gives every answer, and with which the trial `cold` begins",
+    )
+    parser.add_argument(
+        "--upgrade-to",
+        type=Path,
+        default=Path("build/moehub_next"),
+        metavar="MOEHUB",
+        help="for the trials `upgrade`",
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")

@@ -81,6 +81,10 @@ UNNOTICED = (
     "lost_hosts_worker",
     "workers_in_turn",
     "flickering_workers",
+    "change_of_model",
+    "removed_workers",
+    "half_an_upgrade",
+    "rest_of_an_upgrade",
 )
 
 
@@ -510,14 +514,16 @@ class Faults:
             await self.expect_service()
 
     async def drain_by_command(self, node: Node) -> None:
+        if complaint := await self.command("drain", node.name, "--url", self.rng.choice(self.working()).url):
+            self.record.periods.append(Period("undrained", time.monotonic(), node=node.name, note=complaint))
+
+    async def command(self, *arguments: object) -> str | None:
+        """Runs moehub as the admin, and returns what it said if it failed."""
         process = await asyncio.create_subprocess_exec(
-            *(self.cluster.program, "drain", node.name, "--url", self.rng.choice(self.working()).url),
+            *(self.cluster.program, *map(str, arguments)),
             env=os.environ | {"MOEHUB_API_KEY": self.cluster.key},
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
         )
         output, _ = await process.communicate()
-        if process.returncode:
-            self.record.periods.append(
-                Period("undrained", time.monotonic(), node=node.name, note=output.decode())
-            )
+        return f"{arguments}: {output.decode()}" if process.returncode else None

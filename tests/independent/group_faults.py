@@ -18,7 +18,6 @@ GROUP_FAULTS = (
     "storm_among_guests",
     "guests_without_a_majority",
     "no_layer",
-    "erased_rows",
 )
 
 

@@ -18,7 +18,9 @@ class Links:
         entries = tomllib.loads(self.text)["node"]
         self.links = {entry["name"]: entry["link"] for entry in entries}
         for entry in entries:
-            cluster.nodes[entry["name"]].site = entry.get("site")
+            cluster.nodes[entry["name"]].site = entry.get("site") or (
+                rack if (rack := entry.get("machine", "")).startswith("rack") else None
+            )
 
     def reroute(self, carried: list[Node]) -> None:
         """Links within a site stay as they are. Every node and the gateway must then be restarted."""

@@ -149,6 +149,13 @@ class Cluster:
             }
             self.gateways.append(Node(entry, record, program))
         self.processes = [*self.nodes.values(), *self.gateways]
+        self.folder = self.entrances[0].data_dir.parent
+        self.successor: Path | None = None  # the next release
+
+    def forget(self, workers: list[Node]) -> None:
+        for nodes in (self.processes, self.all_workers, self.workers):
+            nodes[:] = [node for node in nodes if node not in workers]
+        self.nodes = {name: node for name, node in self.nodes.items() if node not in workers}
 
 
 @contextlib.asynccontextmanager

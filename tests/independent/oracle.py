@@ -15,7 +15,7 @@ SETTINGS += ("logprobs", "response_format")
 
 
 async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
-    """The /v1/completions body for each stream. `tokenize` turns a chat and its time into its prompt."""
+    """The /v1/completions body for each stream. `tokenize` turns a chat and its time into fields of it."""
     requests, chats, texts = {}, {}, {}
     readings = [r for e in record.exchanges if e.ordinary or e.user == CALLER for r in read_choices(e)]
     created = defaultdict(int, {r.stream: time for r in readings for time in r.created})
@@ -35,17 +35,26 @@ async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
             }
             request |= {"tools": body["tools"], "chat_template_kwargs": {"now": created[stream]}}
         elif path == CHAT:
-            request["prompt"] = await tokenize(body["messages"], created[stream])
+            request |= await tokenize(body["messages"], created[stream])
         else:
             earlier = body.get("previous_response_id", "").removeprefix("resp_")
             history = [*chats[earlier], {"role": "assistant", "content": texts[earlier]}] if earlier else []
             chats[stream] = [*history, {"role": "user", "content": body["input"]}]
-            request["prompt"] = await tokenize(chats[stream], created[stream])
+            request |= await tokenize(chats[stream], created[stream])
         requests[stream] = request
     return requests
 
 
-def reference_answers(program: Path, model: str, requests: dict[str, dict]) -> dict[str, dict]:
+def reference_answers(program: Path, model: Path, requests: dict[str, dict]) -> dict[str, dict]:
     lines = "".join(json.dumps(request) + "\n" for request in requests.values())
     output = subprocess.check_output([program, "reference", "--model", model], input=lines.encode())
     return dict(zip(requests, map(json.loads, output.splitlines()), strict=True))
+
+
+def split_by_model(record: Record, requests: dict[str, dict]) -> dict[str, dict[str, dict]]:
+    """By the name in its answer. A stream that was erased unread has none."""
+    split = defaultdict(dict)
+    for r in (r for e in record.exchanges for r in read_choices(e) if r.stream in requests):
+        for name in r.models:
+            split[name][r.stream] = requests[r.stream]
+    return split

@@ -48,6 +48,7 @@ class Prompts:
         self.rng, self.longest_prompt, self.longest_answer = rng, longest_prompt, longest_answer
         self.adjusts = adjusts
         self.constraints: tuple[dict, ...] = ()  # FORMAT, CALL or both. With any come more kinds of draws
+        self.models: tuple[str, ...] = ()
         self.shared_ids = self.ids(longest_prompt)
         self.shared_text = self.text(150)
 
@@ -81,6 +82,8 @@ class Prompts:
                 body["logprobs"] = 2
         if path != RESPONSES and rng.random() < 0.3:
             body["stream_options"] = {"include_usage": True}
+        if self.models:
+            body["model"] = rng.choice([None, *self.models, *self.models])
         if self.constraints:
             self._vary_draws(path, body, endless)
         text = rng.choice(["", self.shared_text]) + self.text(rng.randint(1, 12))

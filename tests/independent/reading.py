@@ -43,6 +43,7 @@ class Reading:
     prompts: set[tuple[int, int]] = field(
         default_factory=set
     )  # the prompt's stated length, and cached tokens
+    models: set[str] = field(default_factory=set)  # the names stated
     arguments: str = ""  # of a chat's tool call
     error: dict | None = None
     done: bool = False
@@ -140,6 +141,7 @@ def _take_event(reading: Reading, time: float, event: str) -> None:
     if "sequence_number" in data and not (reading.error and reading.error["resumable"]):
         reading.numbered.append((data["sequence_number"], event))
     choice = (data.get("choices") or [{}])[0]
+    _take_model(reading, data)
     if "created" in data:
         reading.created.add(data["created"])
     if "token_index" in data:
@@ -161,6 +163,11 @@ def _take_event(reading: Reading, time: float, event: str) -> None:
 
 def scores_in(logprobs: dict) -> list[tuple]:
     return list(zip(logprobs["token_logprobs"], logprobs["top_logprobs"], strict=True))
+
+
+def _take_model(reading: Reading, holder: dict) -> None:
+    if "model" in holder:
+        reading.models.add(holder["model"])
 
 
 def _take_usage(reading: Reading, usage: dict | None) -> None:
@@ -188,6 +195,7 @@ def _take_error(reading: Reading, error: dict) -> None:
 
 def _take_response(reading: Reading, response: dict) -> None:
     reading.created.add(response["created_at"])
+    _take_model(reading, response)
     _take_usage(reading, response.get("usage"))
     status = response["status"]
     if status in ("completed", "incomplete"):
@@ -214,6 +222,7 @@ def _take_reply(reading: Reading, reply: dict) -> None:
         reading.ending, reading.length = reply["finish_reason"], reply["length"]
     else:
         reading.created.add(reply["created"])
+        _take_model(reading, reply)
         _take_usage(reading, reply["usage"])
         choice = reply["choices"][0]
         reading.ending, reading.text, reading.ids = (

@@ -12,6 +12,7 @@ from .calls import calls
 from .follow_up_rules import follow_ups
 from .history import ARRIVAL_S, STATUS_OF_CODE, History, reach, watched_s
 from .key_rules import limits, revoked
+from .model_rules import models
 from .prompts import SCHEMA
 from .queue_rules import priority, queued_through_an_outage, queues, rightly_left_its_line
 from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, scores_in
@@ -451,6 +452,7 @@ RULES = (
     reference,
     valid,
     calls,
+    models,
     replay,
     saved,
     one_ending,

@@ -62,6 +62,13 @@ def responded(story: Tenancy, arguments: str, read_again: str, token: int = 11) 
         story.add(CALLER, "0000r", "POST", "/v1/responses", 20, events, body={"max_output_tokens": 1})
 
 
+def answered_by(story: Tenancy, name: str, later_name: str, switched: float | None = None) -> None:
+    story.first.body["model"] = "first"
+    story.first.events[:0] = [[1.1, data({"model": one})] for one in (name, later_name)]
+    if switched:
+        story.during("switch", switched, end=switched, note="second")
+
+
 def in_line(story: Tenancy, sent: float, answered: float, status: int = 200, **fields) -> Exchange:
     codes = {429: "too_many_streams", 503: "unavailable"}
     reply = {"error": {"code": codes[status], "resumable": True}} if status in codes else None
@@ -139,6 +146,9 @@ CASES = [
     ],
     ("unnoticed", failed_after_an_outage, [10, 503], [11, 503]),
     ("unnoticed", failed_after_an_outage, [10, 503], [10, 200]),
+    ("models", answered_by, ["first", "first"], ["first", "second"]),
+    ("models", answered_by, ["second", "second", 0.9], ["second", "second", 1.1]),
+    ("models", answered_by, ["first", "first", 0.6], ["first", "first", 0.4]),
     ("priority", ranked, [0, 1, 2], [0, 2, 1]),
     ("calls", responded, [REPORT, REPORT], [REPORT[:-1], REPORT[:-1]]),
     ("calls", responded, [REPORT, REPORT], [REPORT, REPORT.replace("3", "4")]),

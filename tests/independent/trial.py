@@ -11,12 +11,12 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from .change_faults import MODELS, ChangeFaults
 from .dialogues import Dialogues
 from .faults import FAULTS, Faults
-from .group_faults import GroupFaults
 from .links import Links
 from .nodes import running_cluster, until
-from .oracle import reference_answers, reference_requests
+from .oracle import reference_answers, reference_requests, split_by_model
 from .place_faults import PlaceFaults
 from .prompts import CALL, Prompts, Request
 from .reading import read_choices
@@ -33,7 +33,7 @@ DATED_TEMPLATE = (
 TOOLS_TEMPLATE = '{% if tools %}{{ tools | tojson }}<tool_call>"arguments"</tool_call>{% endif %}'
 
 
-class AllFaults(GroupFaults, PlaceFaults):
+class AllFaults(ChangeFaults, PlaceFaults):
     pass
 
 
@@ -49,6 +49,7 @@ class Trial:
     patience_s: float = 25  # for service to return
     faults: tuple[str, ...] = FAULTS
     opening: tuple[str, ...] = ()  # faults that come before the shuffled ones
+    closing: tuple[str, ...] = ()  # and after them
     sdk_users: int = 0  # with them come a gateway and the default time limits
     tenants: bool = False  # whether those of tenants.py are at work too
     retention_s: float | None = None  # only for tenants, since the other users expect nothing to expire
@@ -60,6 +61,8 @@ class Trial:
     constraints: tuple[dict, ...] = ()  # see prompts.py. Calls need the `dated` model
     instruction_sets: tuple[str, ...] = ()  # dealt out to the nodes, for when they restart
     carries_workers: bool = False  # whether workers' links can be cut and slowed too
+    has_models: bool = False  # whether the groups take those of change_faults.py in turn
+    successor: Path | None = None  # the release to which upgrades go
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
     referee: Path | None = None  # a release that only gives the reference's answers
 
@@ -81,13 +84,19 @@ class Trial:
             settings |= {"retention_s": self.retention_s, "max_clock_skew_s": 3}
         record = Record(settings, self.slack_s, self.patience_s)
         model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
-        record.answers = reference_answers(self.earlier or self.referee or program, model, requests)
+        for name, own in (split_by_model(record, requests) if self.has_models else {model: requests}).items():
+            record.answers |= reference_answers(self.earlier or self.referee or program, folder / name, own)
         return record
 
     async def _drive(self, program, folder, record, seed, seconds):
         first, options = self.earlier or program, self.options.split() + ["--gateway"] * bool(self.sdk_users)
         if self.shape:
-            options += ["--model", self._make_model(first, folder / "model")]
+            options += ["--model", self._make_model(first, folder / "model", self.base, self.shape)]
+        for name, (preset, shape) in MODELS.items() if self.has_models else []:
+            options += [
+                "--model",
+                self._make_model(first, folder / name, f"--preset {preset}", shape | {"name": name}),
+            ]
         if self.dated:
             options += ["--model", self._import_dated_model(first, folder)]
         async with (
@@ -103,12 +112,14 @@ class Trial:
             cleanup.callback(asyncio.create_task(self._note_own_stalls(record)).cancel)
             record.groups = cluster.groups
             tenants = Tenants(users, folder / "cluster", random.Random(f"tenants {seed}"))
+            prompts.models = tenants.prompts.models = tuple(MODELS) * self.has_models
+            cluster.successor = self.successor
             habits = tenants.move_in() if self.tenants else []
             dialogues = Dialogues(users, folder / "cluster", random.Random(f"dialogues {seed}"))
             talks = dialogues.move_in(self.talkers, self.waiters, 4 * (CALL in self.constraints))
             for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):
                 node.environment["MOEHUB_ISA"] = name
-            if cluster.gateways:
+            if cluster.gateways and "change_of_model" not in self.faults:  # that needs one file for all
                 await faults.strike(cluster.processes, "dead")
                 carried = list(cluster.nodes.values()) if self.carries_workers else cluster.entrances
                 Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute(carried)
@@ -139,13 +150,15 @@ class Trial:
                     async with faults.patiently():
                         await tenants.read_all_usage()
 
-            async def tokenize(messages: list[dict], created: int) -> list[int]:
+            async def tokenize(messages: list[dict], created: int) -> dict:
                 body = {"messages": messages} | (
                     {"chat_template_kwargs": {"now": created}} if self.dated else {}
                 )
+                if self.has_models:  # a name may have gone to another model since
+                    return body
                 running = next(node for node in cluster.entrances if not node.exited())
                 reading = await users.ask("POST", "/tokenize", running, body=body)
-                return json.loads(reading.exchange.reply)["tokens"]
+                return {"prompt": json.loads(reading.exchange.reply)["tokens"]}
 
             return cluster.model, await reference_requests(record, tokenize)
 
@@ -157,11 +170,12 @@ class Trial:
             if time.monotonic() > due + 0.5:
                 record.periods.append(Period("blind", due, time.monotonic()))
 
-    def _make_model(self, program: Path, folder: Path) -> Path:
-        command = [program, "synth", *self.base.split(), "--no-weights", "--out", folder]
+    @staticmethod
+    def _make_model(program: Path, folder: Path, base: str, shape: dict) -> Path:
+        command = [program, "synth", *base.split(), "--no-weights", "--out", folder]
         subprocess.run(command, check=True, capture_output=True)
-        version = {name: value for name, value in self.shape.items() if name == "arithmetic_version"}
-        for file, changes in ((folder / "config.json", self.shape), (folder / "manifest.json", version)):
+        version = {name: value for name, value in shape.items() if name == "arithmetic_version"}
+        for file, changes in ((folder / "config.json", shape), (folder / "manifest.json", version)):
             file.write_text(json.dumps(json.loads(file.read_text()) | changes))
         return folder
 
@@ -181,10 +195,9 @@ class Trial:
     async def _inflict(self, faults: Faults, rng: random.Random, seconds: float | None) -> None:
         end = time.monotonic() + (seconds or float("inf"))
         rounds = (rng.sample(self.faults, len(self.faults)) for _ in (itertools.count() if seconds else [0]))
-        for fault in itertools.chain(self.opening, itertools.chain.from_iterable(rounds)):
+        timely = itertools.takewhile(lambda _: time.monotonic() < end, itertools.chain.from_iterable(rounds))
+        for fault in itertools.chain(self.opening, timely, self.closing):
             await asyncio.sleep(rng.uniform(0.2, 0.8))
-            if time.monotonic() > end:
-                return
             try:
                 await faults.inflict(fault)
             except TimeoutError:
