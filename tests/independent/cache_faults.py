@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import re
 import signal
 import time
 from pathlib import Path
@@ -37,6 +38,25 @@ class CacheFaults(Faults):
         super().__init__(*arguments)
         self.documents: list[tuple[Stream, set[bytes]]] = []  # each with pieces of its rows
         self.erased: list[tuple[float, set[bytes]]] = []
+        self.strays: set[tuple[Path, int]] = set()  # where a mix-up of ours has put such pieces
+
+    @staticmethod
+    def places_of(marks: set[bytes], paths: list[Path]) -> set[tuple[Path, int]]:
+        places = set()
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError):
+                contents = path.read_bytes()
+                found = (re.finditer(re.escape(mark), contents) for mark in marks if mark in contents)
+                places |= {(path, match.start()) for matches in found for match in matches}
+        return places
+
+    def harm(self, node: Node, path: Path, others: list[Path]) -> Period:
+        """A worker cannot know of rows that were copied over another stream's."""
+        marks = {mark for _, marks in self.documents + self.erased for mark in marks}
+        before = self.places_of(marks, [path])
+        period = super().harm(node, path, others)
+        self.strays |= self.places_of(marks, [path]) - before
+        return period
 
     @staticmethod
     def blocks_of(workers: list[Node]) -> list[Path]:
@@ -93,8 +113,8 @@ class CacheFaults(Faults):
                 period = Period("rows-kept", erased_at, erased_at, node.name)
                 self.record.periods.append(period)
                 while period.end - erased_at <= ERASURE_LIMIT_S:
-                    looked_at, contents = time.monotonic(), self.on_disks([node])
-                    if not any(mark in contents for mark in marks):
+                    looked_at = time.monotonic()
+                    if self.places_of(marks, self.blocks_of([node])) <= self.strays:
                         break
                     period.end = looked_at
                     await asyncio.sleep(1)
