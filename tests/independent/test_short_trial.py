@@ -51,7 +51,15 @@ def test_the_sdk_loses_nothing_behind_a_gateway_or_to_an_upgrade(tmp_path):
 
 def test_usage_keys_and_erasures_hold_for_tenants_of_two_groups(tmp_path):
     options = "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4 --gateway"
-    faults = ("one_coordinator", "no_majority", "lost_disk", "everything", "storm")
+    faults = (
+        "one_coordinator",
+        "no_majority",
+        "lost_disk",
+        "everything",
+        "storm",
+        "no_layer",
+        "lost_workers",
+    )
     trial = replace(SHORT, options=options, users=2, tenants=True, faults=faults, opening=("calm",))
     record = trial.run(PROGRAM, tmp_path, seed=1)
     assert_no_violation(record, tmp_path)
