@@ -108,8 +108,8 @@ struct Kernels {
   // Fills in `row.blocks` from values and exponent bytes that came over a wire.
   void (*restore_scales)(uint32_t count, QuantizedRow row);
 
-  // Copies the rows for any number of products with matrices of these inputs and this form. A product whose
-  // rows are not staged may first do so itself.
+  // Copies the rows for any number of products with matrices of this shape and form, or slices of them. A
+  // product whose rows are not staged may first do so itself.
   void (*stage)(const PackedMatrix& matrix, std::span<const QuantizedRow> rows, StagedRows& staged);
   // `upcoming` is the data that the caller will read next, to be fetched meanwhile.
   void (*multiply)(const Product& product, const uint8_t* upcoming);

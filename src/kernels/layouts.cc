@@ -37,21 +37,41 @@ inline Slot locate(const HeadCache& cache, uint32_t position) {
 
 using FourQuads = uint32_t __attribute__((vector_size(16)));
 
-// Each row's weights, four bytes at a time, for a panel of `width` outputs. `flip` is xored into them, and
-// `gap` bytes are left before each 16 of a row's.
-void interleave(const MatrixView& rows, size_t width, uint32_t flip, size_t gap, uint8_t* to) {
+FourQuads offset_weights(const int8_t* row, size_t first) {
+  FourQuads quads;
+  std::memcpy(&quads, row + first, sizeof quads);
+  return quads ^ kFlip;
+}
+
+// Two bytes from each half of a block in turn.
+FourQuads paired_nibbles(const int8_t* row, size_t first) {
+  static_assert(kBlockSize == 2 * kFactorBlock);
+  constexpr size_t kBytes = kBlockSize / 2;
+  using FourPairs = uint16_t __attribute__((vector_size(8)));
+  FourPairs a;
+  FourPairs b;
+  const int8_t* const from = row + first / kBytes * kBytes + first % kBytes / 2;
+  std::memcpy(&a, from, sizeof a);
+  std::memcpy(&b, from + kBytes / 2, sizeof b);
+  return reinterpret_cast<FourQuads>(__builtin_shufflevector(a, b, 0, 4, 1, 5, 2, 6, 3, 7));
+}
+
+// Each row's weights as `Read` gives them, four bytes at a time, for a panel of `width` outputs. `gap` bytes
+// are left before each 32 of a row's.
+template <auto Read>
+void interleave(const MatrixView& rows, size_t width, size_t gap, uint8_t* to) {
+  static constexpr int8_t kNoWeights[kBlockSize] = {};
   const size_t count = rows.scales.size();
   const size_t bytes = rows.weights.size() / count;
   const int8_t* const from = rows.weights.data();
-  for (size_t first = 0; first < bytes; first += sizeof(FourQuads), to += gap + sizeof(FourQuads) * width) {
+  for (size_t first = 0; first < bytes; first += sizeof(FourQuads), to += sizeof(FourQuads) * width) {
+    if (first % (2 * sizeof(FourQuads)) == 0) to += gap;
     for (size_t row = 0; row < count; row += 4) {
       const auto quads_of = [&](size_t own) {
-        FourQuads quads{};
-        if (own < count) std::memcpy(&quads, from + own * bytes + first, sizeof quads);
-        return quads ^ flip;
+        return own < count ? Read(from + own * bytes, first) : Read(kNoWeights, 0);
       };
       const auto put = [&](size_t quad, FourQuads of_each_row) {
-        std::memcpy(to + gap + (quad * width + row) * kQuad, &of_each_row, sizeof of_each_row);
+        std::memcpy(to + (quad * width + row) * kQuad, &of_each_row, sizeof of_each_row);
       };
       const auto low = [](FourQuads a, FourQuads b) { return __builtin_shufflevector(a, b, 0, 4, 1, 5); };
       const auto high = [](FourQuads a, FourQuads b) { return __builtin_shufflevector(a, b, 2, 6, 3, 7); };
@@ -74,7 +94,7 @@ uint64_t pack_factors(const MatrixView& rows, uint8_t* to) {
     int8_t largest = 0;
     for (size_t segment = 0; segment < segments; ++segment) {
       largest = std::max(largest, factors[segment]);
-      to[segment * PackedMatrix::kSegmentBytes + row] = factors[segment];
+      to[segment / 2 * PackedMatrix::kFourBitBlockBytes + 2 * row + segment % 2] = factors[segment];
     }
     with_fractions |= uint64_t{largest > kLargestWholeFactor} << row;
   }
@@ -87,17 +107,16 @@ void pack_panel(const MatrixView& rows, const PackedMatrix& panel, uint8_t* stor
   uint8_t* const weights = storage + PackedMatrix::header_bytes(panel.form);
   if (panel.form == MatrixForm::kByBlocks) {
     std::ranges::copy(rows.scales, reinterpret_cast<int16_t*>(storage));
-    return interleave(rows, panel.outputs, kFlip, 0, weights);
+    return interleave<offset_weights>(rows, panel.outputs, 0, weights);
   }
   auto* const scales = reinterpret_cast<PackedMatrix::Scales*>(storage);
   std::ranges::copy(rows.scales, scales->scales);
   std::ranges::copy(rows.biases, scales->biases);
-  if (panel.form == MatrixForm::kEightBits) return interleave(rows, kWidth, kFlip, 0, weights);
+  if (panel.form == MatrixForm::kEightBits) return interleave<offset_weights>(rows, kWidth, 0, weights);
   auto* const codes = reinterpret_cast<PackedMatrix::Codes*>(scales + 1);
   std::ranges::copy(rows.codes, codes->codes);
   codes->outputs_with_fractions = pack_factors(rows, weights);
-  static_assert(sizeof(FourQuads) == kFactorBlock / 2);
-  interleave(rows, kWidth, 0, kWidth, weights);
+  interleave<paired_nibbles>(rows, kWidth, 2 * kWidth, weights);
 }
 
 }  // namespace

@@ -75,13 +75,14 @@ constexpr MatrixForm matrix_form(Arithmetic arithmetic, uint32_t bits = 8) {
 
 // A view of weights cut into panels of 64 outputs, so that one sequential read serves a whole product. After
 // its header, a panel holds four bytes of each output's weights in turn, then the next four, and so on.
-//   By blocks   The header is the int16 scales. Weights are plus kUnsignedOffset. The last panel may be
-//   narrower. Eight bits  The header is a Scales. Weights are plus kUnsignedOffset. Four bits   The header is
-//   a Scales and a Codes. Each segment of kFactorBlock inputs begins with its factors.
+// - By blocks: the header is int16 scales. Weights are plus kUnsignedOffset. The last panel may be narrower.
+// - Eight bits: the header is a Scales. Weights are plus kUnsignedOffset.
+// - Four bits: the header is a Scales and a Codes. A block begins with each output's two factors. Of each
+//   four bytes, two are from the block's first half and two from its second, so an int16 has one factor.
 struct PackedMatrix {
   static constexpr uint32_t kPanelOutputs = 64;
   static constexpr size_t kScaleBytes = kPanelOutputs * sizeof(int16_t);
-  static constexpr size_t kSegmentBytes = size_t{kPanelOutputs} * (1 + kFactorBlock / 2);
+  static constexpr size_t kFourBitBlockBytes = size_t{kPanelOutputs} * (2 + kBlockSize / 2);
 
   struct Scales {
     int32_t scales[kPanelOutputs];
@@ -107,7 +108,7 @@ struct PackedMatrix {
     const size_t headers = panels * header_bytes(form);
     if (form == MatrixForm::kByBlocks) return headers + round_up(outputs, kTile) * inputs;
     if (form == MatrixForm::kEightBits) return headers + panels * kPanelOutputs * inputs;
-    return headers + panels * (inputs / kFactorBlock) * kSegmentBytes;
+    return headers + panels * (inputs / kBlockSize) * kFourBitBlockBytes;
   }
   // Into bytes_for() zeroed bytes.
   static PackedMatrix pack(const MatrixView& stored, uint8_t* storage);

@@ -95,13 +95,13 @@ struct ProductScratch {
 };
 
 // In the thread's own memory, so that nobody has to wait for it if it loses its core.
-void multiply_apart(const Kernels& kernel, const Product part, std::pair<uint64_t, size_t> source,
-                    size_t group, const uint8_t* upcoming) {
+void multiply_apart(const Kernels& kernel, const PackedMatrix& whole, const Product part,
+                    std::pair<uint64_t, size_t> source, size_t group, const uint8_t* upcoming) {
   thread_local ThreadScratch<ProductScratch> scratch;
   if (scratch.inputs.size() <= group) scratch.inputs.resize(group + 1);
   OwnRows& inputs = scratch.inputs[group];
   if (std::exchange(inputs.source, source) != source)
-    kernel.stage(part.matrix, {part.rows, part.row_count}, inputs.rows);
+    kernel.stage(whole, {part.rows, part.row_count}, inputs.rows);
   scratch.outputs.reshape(part.row_count, part.matrix.outputs);
   Product own = part;
   own.staged = &inputs.rows;
@@ -163,7 +163,7 @@ void multiply_all(const Kernels& kernel, std::span<const Product> products, Thre
     const ProductCut& cut = cuts[product];
     const Product part = cut.part(products[product], index);
     const bool is_last_slice = index + cut.row_groups >= cut.end_task;
-    multiply_apart(kernel, part, {call, product}, cut.group_of(index),
+    multiply_apart(kernel, products[product].matrix, part, {call, product}, cut.group_of(index),
                    is_last_slice ? read_after(products, product) : part.matrix.data + part.matrix.bytes());
   };
   pool->run(cuts.back().end_task, std::cref(task));

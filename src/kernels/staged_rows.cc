@@ -10,12 +10,12 @@ void RowGroup::reshape(size_t rows, uint32_t inputs) {
   count = rows;
   const size_t places = rows * block_count(inputs);
   // A tile may be read past the last row.
-  bytes.reshape(2 * places + kTile, kBlockSize);
-  to_starts = places * kBlockSize;
+  bytes.reshape(places + kTile, kBlockSize);
   scales.resize(std::max(scales.size(), places));
+  tops.resize(kMostRows);
   steps.resize(kMostRows);
-  extras.resize(std::max<size_t>(extras.size(), inputs / kFactorBlock));
-  for (std::vector<Extra>& some : std::span(extras).first(inputs / kFactorBlock)) some.clear();
+  extras.resize(std::max<size_t>(extras.size(), inputs / kBlockSize));
+  for (std::vector<Extra>& some : std::span(extras).first(inputs / kBlockSize)) some.clear();
 }
 
 std::span<RowGroup> StagedRows::regroup(size_t rows, size_t most_in_a_group, uint32_t inputs) {

@@ -14,7 +14,7 @@ namespace moehub {
 // A part of an input that is not among its row's bytes, and is multiplied on its own.
 struct Extra {
   uint16_t row = 0;
-  uint16_t input = 0;  // within its segment
+  uint16_t input = 0;  // within its block
   int32_t value = 0;   // an int16, below 16 zero bits
 };
 
@@ -23,20 +23,20 @@ struct RowGroup {
   static constexpr size_t kMostRows = 64;
 
   size_t count = 0;
-  Rows<int8_t> bytes;  // one block of one row at each place()
-  // Where sums of 16 bits are used, what they start from lies this far after their first bytes.
-  size_t to_starts = 0;
+  Rows<int8_t> bytes;                      // one block of one row at each place()
   std::vector<BlockScale> scales;          // by place(); in version 4 the first block's stand for the row
+  std::vector<int32_t> tops;               // by row, before version 4: the octaves of its largest block
   std::vector<double> steps;               // by row, in version 4
-  std::vector<std::vector<Extra>> extras;  // by segment of kFactorBlock inputs
+  std::vector<std::vector<Extra>> extras;  // by block
+  Rows<int8_t> prepared;                   // what else a Multiplier keeps at each place()
 
   size_t place(size_t block, size_t row) const { return block * count + row; }
   // With no extras.
   void reshape(size_t rows, uint32_t inputs);
   void add_extra(size_t row, size_t input, int16_t value) {
-    extras[input / kFactorBlock].push_back({static_cast<uint16_t>(row),
-                                            static_cast<uint16_t>(input % kFactorBlock),
-                                            static_cast<uint16_t>(value)});
+    extras[input / kBlockSize].push_back({static_cast<uint16_t>(row),
+                                          static_cast<uint16_t>(input % kBlockSize),
+                                          static_cast<uint16_t>(value)});
   }
 };
 

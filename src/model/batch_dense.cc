@@ -77,9 +77,9 @@ void Batch::attend_and_route_from(const LayerWeights& weights, size_t first) {
 // In short runs, since cores differ in speed and rows in cost. Rows that share a cache attend only when all
 // of them have written to it, which takes a round of its own.
 void Batch::share_rows(const LayerWeights& weights, size_t count) {
-  constexpr size_t kMostRows = 6;
+  constexpr size_t kMostRows = 8;
   constexpr size_t kEnoughTiles = 100;
-  const size_t most_rows = std::min(kMostRows, (count - 1) / pool_->threads() + 1);
+  const size_t most_rows = (count - 1) / round_up((count - 1) / kMostRows + 1, pool_->threads()) + 1;
   thread_local std::vector<RowRun> thread_runs[2];
   thread_local ThreadScratch<Rows<int32_t>> thread_qkv;
   auto& [together, runs] = thread_runs;

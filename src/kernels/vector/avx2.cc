@@ -152,6 +152,7 @@ namespace {
 #include "kernels/vector/lanes.inc"
 #include "kernels/vector/panels.inc"
 #include "kernels/vector/byte_pairs.inc"
+#include "kernels/vector/pair_codes.inc"
 #include "kernels/vector/pair_inputs.inc"
 #include "kernels/vector/pair_multiplier.inc"
 // clang-format on

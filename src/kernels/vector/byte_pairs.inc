@@ -7,43 +7,108 @@ struct HalfSum {
 
 // Each int16 is the dot product of its two bytes in `a`, which are unsigned, and in `b`. It saturates.
 MOEHUB_INLINE Vec multiply_bytes(Vec a, Vec b) { return vec(_mm256_maddubs_epi16(raw(a), raw(b))); }
-MOEHUB_INLINE Vec dot_bytes(Vec sum, Vec a, Vec b) {
-  Vec products;
-  asm("vpmaddubsw %3, %2, %1; vpaddw %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "x"(b));
-  return sum;
-}
+MOEHUB_INLINE Vec dot_bytes(Vec sum, Vec a, Vec b) { return settled(HalfSum::of(sum, multiply_bytes(a, b))); }
 MOEHUB_INLINE Vec add_widened(Vec sum, Vec pairs) { return settled(dot_pairs(sum, pairs, splat(0x10001))); }
 MOEHUB_INLINE Vec pair_sums(Vec bytes) { return multiply_bytes(splat(0x01010101), bytes); }
 
-// 32 inputs, less those with which int8 weights could overflow. Two neighbours' products with weights up to 255
-// saturate if the two add up to more than 128. Four products with weights within 128 wrap if the four magnitudes
-// add up to more than 255. One mixed input in 200 is that large.
-struct SmallInputs {
-  MOEHUB_INLINE explicit SmallInputs(Vec bytes) {
-    const auto with_next_quad = [&](Vec pairs) __attribute__((always_inline)) {
-      return HalfSum::of(pairs, exchange<1>(pairs));
-    };
-    const Vec in_pairs = whole(halves(vec(_mm256_abs_epi16(raw(pair_sums(bytes))))) > 128) & 0x00ff00ff;
-    const Vec magnitudes = multiply_bytes(vec(_mm256_abs_epi8(raw(bytes & ~in_pairs))), splat(0x01010101));
-    const Vec large = in_pairs | (whole(halves(with_next_quad(magnitudes)) > 255) & ((lane_numbers() & 1) - 1));
-    kept = bytes & ~large;
-    starts = vec(_mm256_mullo_epi16(raw(with_next_quad(pair_sums(kept))), _mm256_set1_epi16(-kUnsignedOffset)));
-    left_out = _mm256_movemask_epi8(raw(large));
+// Inputs, split into the many that int8 weights cannot make overflow and the few that are multiplied alone.
+// Two neighbours' products with weights up to 255 saturate if the two add up to more than 128. Products with
+// weights within 128 wrap if the inputs' magnitudes add up to more than 255.
+//
+// One mixed input in 100 or 200 is too large for sums over two quads. Where a few inputs set the scale, as
+// after SwiGLU, the others are mostly so small that sums over four quads fit, which saves a sixth of the work.
+template <size_t Bytes>
+class SplitInputs {
+ public:
+  // `at` and Length are multiples of 32.
+  template <size_t Length, bool TriesLongSums>
+  MOEHUB_INLINE void put(size_t at, const int8_t* values) {
+    constexpr size_t kCount = Length / sizeof(Vec);
+    Vec kept[kCount];
+    Vec beyond_long_sums{};
+    MOEHUB_UNROLL for (size_t i = 0; i < kCount; ++i) {
+      const Vec bytes = load(values + i * sizeof(Vec));
+      const Vec sizes = vec(_mm256_abs_epi8(raw(bytes)));
+      const Vec in_pairs = whole(halves(vec(_mm256_abs_epi16(raw(pair_sums(bytes))))) > 128) & 0x00ff00ff;
+      const Vec magnitudes = over_quads<1>(multiply_bytes(sizes & ~in_pairs, splat(0x01010101)));
+      const Vec large = in_pairs | (whole(halves(magnitudes) > 255) & ((lane_numbers() & 1) - 1));
+      kept[i] = bytes & ~large;
+      store_bytes(kept[i], kept_ + at + i * sizeof(Vec));
+      left_out_[at / sizeof(Vec) + i] = _mm256_movemask_epi8(raw(large));
+      beyond_long_sums |= over_quads<2>(magnitudes);
+    }
+    const bool is_long = TriesLongSums && _mm256_testz_si256(raw(beyond_long_sums), _mm256_set1_epi16(~255));
+    has_long_sums_[at / sizeof(Vec)] = is_long;
+    MOEHUB_UNROLL for (size_t i = 0; i < kCount; ++i) {
+      const Vec sums = over_quads<1>(pair_sums(kept[i]));
+      const Vec all = HalfSum::of(sums, exchange<2>(sums) & -int{is_long});
+      store_bytes(vec(_mm256_mullo_epi16(raw(all), _mm256_set1_epi16(-kUnsignedOffset))), starts_ + at + i * sizeof(Vec));
+    }
+    MOEHUB_IN_MEMORY(kept_);
+    MOEHUB_IN_MEMORY(starts_);
   }
 
-  Vec kept;
-  Vec starts;         // of each eight inputs' sums, where their first four bytes are
-  uint32_t left_out;  // a bit each
+  // Of the Length inputs from `at`, which were `values`. `weights_of(v)` points to a vector of the weights, plus
+  // kUnsignedOffset, for the first four. `each_step()` is called for each 16.
+  template <size_t Length, bool TriesLongSums, size_t Vectors>
+  MOEHUB_INLINE void add_products(size_t at, const int8_t* values, const auto& weights_of, size_t quad_bytes,
+                                  Vec (&sums)[Vectors], const auto& each_step) const {
+    if (TriesLongSums && has_long_sums_[at / sizeof(Vec)]) {
+      add_kept<Length, 4>(at, weights_of, quad_bytes, sums, each_step);
+    } else {
+      add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_step);
+    }
+    for (uint64_t left = left_out<Length>(at); left != 0; left &= left - 1) {
+      static constexpr uint32_t kOneByte[] = {0xff, 0xff00, 0xff0000, 0xff000000};
+      const size_t input = std::countr_zero(left);
+      const Vec alone = splat_bytes(values + input / 4 * 4) & settled(splat_bytes(&kOneByte[input % 4]));
+      const Vec offset = multiply_bytes(splat(0x80808080), alone);
+      MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
+        const Vec products = multiply_bytes(load(weights_of(v) + input / 4 * quad_bytes), alone);
+        sums[v] = add_widened(sums[v], whole(halves(products) - halves(offset)));
+      }
+    }
+  }
+
+ private:
+  template <int Distance>
+  static MOEHUB_INLINE Vec over_quads(Vec pairs) {
+    return HalfSum::of(pairs, exchange<Distance>(pairs));
+  }
+
+  template <size_t Length, size_t Quads, size_t Vectors>
+  MOEHUB_INLINE void add_kept(size_t at, const auto& weights_of, size_t quad_bytes, Vec (&sums)[Vectors],
+                              const auto& each_step) const {
+    // Or GCC would load the weights that both lengths of sums need before it chooses one, and spill them.
+    asm volatile("" ::"i"(Quads) : "memory");
+    MOEHUB_UNROLL for (size_t step = 0; step < Length; step += 16) {
+      each_step();
+      MOEHUB_UNROLL for (size_t part = 0; part < 16; part += 4 * Quads) {
+        const size_t input = step + part;
+        const Vec start = splat_bytes(starts_ + at + input);
+        Vec quads[Quads];
+        MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) quads[i] = splat_bytes(kept_ + at + input + 4 * i);
+        MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
+          const uint8_t* const weights = weights_of(v) + input / 4 * quad_bytes;
+          Vec pairs = start;
+          MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) pairs =
+              dot_bytes(pairs, load(weights + i * quad_bytes), quads[i]);
+          sums[v] = add_widened(sums[v], pairs);
+        }
+      }
+    }
+  }
+
+  template <size_t Length>
+  MOEHUB_INLINE uint64_t left_out(size_t at) const {
+    // One load of two words could not take them from their stores.
+    const volatile uint32_t* const words = left_out_ + at / 32;
+    const uint64_t bits = words[0] | (Length > 32 ? uint64_t{words[1]} << 32 : 0);
+    return bits >> at % 32 & UINT64_MAX >> (64 - Length);
+  }
+
+  alignas(Vec) int8_t kept_[Bytes];
+  int8_t starts_[Bytes];           // of each sum, where its first four inputs are
+  uint32_t left_out_[Bytes / 32];  // a bit each
+  bool has_long_sums_[Bytes / 32];
 };
-
-// Adds the products of eight SmallInputs. `weights_of(v)` points to a vector of weights for the first four.
-template <size_t Vectors>
-MOEHUB_INLINE void dot_eight(Vec (&sums)[Vectors], const int8_t* kept, const int8_t* starts,
-                             const auto& weights_of, size_t quad_bytes) {
-  const Vec start = splat_bytes(starts);
-  const Vec quads[] = {splat_bytes(kept), splat_bytes(kept + 4)};
-  MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
-    const Vec first = HalfSum::of(start, multiply_bytes(load(weights_of(v)), quads[0]));
-    sums[v] = add_widened(sums[v], dot_bytes(first, load(weights_of(v) + quad_bytes), quads[1]));
-  }
-}

@@ -143,7 +143,7 @@ class HeadScorer {
       MOEHUB_UNROLL for (Vec& each : best) each = splat(kMaskedHalves);
       for (size_t tile = 0; tile < reach.panels() * kTilesInAPanel; tile += kTiles)
         score_tiles(reach, tile, panels[tile / kTilesInAPanel], best, fetcher);
-      MOEHUB_UNROLL for (Vec& each : best) each = max(each, each << 16) >> 16;
+      MOEHUB_UNROLL for (Vec& each : best) each = larger_halves(each);
       const Vec all = across_each<Larger>(best);
       if (lanes_at_least(abs(all), splat(kFarthest)) == 0) [[likely]]
         return all;

@@ -53,6 +53,7 @@ MOEHUB_INLINE Vec lane_of_each_four(Vec v, size_t lane) {
 
 MOEHUB_INLINE Vec min(Vec a, Vec b) { return a < b ? a : b; }
 MOEHUB_INLINE Vec max(Vec a, Vec b) { return a > b ? a : b; }
+MOEHUB_INLINE Vec larger_halves(Vec v) { return max(v, v << 16) >> 16; }
 MOEHUB_INLINE Vec abs(Vec v) { return v < 0 ? -v : v; }
 MOEHUB_INLINE Vec clamp(Vec v, int32_t least, int32_t most) { return max(min(v, splat(most)), splat(least)); }
 MOEHUB_INLINE Vec round_shift(Vec v, int shift) { return (v + (1 << shift >> 1)) >> shift; }

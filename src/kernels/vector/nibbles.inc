@@ -1,28 +1,22 @@
 // Reading 4-bit panels.
 
-constexpr size_t kSegmentBytes = PackedMatrix::kSegmentBytes;
+constexpr size_t kFourBitBlockBytes = PackedMatrix::kFourBitBlockBytes;
 // Codes are looked up plus this, which makes them unsigned.
 constexpr int32_t kCodeOffset = 15;
 
-// One vector of outputs of one segment of a 4-bit panel.
+// One vector of outputs of one block of a 4-bit panel.
 class Nibbles {
  public:
-  MOEHUB_INLINE Nibbles(const uint8_t* segment, size_t vector)
-      : factors_(segment + vector * kLanes), nibbles_(segment + kPanelOutputs + vector * sizeof(Vec)) {}
+  MOEHUB_INLINE Nibbles(const uint8_t* block, size_t vector)
+      : factors_(block + vector * 2 * kLanes), nibbles_(block + 2 * kPanelOutputs + vector * sizeof(Vec)) {}
 
-  MOEHUB_INLINE Vec factors() const { return load_int8(factors_); }
-  MOEHUB_INLINE Vec whole_factors() const { return factors() & ~(factors() > kLargestWholeFactor); }
+  // Each int16 is that of the two codes in its place.
+  MOEHUB_INLINE Halves factors() const { return halves(load_pairs(factors_)); }
+  MOEHUB_INLINE Halves whole_factors() const { return factors() & ~(factors() > kLargestWholeFactor); }
 
   // Looks up in `table` those of four staged inputs.
   MOEHUB_INLINE Vec decode(Vec table, size_t quad) const {
     return shuffle_bytes(table, load(nibbles_ + quad / 2 * kQuadBytes) >> quad % 2 * 4 & 0x0f0f0f0f);
-  }
-  MOEHUB_INLINE void decode(Vec table, Vec (&codes)[kSegmentQuads]) const {
-    MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) codes[quad] = decode(table, quad);
-  }
-  // That of a staged input, into the first byte of each lane.
-  MOEHUB_INLINE Vec decode_one(Vec table, size_t input) const {
-    return shuffle_bytes(table, load(nibbles_ + input / 8 * kQuadBytes) >> splat(input % 4 * 8 + (input & 4)) & 15);
   }
 
  private:
@@ -30,48 +24,48 @@ class Nibbles {
   const uint8_t* nibbles_;
 };
 
-// A panel's 16 codes, in each 16 bytes.
-struct CodeTables {
-  Vec plain;
-  Vec raised;  // by kCodeOffset
+// A panel's 16 codes plus kCodeOffset, in each 16 bytes.
+MOEHUB_INLINE Vec raised_codes(const PackedMatrix::Codes& header) {
+  using SignedBytes = int8_t __attribute__((vector_size(sizeof(Vec))));
+  const Vec codes = shuffle<[](size_t lane) { return lane % 4; }>(load(&header), Vec{}, kEachLane);
+  return reinterpret_cast<Vec>(reinterpret_cast<SignedBytes>(codes) + int8_t{kCodeOffset});
+}
 
-  MOEHUB_INLINE explicit CodeTables(const PackedMatrix::Codes& header) {
-    using SignedBytes = int8_t __attribute__((vector_size(sizeof(Vec))));
-    plain = shuffle<[](size_t lane) { return lane % 4; }>(load(&header), Vec{}, kEachLane);
-    raised = reinterpret_cast<Vec>(reinterpret_cast<SignedBytes>(plain) + int8_t{kCodeOffset});
-  }
+// Makes raised codes int8 weights plus kUnsignedOffset. Each fits its byte, so two are worked out in one int16.
+class CodeScaler {
+ public:
+  CodeScaler() = default;
+  MOEHUB_INLINE explicit CodeScaler(Halves factors)
+      : factors_(factors), offsets_(halves(splat(0x80808080)) - factors * (kCodeOffset * 0x101)) {}
+
+  MOEHUB_INLINE Vec operator()(Vec codes) const { return whole(halves(codes) * factors_ + offsets_); }
+
+ private:
+  Halves factors_;
+  Halves offsets_;
 };
 
-// Makes a segment's weights int8 plus kUnsignedOffset. Each fits its byte, so two are worked out in one int16.
-class SegmentUnpacker {
+// Gives one half of a block's staged inputs their int8 weights, and stores them as an int8 panel would hold them.
+class HalfBlockUnpacker {
  public:
-  MOEHUB_INLINE SegmentUnpacker(const uint8_t* segment, Vec raised_codes, uint8_t* unpacked)
-      : table_(raised_codes), segment_(segment), unpacked_(unpacked) {
-    MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-      factors_[v] = halves(in_both_halves(Nibbles(segment, v).whole_factors()));
-      offsets_[v] = halves(splat(0x80808080)) - factors_[v] * (kCodeOffset * 0x101);
-    }
+  // `packed` and `unpacked` are where the halves are counted from.
+  MOEHUB_INLINE HalfBlockUnpacker(const uint8_t* packed, size_t half, Vec table, uint8_t* unpacked)
+      : table_(table),
+        nibbles_(packed + half / 2 * kFourBitBlockBytes + half % 2 * kBlockBytes / 4),
+        unpacked_(unpacked + half * kBlockBytes / 2) {
+    MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) scalers_[v] =
+        CodeScaler(Nibbles(packed + half / 2 * kFourBitBlockBytes, v).whole_factors());
   }
 
-  // Also stores them, as an int8 panel would hold them.
   MOEHUB_INLINE Vec operator()(size_t quad, size_t v) const {
-    const Vec weights = whole(halves(Nibbles(segment_, v).decode(table_, quad)) * factors_[v] + offsets_[v]);
+    const Vec weights = scalers_[v](Nibbles(nibbles_, v).decode(table_, quad));
     store_bytes(weights, unpacked_ + quad * kQuadBytes + v * sizeof(Vec));
     return weights;
   }
 
  private:
-  Halves factors_[kPanelVectors];
-  Halves offsets_[kPanelVectors];
+  CodeScaler scalers_[kPanelVectors];
   Vec table_;
-  const uint8_t* segment_;
+  const uint8_t* nibbles_;
   uint8_t* unpacked_;
 };
-
-// These extras are outliers' high bytes. Their factor of 256 goes to the code, so that both sides fit an int16.
-MOEHUB_INLINE Vec add_outlier(Vec sum, Extra extra, const Nibbles& nibbles, Vec factors,
-                              const CodeTables& tables) {
-  const Halves high_byte = halves(splat(extra.value)) >> 8;
-  return dot_pairs(sum, whole(halves(nibbles.decode_one(tables.plain, extra.input)) << 8),
-                   whole(halves(factors) * high_byte));
-}

@@ -4,105 +4,88 @@ class PairMultiplier {
   static constexpr size_t kMostRows = 32;
   static constexpr uint32_t kBlocksAtOnce = 2;
   static constexpr bool kNeedsCorrections = false;
-  static constexpr bool kOutrunsVectors = false;
 
-  // Wide blocks fill their bytes so well that too many inputs would be extras.
-  static constexpr bool beats_quads(Arithmetic arithmetic, uint32_t inputs, size_t rows) {
-    return arithmetic == Arithmetic::kNarrow && inputs >= 2 * kBlockSize && rows >= 3;
+  static constexpr bool beats_quads(uint32_t inputs, size_t /*rows*/) {
+    return inputs >= 2 * kBlockSize;
   }
 
   explicit PairMultiplier(const StagedRows& /*rows*/) {}
 
   template <MatrixForm Form>
   static void prepare(RowGroup& group, uint32_t inputs) {
-    const size_t count = group.count;
-    const size_t blocks = block_count(inputs);
-    for (size_t place = 0; place < (Form == MatrixForm::kByBlocks ? blocks : 1) * count; ++place)
-      group.scales[place].correction = 0;
-    for (size_t segment = 0; segment < 2 * blocks; ++segment) {
-      int8_t* bytes = group.bytes[group.place(segment / 2, 0)] + segment % 2 * kFactorBlock;
-      int8_t* starts = bytes + group.to_starts;
-      for (size_t row = 0; row < count; ++row, bytes += kBlockSize, starts += kBlockSize) {
-        if constexpr (Form == MatrixForm::kFourBits) {
-          store_bytes(whole(halves(across<HalfSum>(pair_sums(load(bytes)))) * int16_t{-kCodeOffset}), starts);
-        } else {
-          const SmallInputs small(load(bytes));
-          for (uint32_t left = small.left_out; left != 0; left &= left - 1) {
-            const int input = std::countr_zero(left);
-            group.add_extra(row, segment * kFactorBlock + input, bytes[input]);
-          }
-          store_bytes(small.kept, bytes);
-          store_bytes(small.starts, starts);
-        }
-      }
-      if (Form == MatrixForm::kFourBits) continue;
-      BlockScale* scales = &group.scales[Form == MatrixForm::kByBlocks ? group.place(segment / 2, 0) : 0];
-      for (const Extra extra : group.extras[segment])
-        scales[extra.row].correction -= kUnsignedOffset * static_cast<int16_t>(extra.value);
-    }
+    if constexpr (Form == MatrixForm::kFourBits) return CodeBlock::prepare(group, block_count(inputs));
+    const size_t places = block_count(inputs) * group.count;
+    group.prepared.reshape(places, sizeof(SplitBlock));
+    const int8_t* const bytes = group.bytes[0];
+    auto* const split = new (group.prepared[0]) SplitBlock[places];
+    for (size_t place = 0; place < places; ++place)
+      split[place].put<kBlockSize, Form == MatrixForm::kByBlocks>(0, bytes + place * kBlockSize);
   }
 
+  // Version 4 mixes these rows, which leaves too few blocks that suit long sums.
   static void multiply(const BlockRun& run, const RowGroup& group, PanelSums* totals) {
     const size_t count = group.count;
-    Fetcher fetcher = run.fetcher.in_steps(count * run.count);
-    const size_t to_starts = group.to_starts;
+    const size_t places = run.count * count;
+    Fetcher fetcher = run.fetcher.in_steps(places);
+    const SplitBlock* const split = split_blocks(group) + group.place(run.first, 0);
+    const int8_t* const bytes = group.bytes[group.place(run.first, 0)];
     for (size_t row = 0; row < count; ++row) {
       PanelSums sums = {};
       if (!run.begins_sums) {
         MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[v] = totals[row][v];
       }
       const uint8_t* weights = run.weights;
-      const int8_t* bytes = group.bytes[group.place(run.first, row)];
-      for (size_t block = 0; block < run.count; ++block, bytes += (count - 1) * kBlockSize) {
+      for (size_t place = row; place < places; place += count, weights += kBlockBytes) {
         fetcher.step();
-#pragma GCC unroll 1
-        for (const int8_t* end = bytes + kBlockSize; bytes < end; bytes += 8, weights += 2 * kQuadBytes) {
-          dot_eight(sums, bytes, bytes + to_starts, [&](size_t v) { return weights + v * sizeof(Vec); }, kQuadBytes);
-        }
+        add_block<false>(split[place], bytes + place * kBlockSize, weights, sums);
       }
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] = sums[v];
     }
   }
 
-  static MOEHUB_INLINE void multiply_codes(const BlockRun& run, const CodeTables& tables, const RowGroup& group,
-                                    PanelSums* sums) {
-    if (run.begins_sums) std::memset(sums, 0, group.count * sizeof *sums);
-    Fetcher fetcher = run.fetcher.in_steps(run.count * kPanelVectors);
-    for (size_t i = 0; i < 2 * size_t{run.count}; ++i) {
-      const uint8_t* const segment = run.weights + i * kSegmentBytes;
-      const SegmentInputs inputs(group, 2 * size_t{run.first} + i);
-      PanelSums factors;
-      for (size_t v = 0; v < kPanelVectors; ++v) {
-        if (v % 2 == 0) fetcher.step();
-        Vec codes[kSegmentQuads];
-        Nibbles(segment, v).decode(tables.raised, codes);
-        factors[v] = Nibbles(segment, v).whole_factors();
-        add_codes(codes, factors[v], inputs, &sums[0][v]);
-      }
-      for (const Extra extra : inputs.extras) {
-        MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[extra.row][v] =
-            add_outlier(sums[extra.row][v], extra, Nibbles(segment, v), factors[v], tables);
+  // Calls `take(place, row, sums)`.
+  static MOEHUB_INLINE void multiply_each_block(const uint8_t* weights, uint32_t blocks, const RowGroup& group,
+                                                const Lookahead* lookahead, const auto& take) {
+    const size_t count = group.count;
+    const SplitBlock* const split = split_blocks(group);
+    const int8_t* const bytes = group.bytes[0];
+    for (size_t place = 0; place < blocks * count; weights += kBlockBytes) {
+      Fetcher fetcher = lookahead ? lookahead->while_reading(weights, kBlockBytes).in_steps(count) : Fetcher();
+      for (size_t row = 0; row < count; ++row, ++place) {
+        fetcher.step();
+        PanelSums sums = {};
+        add_block<true>(split[place], bytes + place * kBlockSize, weights, sums);
+        take(place, row, sums);
       }
     }
   }
 
-  // Sixteen products of a code and a byte always fit. The codes stay in registers while the rows pass.
-  static MOEHUB_INLINE void add_codes(const Vec (&codes)[kSegmentQuads], Vec factors,
-                                      const SegmentInputs& segment, Vec* sum) {
-    const int8_t* const bytes = segment.bytes;
-    const int8_t* const starts = bytes + segment.to_starts;
-    const Vec both_factors = in_both_halves(factors);
-    const size_t end = segment.rows * kBlockSize;
-    size_t at = 0;
-    do {
-      Vec pairs = splat_bytes(starts + at);
-      MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) pairs =
-          dot_bytes(pairs, codes[quad], splat_bytes(bytes + at + 4 * quad));
-      *sum = dot_pairs(*sum, pairs, both_factors);
-      sum += kPanelVectors;
-      at += kBlockSize;
-    } while (at < end);
+  static MOEHUB_INLINE void multiply_codes(const BlockRun& run, const Vec& table, const RowGroup& group,
+                                           PanelSums* sums) {
+    if (run.begins_sums) std::memset(sums, 0, group.count * sizeof *sums);
+    Fetcher fetcher = run.fetcher.in_steps(run.count * CodeBlock::steps_for(group.count));
+    for (size_t block = 0; block < run.count; ++block)
+      CodeBlock(run.weights + block * kFourBitBlockBytes).multiply(table, group, run.first + block, sums, fetcher);
   }
 
-  static_assert(sizeof(Vec) == kFactorBlock);
+  static MOEHUB_INLINE void add_codes(const Vec (&codes)[kBlockQuads], Halves factors, const RowGroup& group,
+                                      size_t block, Vec* sum) {
+    const Vec both_factors = whole(factors);
+    for (size_t row = 0; row < group.count; ++row, sum += kPanelVectors)
+      CodeInputs(group, block).add<1, 1>(row, [&](size_t quad, size_t) { return codes[quad]; }, &both_factors, sum);
+  }
+
+ private:
+  using SplitBlock = SplitInputs<kBlockSize>;
+
+  static MOEHUB_INLINE const SplitBlock* split_blocks(const RowGroup& group) {
+    return reinterpret_cast<const SplitBlock*>(group.prepared[0]);
+  }
+
+  template <bool TriesLongSums>
+  static MOEHUB_INLINE void add_block(const SplitBlock& split, const int8_t* bytes, const uint8_t* weights,
+                                      PanelSums& sums) {
+    const auto weights_of = [&](size_t v) { return weights + v * sizeof(Vec); };
+    split.add_products<kBlockSize, TriesLongSums>(0, bytes, weights_of, kQuadBytes, sums, [] {});
+  }
 };

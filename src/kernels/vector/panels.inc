@@ -3,19 +3,21 @@
 // Each instruction set has a `Multiplier`, which adds up bytes times bytes in its own way:
 //   kMostRows, kBlocksAtOnce  the sizes of a group of rows and of a run of blocks that suit it
 //   kNeedsCorrections         whether its sums keep the weights' offset
-//   kOutrunsVectors           whether scaling a block's sums takes as long as making them
 //   beats_quads()             whether a product with a scale a block gains from it
 //   prepare()                 finishes staging a group
 //   multiply()                the products of a run of int8 blocks, without the extras
+//   multiply_each_block()     those of a whole panel, block by block, if it ever beats_quads()
 //   multiply_codes()          those of a run of 4-bit blocks, with the extras
-//   add_codes()               those of one vector of outputs of one 4-bit segment, without
+//   add_codes()               those of one vector of outputs of one 4-bit block, without
 
 constexpr size_t kPanelOutputs = PackedMatrix::kPanelOutputs;
 constexpr size_t kPanelVectors = kPanelOutputs / kLanes;
 // Of a panel's weights for four int8 inputs, or for eight of 4 bits.
 constexpr size_t kQuadBytes = 4 * kPanelOutputs;
 constexpr size_t kBlockBytes = kBlockSize * kPanelOutputs;
-constexpr size_t kSegmentQuads = kFactorBlock / 4;
+constexpr size_t kBlockQuads = kBlockSize / 4;
+// In a group, where each block has a scale.
+constexpr size_t kMostRowsByBlocks = 32;
 
 using PanelSums = Vec[kPanelVectors];
 
@@ -73,20 +75,6 @@ constexpr size_t fetch_distance(size_t rows) {
   return rows <= kRowsAtOnce ? kPrefetchBytes : Multiplier::kBlocksAtOnce * kBlockBytes + kPrefetchBytes / 2;
 }
 
-// One segment of a group's rows, which are kBlockSize bytes apart.
-struct SegmentInputs {
-  MOEHUB_INLINE SegmentInputs(const RowGroup& group, size_t segment)
-      : bytes(group.bytes[group.place(segment / 2, 0)] + segment % 2 * kFactorBlock),
-        to_starts(group.to_starts),
-        rows(group.count),
-        extras(group.extras[segment]) {}
-
-  const int8_t* bytes;
-  size_t to_starts;
-  size_t rows;
-  std::span<const Extra> extras;
-};
-
 // Consecutive blocks of one panel.
 struct BlockRun {
   const uint8_t* weights;
@@ -96,23 +84,25 @@ struct BlockRun {
   Fetcher fetcher;
 };
 
-// The weights are int8 plus kUnsignedOffset.
+// `weights` are those of the extra's quad, as int8 plus kUnsignedOffset.
+MOEHUB_INLINE Vec add_extra(Vec sum, Extra extra, Vec weights) {
+  // Shuffles one byte of each lane into place, and clears the others.
+  const Vec own_bytes = (lane_numbers() * 4 & 15) - 256 + extra.input % 4;
+  return dot_pairs(sum, shuffle_bytes(weights, own_bytes), splat(extra.value));
+}
+
 MOEHUB_INLINE void add_extras(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
-  // Shuffles the first byte of each lane into place, and clears the others.
-  const Vec first_bytes = (lane_numbers() * 4 & 15) - 256;
-  for (size_t segment = 0; segment < 2 * size_t{run.count}; ++segment) {
-    for (const Extra extra : group.extras[2 * size_t{run.first} + segment]) {
-      const uint8_t* weights = run.weights + (segment * kSegmentQuads + extra.input / 4) * kQuadBytes;
-      const Vec own_bytes = first_bytes + extra.input % 4;
-      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-        Vec& sum = sums[extra.row][v];
-        sum = dot_pairs(sum, shuffle_bytes(load(weights + v * sizeof(Vec)), own_bytes), splat(extra.value));
-      }
+  for (size_t block = 0; block < run.count; ++block) {
+    for (const Extra extra : group.extras[run.first + block]) {
+      const uint8_t* weights = run.weights + block * kBlockBytes + extra.input / 4 * kQuadBytes;
+      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[extra.row][v] =
+          add_extra(sums[extra.row][v], extra, load(weights + v * sizeof(Vec)));
     }
   }
 }
 
-// Copies the rows' bytes, each vector as `arrange` gives it, and calls `stage_rest(row, group, its index)`.
+// Copies the rows' bytes, each vector as `arrange(block, offset)` gives it, and calls
+// `stage_rest(row, group, its index)`.
 template <typename Multiplier, MatrixForm Form>
 MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, uint32_t inputs, size_t most_rows,
                                 StagedRows& staged, const auto& arrange, const auto& stage_rest) {
@@ -122,9 +112,12 @@ MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, uint32_t inp
     for (size_t index = 0; index < count; ++index, ++row) {
       const int8_t* const from = row->values;
       int8_t* const to = group.bytes[index];
+      // Other cores have written them.
+      const int8_t* const next = row[row != &rows.back()].values;
       for (size_t start = 0; start < inputs; start += kBlockSize) {
+        __builtin_prefetch(next + start);
         MOEHUB_UNROLL for (size_t i = 0; i < kBlockSize; i += sizeof(Vec))
-            store_bytes(arrange(load(from + start + i)), to + start * count + i);
+            store_bytes(arrange(from + start, i), to + start * count + i);
       }
       stage_rest(*row, group, index);
     }

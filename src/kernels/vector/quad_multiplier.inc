@@ -4,9 +4,8 @@ class QuadMultiplier {
   static constexpr size_t kMostRows = 10 * kRowsAtOnce;
   static constexpr uint32_t kBlocksAtOnce = 4;
   static constexpr bool kNeedsCorrections = true;
-  static constexpr bool kOutrunsVectors = false;
 
-  static constexpr bool beats_quads(Arithmetic /*arithmetic*/, uint32_t /*inputs*/, size_t /*rows*/) {
+  static constexpr bool beats_quads(uint32_t /*inputs*/, size_t /*rows*/) {
     return false;
   }
 
@@ -20,36 +19,37 @@ class QuadMultiplier {
   }
 
   // The first rows unpack the weights for the others, in vector units that their products leave idle.
-  static MOEHUB_INLINE void multiply_codes(BlockRun run, const CodeTables& tables, const RowGroup& group,
+  static MOEHUB_INLINE void multiply_codes(BlockRun run, const Vec& table, const RowGroup& group,
                                            PanelSums* sums) {
     constexpr size_t kFirstRows = std::min(kRowsAtOnce, 4);
     alignas(kCacheLine) uint8_t unpacked[kBlocksAtOnce * kBlockBytes];
     const size_t first_rows = std::min(group.count, kFirstRows);
     const Fetcher fetcher =
-        multiply_up_to<kFirstRows>(first_rows, PackedWeights{&tables.raised, run.weights, unpacked}, run, group, 0, sums,
+        multiply_up_to<kFirstRows>(first_rows, PackedWeights{&table, run.weights, unpacked}, run, group, 0, sums,
                                    fetcher_for(run, 1 + passes_for(group.count - first_rows)));
     multiply_from(first_rows, unpacked, run, group, sums, fetcher);
     run.weights = unpacked;
     add_extras(run, group, sums);
   }
 
-  static MOEHUB_INLINE void add_codes(const Vec (&codes)[kSegmentQuads], Vec factors,
-                                      const SegmentInputs& segment, Vec* sum) {
-    const int8_t* bytes = segment.bytes;
-    for (size_t row = 0; row < segment.rows; ++row, bytes += kBlockSize, sum += kPanelVectors) {
+  static MOEHUB_INLINE void add_codes(const Vec (&codes)[kBlockQuads], Halves factors, const RowGroup& group,
+                                      size_t block, Vec* sum) {
+    const CodeScaler scale(factors);
+    const int8_t* bytes = group.bytes[group.place(block, 0)];
+    for (size_t row = 0; row < group.count; ++row, bytes += kBlockSize, sum += kPanelVectors) {
       Vec raised{};
       Vec excess{};
-      MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) {
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; ++quad) {
         const SignedQuad inputs = signed_quads(splat_bytes(bytes + 4 * quad));
-        raised = dot_quads(raised, unsigned_quads(codes[quad]), inputs);
-        excess = dot_quads(excess, unsigned_quads(splat(kCodeOffset * 0x01010101)), inputs);
+        raised = dot_quads(raised, unsigned_quads(scale(codes[quad])), inputs);
+        excess = dot_quads(excess, unsigned_quads(splat(0x80808080)), inputs);
       }
-      *sum += (raised - excess) * factors;
+      *sum += raised - excess;
     }
   }
 
  private:
-  // Both give each segment as a function of a quad and a vector.
+  // Both give each segment, which is half a block, as a function of a quad and a vector.
   struct ByteWeights {
     const uint8_t* bytes;
 
@@ -59,12 +59,12 @@ class QuadMultiplier {
     }
   };
   struct PackedWeights {
-    const Vec* raised_codes;
+    const Vec* table;
     const uint8_t* packed;
     uint8_t* unpacked;
 
-    MOEHUB_INLINE SegmentUnpacker segment(size_t index) const {
-      return {packed + index * kSegmentBytes, *raised_codes, unpacked + index * kBlockBytes / 2};
+    MOEHUB_INLINE HalfBlockUnpacker segment(size_t index) const {
+      return {packed, index, *table, unpacked};
     }
   };
 
@@ -112,7 +112,7 @@ class QuadMultiplier {
         fetcher.step();
         const auto weights_at = weights.segment(segment);
         const int8_t* const inputs = bytes + segment / 2 * block_stride + segment % 2 * kFactorBlock;
-        MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) {
+        MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads / 2; ++quad) {
           UnsignedQuads some[kVectorsAtOnce];
           MOEHUB_UNROLL for (size_t v = 0; v < kVectorsAtOnce; ++v) some[v] =
               unsigned_quads(weights_at(quad, first + v));

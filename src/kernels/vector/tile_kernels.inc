@@ -28,7 +28,7 @@ namespace whole_row_arithmetic {
 
 // Vectors can read rows that are staged for tiles.
 void multiply(const Product& product, const uint8_t* upcoming) {
-  if (TileMultiplier::beats_quads(Arithmetic::kWholeRow, product.matrix.inputs, product.row_count))
+  if (TileMultiplier::beats_quads(product.matrix.inputs, product.row_count))
     return multiply_whole_rows<TileMultiplier>(product, upcoming);
   without_tiles::kernels(Arithmetic::kWholeRow).multiply(product, upcoming);
 }

@@ -12,10 +12,9 @@ class TileMultiplier : public QuadMultiplier {
  public:
   static constexpr size_t kMostRows = RowGroup::kMostRows;
   static constexpr uint32_t kBlocksAtOnce = 5;
-  static constexpr bool kOutrunsVectors = true;
 
   // With fewer rows, vectors keep up with memory too.
-  static constexpr bool beats_quads(Arithmetic /*arithmetic*/, uint32_t inputs, size_t rows) {
+  static constexpr bool beats_quads(uint32_t inputs, size_t rows) {
     return inputs >= 2 * kBlockSize && rows >= 5;
   }
 
@@ -48,14 +47,35 @@ class TileMultiplier : public QuadMultiplier {
     }
   }
 
-  MOEHUB_INLINE void multiply_codes(BlockRun run, const CodeTables& tables, const RowGroup& group,
+  // Calls `take(place, row, sums)`. A block is handed over only when the next has been begun, since tiles' sums
+  // are long in coming. Taking them lasts as long as making them, so half of the fetching goes with it.
+  MOEHUB_INLINE void multiply_each_block(const uint8_t* weights, uint32_t blocks, const RowGroup& group,
+                                         const Lookahead* lookahead, const auto& take) {
+    const size_t rows = group.count;
+    alignas(kCacheLine) PanelSums sums[2][kMostRowsByBlocks];
+    for (uint32_t next = 0; next <= blocks; ++next) {
+      Fetcher fetcher;
+      if (next < blocks) {
+        BlockRun run{weights + next * kBlockBytes, next, 1, true};
+        if (lookahead) run.fetcher = lookahead->while_reading(run.weights, kBlockBytes);
+        if (next > 0) fetcher = run.fetcher.split().in_steps(rows);
+        multiply(run, group, sums[next % 2]);
+      }
+      for (size_t row = 0; next > 0 && row < rows; ++row) {
+        fetcher.step();
+        take((next - 1) * rows + row, row, sums[(next - 1) % 2][row]);
+      }
+    }
+  }
+
+  MOEHUB_INLINE void multiply_codes(BlockRun run, const Vec& table, const RowGroup& group,
                                     PanelSums* sums) {
     alignas(kCacheLine) uint8_t unpacked[kBlocksAtOnce * kBlockBytes];
     Fetcher fetcher = run.fetcher.split().in_steps(2 * run.count);
     for (size_t i = 0; i < 2 * size_t{run.count}; ++i) {
       fetcher.step();
-      const SegmentUnpacker unpack(run.weights + i * kSegmentBytes, tables.raised, unpacked + i * kBlockBytes / 2);
-      MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) {
+      const HalfBlockUnpacker unpack(run.weights, i, table, unpacked);
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads / 2; ++quad) {
         MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) unpack(quad, v);
       }
     }

@@ -1,21 +1,31 @@
 // Version 4's matrix products, with any Multiplier.
 
-// Four stored bytes hold the codes of eight inputs: the even ones in their low halves and the odd ones in
-// their high halves. Inputs are staged in that order, so that neither half needs sorting.
-MOEHUB_INLINE Vec evens_before_odds(Vec bytes) {
+// Four stored bytes hold the codes of four inputs from each half of a block: the even ones in their low nibbles
+// and the odd ones in their high nibbles. Inputs are staged in that order, so that codes need no sorting.
+MOEHUB_INLINE Vec in_order_of_codes(const int8_t* block, size_t offset) {
+  using HalfVec = int32_t __attribute__((vector_size(sizeof(Vec) / 2), aligned(1), may_alias));
+  const auto both = [&]<size_t... Lane>(std::index_sequence<Lane...>) __attribute__((always_inline)) {
+    return __builtin_shufflevector(*reinterpret_cast<const HalfVec*>(block + offset / 2),
+                                   *reinterpret_cast<const HalfVec*>(block + kFactorBlock + offset / 2),
+                                   (Lane % 2 * kLanes / 2 + Lane / 2)...);
+  };
   const Vec lanes = lane_numbers();
-  return shuffle_bytes(bytes, (lanes & 2) * 0x04040404 + (lanes & 1) * 0x01010101 + 0x06040200);
+  return shuffle_bytes(both(kEachLane), (lanes & 2) * 0x04040404 + (lanes & 1) * 0x01010101 + 0x06040200);
 }
 
-constexpr size_t evens_before_odds(size_t input) { return input / 8 * 8 + input % 2 * 4 + input % 8 / 2; }
+constexpr size_t in_order_of_codes(size_t input) {
+  const size_t half = input / kFactorBlock % 2;
+  return input / kBlockSize * kBlockSize + input % kFactorBlock / 4 * 8 + input % 2 * 4 + half * 2 + input / 2 % 2;
+}
 
 template <typename Multiplier, MatrixForm Form>
 void stage_in_form(std::span<const QuantizedRow> rows, uint32_t inputs, StagedRows& staged) {
   Vec bytes_sum{};
-  const auto arrange = [&](Vec bytes) __attribute__((always_inline)) {
+  const auto arrange = [&](const int8_t* block, size_t i) __attribute__((always_inline)) {
+    const Vec bytes = Form == MatrixForm::kFourBits ? in_order_of_codes(block, i) : load(block + i);
     if constexpr (Multiplier::kNeedsCorrections)
       bytes_sum += dot_quads(Vec{}, unsigned_quads(splat(0x01010101)), signed_quads(bytes));
-    return Form == MatrixForm::kFourBits ? evens_before_odds(bytes) : bytes;
+    return bytes;
   };
   const auto stage_tail = [&](const QuantizedRow& row, RowGroup& group, size_t index) {
     uint32_t sum = sum_across(bytes_sum);
@@ -23,7 +33,7 @@ void stage_in_form(std::span<const QuantizedRow> rows, uint32_t inputs, StagedRo
     const whole_row::TailReader tail(row.values, inputs);
     for (uint32_t i = 0; i < row.outliers; ++i) {
       const auto [input, value] = tail.outlier(i);
-      if (value != 0) group.add_extra(index, Form == MatrixForm::kFourBits ? evens_before_odds(input) : input, value);
+      if (value != 0) group.add_extra(index, Form == MatrixForm::kFourBits ? in_order_of_codes(input) : input, value);
       sum += value;
     }
     group.scales[index].correction = -kUnsignedOffset * sum;
@@ -39,35 +49,38 @@ void stage_whole_rows(const PackedMatrix& matrix, std::span<const QuantizedRow> 
   stage_in_form<Multiplier, MatrixForm::kEightBits>(rows, matrix.inputs, staged);
 }
 
-// The segments of one vector of outputs whose factors are fractions. They are taken in tiers of four octaves,
+// The weights of one vector of outputs whose factors are fractions. They are taken in tiers of four octaves,
 // the smallest first, with the factors 8, 4, 2 and 1. Rounding down after each tier is the same as rounding
 // the exact sum down once.
 template <typename Multiplier>
-__attribute__((noinline)) void add_fractions(const uint8_t* weights, size_t segments, size_t vector,
-                                             const CodeTables& tables, const RowGroup& group,
-                                             PanelSums* sums) {
-  const auto depths_in = [&](size_t segment) __attribute__((always_inline)) {
-    return Nibbles(weights + segment * kSegmentBytes, vector).factors() - (kLargestWholeFactor + 1);
+__attribute__((noinline)) void add_fractions(const uint8_t* weights, size_t blocks, size_t vector, const Vec& table,
+                                             const RowGroup& group, PanelSums* sums) {
+  const auto depths_in = [&](size_t block) __attribute__((always_inline)) {
+    return Nibbles(weights + block * kFourBitBlockBytes, vector).factors() - int16_t{kLargestWholeFactor + 1};
   };
   Vec wholes[RowGroup::kMostRows];
   for (size_t row = 0; row < group.count; ++row) {
     wholes[row] = sums[row][vector];
     sums[row][vector] = Vec{};
   }
-  Vec deepest{};
-  for (size_t segment = 0; segment < segments; ++segment) deepest = max(deepest, depths_in(segment));
-  for (int32_t tier = max_across(deepest)[0] / 4; tier >= 0; --tier) {
-    for (size_t segment = 0; segment < segments; ++segment) {
-      const Vec depths = depths_in(segment);
-      const Vec factors = (depths >> 2 == tier) & 8 >> (depths & 3);
-      if (lanes_at_least(factors, splat(1)) == 0) continue;
-      const Nibbles nibbles(weights + segment * kSegmentBytes, vector);
-      const SegmentInputs inputs(group, segment);
-      Vec codes[kSegmentQuads];
-      nibbles.decode(tables.raised, codes);
-      Multiplier::add_codes(codes, factors, inputs, &sums[0][vector]);
-      for (const Extra extra : inputs.extras)
-        sums[extra.row][vector] = add_outlier(sums[extra.row][vector], extra, nibbles, factors, tables);
+  Halves deepest{};
+  for (size_t block = 0; block < blocks; ++block) deepest = depths_in(block) > deepest ? depths_in(block) : deepest;
+  for (int16_t tier = max_across(larger_halves(whole(deepest)))[0] / 4; tier >= 0; --tier) {
+    for (size_t block = 0; block < blocks; ++block) {
+      const Halves depths = depths_in(block);
+      const Halves eights = (depths >> 2 == tier) & 8;
+      if (lanes_at_least(whole(eights), splat(1)) == 0) continue;
+      const Halves coarse = (depths & 2) != 0 ? eights >> 2 : eights;
+      const Halves factors = (depths & 1) != 0 ? coarse >> 1 : coarse;
+      Vec codes[kBlockQuads];
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; ++quad) codes[quad] =
+          Nibbles(weights + block * kFourBitBlockBytes, vector).decode(table, quad);
+      Multiplier::add_codes(codes, factors, group, block, &sums[0][vector]);
+      for (const Extra extra : group.extras[block]) {
+        Vec& sum = sums[extra.row][vector];
+        sum = add_extra(sum, extra, CodeScaler(factors)(codes[extra.input / 4])) -
+              kUnsignedOffset * static_cast<int16_t>(extra.value);
+      }
     }
     for (size_t row = 0; row < group.count; ++row) sums[row][vector] >>= 4;
   }
@@ -79,7 +92,7 @@ template <typename Multiplier, MatrixForm Form>
 void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, const RowGroup& group,
                const Lookahead* lookahead, PanelSums* sums) {
   constexpr bool kFourBits = Form == MatrixForm::kFourBits;
-  constexpr size_t kStoredBytes = kFourBits ? 2 * kSegmentBytes : kBlockBytes;
+  constexpr size_t kStoredBytes = kFourBits ? kFourBitBlockBytes : kBlockBytes;
   const auto& header = *reinterpret_cast<const PackedMatrix::Codes*>(panel + sizeof(PackedMatrix::Scales));
   const uint8_t* const weights = panel + PackedMatrix::header_bytes(Form);
   for (uint32_t first = 0; first < blocks; first += Multiplier::kBlocksAtOnce) {
@@ -87,7 +100,7 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
                  first == 0};
     if (lookahead) run.fetcher = lookahead->while_reading(run.weights, run.count * kStoredBytes);
     if constexpr (kFourBits) {
-      multiplier.multiply_codes(run, CodeTables(header), group, sums);
+      multiplier.multiply_codes(run, raised_codes(header), group, sums);
     } else {
       multiplier.multiply(run, group, sums);
       add_extras(run, group, sums);
@@ -96,7 +109,7 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
   if constexpr (kFourBits) {
     for (size_t v = 0; v < kPanelVectors; ++v) {
       if ((header.outputs_with_fractions >> v * kLanes & ((1 << kLanes) - 1)) != 0)
-        add_fractions<Multiplier>(weights, 2 * size_t{blocks}, v, CodeTables(header), group, sums);
+        add_fractions<Multiplier>(weights, blocks, v, raised_codes(header), group, sums);
     }
   }
 }
