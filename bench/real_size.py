@@ -37,7 +37,7 @@ SHAPES = {
 FAULTS = {"kill": "--fault 5:kill:w1", "freeze": "--fault 5:freeze:w1", "slow": "--slow-worker w1"}
 PROMPT_TOKENS = 250
 ANSWER_TOKENS = 500
-WARM_UP_S = 6
+HISTORIES = 5
 ADDED_RTT_MS = 0.3
 CORES_FOR_THE_REST = 2
 
@@ -49,21 +49,36 @@ def ask(*argv: object) -> Any:
     return json.loads(done.stdout)
 
 
-def write_requests(path: Path, users: int, seed: int) -> Path:
+def write_requests(path: Path, requests: list[tuple[list[int], int]]) -> Path:
+    with path.open("w") as lines:
+        for prompt, answer in requests:
+            body = {"prompt": prompt, "max_tokens": answer, "ignore_eos": True}
+            print(json.dumps({**body, "temperature": 0.8, "top_p": 0.95}), file=lines)
+    return path
+
+
+def draw_tokens(draw: random.Random, count: int) -> list[int]:
+    return draw.choices(range(10, 4096), k=count)
+
+
+def draw_histories(draw: random.Random, longest: int) -> list[list[int]]:
+    """Each is half of the next, so that computing the longest puts them all in the cache."""
+    text = draw_tokens(draw, longest)
+    return [[], *(text[: longest >> halvings] for halvings in reversed(range(HISTORIES)) if longest)]
+
+
+def draw_requests(draw: random.Random, users: int, histories: list[list[int]]) -> list[tuple[list[int], int]]:
     """First answers need no prompt, and end one after another: so the load is steady from the start."""
-    draw = random.Random(seed)
     sizes = [(4, 3 + ANSWER_TOKENS * user // users) for user in range(users)]
     draw.shuffle(sizes)
     sizes += [(round(PROMPT_TOKENS * draw.uniform(0.9, 1.1)), ANSWER_TOKENS) for _ in range(10 * users)]
-    with path.open("w") as lines:
-        for prompt, answer in sizes:
-            body = {
-                "prompt": draw.choices(range(10, 4096), k=prompt),
-                "max_tokens": answer,
-                "ignore_eos": True,
-            }
-            print(json.dumps({**body, "temperature": 0.8, "top_p": 0.95}), file=lines)
-    return path
+    odds = [0.5**index for index in range(len(histories))]
+    return [(draw.choices(histories, odds)[0] + draw_tokens(draw, prompt), answer) for prompt, answer in sizes]
+
+
+def run_load(moehub: Path, folder: Path, cores: list[int], requests: list[tuple[list[int], int]], load: str) -> Any:
+    workload = write_requests(folder / "requests.jsonl", requests)
+    return ask(*on_cores(cores), moehub, "bench", "--dir", folder, "--workload", workload, "--quiet", "--json", *load.split())
 
 
 def give_each_worker_its_cores(folder: Path, cores: list[int], threads: int) -> None:
@@ -95,19 +110,18 @@ def wait_until_loaded(moehub: Path, folder: Path) -> None:
         time.sleep(0.5)
 
 
-def mean_round(report: Any) -> Round:
+def mean_round(report: Any, warm_up_s: float, history: float) -> Round:
     counters = report["raw"]["server"]["counters"]
-    made = min(report["stream_rate"]["mean"] * (WARM_UP_S + report["seconds"] / 2), ANSWER_TOKENS)
+    made = min(report["stream_rate"]["mean"] * (warm_up_s + report["seconds"] / 2), ANSWER_TOKENS)
     with_prompts = made / ANSWER_TOKENS
     return Round(
         streams=report["streams"],
         prompt_rows=report["streams"] * counters["/prompt_tokens"] / counters["/tokens"],
-        context=with_prompts * (PROMPT_TOKENS + made / 2) + (1 - with_prompts) * made,
+        context=history + with_prompts * (PROMPT_TOKENS + made / 2) + (1 - with_prompts) * made,
     )
 
 
-def describe(report: Any, config: Any, limits: Any, round_trip_s: float) -> str:
-    work = mean_round(report)
+def describe(report: Any, work: Round, config: Any, limits: Any, round_trip_s: float) -> str:
     least = roofline(config, work, limits, round_trip_s)
     rate, best = report["tokens_per_second"], work.streams / least.seconds
     gap, first = report["gap_ms"], report["first_token_ms"]
@@ -141,18 +155,24 @@ def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
 
     settings = [f"--set={setting}" for setting in [f"workers.threads={threads}", *arguments.set]]
     options = [f"--model={model}", f"--workers={shape.workers}", *shape.up_options.split(), *settings]
+    draw = random.Random(arguments.seed)
+    histories = draw_histories(draw, arguments.history)
     with local_cluster(server, *options, rtt_ms=str(ADDED_RTT_MS)) as folder:
         wait_until_loaded(server, folder)
         give_each_worker_its_cores(folder, cores, threads)
-        load = f"--users {shape.users} --ramp 0.3 --warmup {WARM_UP_S} --seconds {arguments.seconds}"
+        for history in histories[1:]:
+            alone = run_load(moehub, folder, cores[busy:], [(history + [10], 1)], "--users 1 --requests 1 --check 0 --patience 900")
+            print(f"alone, up to {len(history)} tokens: {alone['first_token_ms']['max'] / 1e3:.1f} s", flush=True)
+        users = arguments.users or shape.users
+        load = f"--users {users} --ramp 0.3 --warmup {arguments.warmup} --seconds {arguments.seconds}"
         load += f" --seed {arguments.seed} --check {arguments.check} {FAULTS.get(arguments.fault, '')}"
-        requests = write_requests(folder / "requests.jsonl", shape.users, arguments.seed)
-        bench = [moehub, "bench", "--dir", folder, "--workload", requests, "--quiet", "--json", *load.split()]
-        report = ask(*on_cores(cores[busy:]), *bench)
+        requests = draw_requests(draw, users, histories)
+        report = run_load(moehub, folder, cores[busy:], requests, load)
     if report["gap_ms"]["p50"] == 0:
         raise SystemExit("Too few tokens arrived: give more --seconds.")
     config = json.loads((model / "config.json").read_text())
-    print(f"{name}: {describe(report, config, limits, round_trip_s)}", flush=True)
+    work = mean_round(report, arguments.warmup, sum(len(prompt) for prompt, _ in requests[:users]) / users)
+    print(f"{name}: {describe(report, work, config, limits, round_trip_s)}", flush=True)
     return not (report["refusals"] or report["failed"] or report["violations"])
 
 
@@ -164,6 +184,9 @@ def main() -> None:
     parser.add_argument("--fault", choices=FAULTS, help="what happens to one worker")
     parser.add_argument("--server", type=Path, help="another moehub to run the cluster, such as an older one")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `moehub up`")
+    parser.add_argument("--users", type=int, help="[400 for scale, 54 for slice]")
+    parser.add_argument("--history", type=int, default=0, metavar="TOKENS", help="half of the requests follow a cached text of up to this length")
+    parser.add_argument("--warmup", type=float, default=6, help="seconds")
     parser.add_argument("--seconds", type=float, default=20, help="to measure")
     parser.add_argument("--check", type=int, default=1, help="answers to compare with the reference")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="repeats the requests")

@@ -23,6 +23,15 @@ constexpr uint32_t kMostHeavyRows = 256;
 // Of runners that share a prompt. Each sends every other a message in each layer.
 constexpr uint32_t kLargestCrew = 16;
 
+// A decoding row's attention and projections, over those of one without a context.
+inline double dense_work_at(const ModelConfig& model, uint32_t position) {
+  // One row's attention makes multiply-adds at about this part of a batch's rate.
+  constexpr double kAttentionRate = 0.4;
+  const double queries = 2.0 * model.query_heads * model.head_size;
+  const double matrices = model.hidden * (queries + 2.0 * model.kv_heads * model.head_size + model.experts);
+  return 1 + queries * position / model.full_attention_period / kAttentionRate / matrices;
+}
+
 // Runners then measure their pace, and hubs share streams by it.
 inline bool is_paced(const ModelConfig& config, const Layout& layout) {
   return has_large_experts(config) && layout.kind == LayoutKind::kSpans;

@@ -6,6 +6,8 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "engine/hub/even_runners.h"
+#include "engine/hub/hub_stream.h"
 #include "engine/hub/start_point.h"
 #include "engine/tuning.h"
 
@@ -27,6 +29,8 @@ constexpr Micros kNegligibleUs = 200;
 constexpr Micros kFirstRest = 2 * kSecond;
 constexpr uint32_t kMostRestDoublings = 4;
 constexpr uint32_t kStrikesBeforeRest = 3;
+// Up to twice as many, at random. A move shows in the runners' work only two steps later.
+constexpr Micros kStepsBetweenEvenings = 12;
 // A request waits no longer than this for room at a holder that lags.
 constexpr Micros kLongestDelayForRoom = 200 * kMillisecond;
 
@@ -48,6 +52,7 @@ RouteTable::RouteTable(const EngineContext& context)
       places_(context.layout.spans.size()),
       tracks_(kLeastTracks),
       laggards_(context.delays),
+      even_out_at_(Tuning(context.config, context.layout).has_crews ? 0 : kNever),
       random_(context.seed) {}
 
 // A coordinator runs spans on its hub lanes, each for the streams of the same lane everywhere.
@@ -301,7 +306,9 @@ void RouteTable::deal(PartId span) {
   const std::vector<size_t> holders = deal_tracks(std::move(quotas));
   for (size_t track = 0; track < tracks_.size(); ++track) {
     tracks_[track].route.resize(places_.size());
-    tracks_[track].route[span] = hop_for(span, track, places_[span][holders[track]].runner);
+    Address& evened_to = tracks_[track].evened_to;
+    if (evened_to && !takes_tracks(evened_to)) evened_to = {};
+    tracks_[track].route[span] = hop_for(span, track, evened_to ? evened_to : places_[span][holders[track]].runner);
   }
 }
 
@@ -340,6 +347,51 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
   for (std::vector<Place>& places : places_) {
     moved |= balance(places, step_us);
     moved |= rest_the_slowest(places, step_us, now);
+  }
+  if (moved) deal_all();
+}
+
+bool RouteTable::takes_tracks(Address runner) const {
+  const auto place = std::ranges::find(places_.front(), runner, &Place::runner);
+  return place != places_.front().end() && place->quota > 0 && is_fit(runner, 0);
+}
+
+void RouteTable::even_out(const HubStreams& streams, Micros step_us, Micros now) {
+  if (now < even_out_at_ || step_us == 0 || streams.size() == 0 || runners_.empty()) return;
+  has_asked_for_work_ = !has_asked_for_work_;
+  if (has_asked_for_work_) {
+    for (const Address runner : runners_) context_.transport.send(runner, RunnerCheck{now});
+    even_out_at_ = now + step_us / 8;
+    return;
+  }
+  const Micros period = kStepsBetweenEvenings * step_us;
+  even_out_at_ = now + period + static_cast<Micros>(random_() % period);
+  hand_tracks_on(streams, step_us);
+}
+
+void RouteTable::hand_tracks_on(const HubStreams& streams, Micros step_us) {
+  std::map<Address, RunnerPace> paces;
+  for (const Address runner : runners_) {
+    if (takes_tracks(runner)) paces[runner] = by_address_.at(runner).pace;
+  }
+  std::vector<TrackWork> works;
+  works.reserve(tracks_.size());
+  for (const Track& track : tracks_) {
+    const Hop& hop = track.route.front();
+    works.push_back({0, hop.primary, {hop.mirrors.begin(), hop.mirrors.end()}});
+  }
+  streams.for_each([&](const HubStream& stream) {
+    TrackWork& track = works[stream.track];
+    if (stream.decoding && !stream.route.empty() && stream.route.front().primary == track.runner)
+      track.work += dense_work_at(context_.config, stream.confirmed);
+  });
+  even_runners(works, paces, step_us);
+  bool moved = false;
+  for (size_t track = 0; track < tracks_.size(); ++track) {
+    if (works[track].runner == wanted(track).front().primary) continue;
+    MOEHUB_PROBE("engine.track_evened");
+    tracks_[track].evened_to = works[track].runner;
+    moved = true;
   }
   if (moved) deal_all();
 }

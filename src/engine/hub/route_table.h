@@ -13,6 +13,8 @@
 
 namespace moehub {
 
+class HubStreams;
+
 // The holder of each track, given how many tracks each holder gets. Track t prefers holder t modulo their
 // number, in every span, so that routes are few and their batches large.
 std::vector<size_t> deal_tracks(std::vector<uint32_t> quotas);
@@ -72,6 +74,9 @@ class RouteTable {
   // Takes the timings of a batch of `steps` decoding steps, and at times moves a track to a quicker runner.
   void observe(const Route& route, const std::vector<HopTime>& times, uint32_t steps, Micros wire_us,
                Micros step_us, Micros now);
+  // Call it whenever there is work. In one stage, in step, it now and then asks the runners for their work, and
+  // hands tracks of the busiest to their mirrors.
+  void even_out(const HubStreams& streams, Micros step_us, Micros now);
   void note_hedged(Address runner, uint32_t steps) { by_address_.at(runner).times.hedged_steps += steps; }
   std::vector<RunnerTimes> times() const;
 
@@ -101,6 +106,7 @@ class RouteTable {
   struct Track {
     Route route;
     uint32_t streams = 0;
+    Address evened_to;  // runs it instead of its own holder, while that is fit
   };
 
   Lane own_lane() const;
@@ -110,6 +116,8 @@ class RouteTable {
   bool update_places(PartId span);
   std::vector<double> speeds_of(const std::vector<Place*>& places) const;
   void set_quotas(PartId span);
+  bool takes_tracks(Address runner) const;
+  void hand_tracks_on(const HubStreams& streams, Micros step_us);
   void deal(PartId span);
   Hop hop_for(PartId span, size_t track, Address primary) const;
   void deal_all();
@@ -130,6 +138,8 @@ class RouteTable {
   bool has_all_experts_ = false;
   uint32_t version_ = 1;
   Micros balance_at_ = 0;
+  Micros even_out_at_;
+  bool has_asked_for_work_ = false;
   std::minstd_rand random_;
 };
 

@@ -7,7 +7,7 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   layer_index_ = 0;
   stage_ = Stage::kAttend;
   began_ = advanced_at_ = now;
-  busy_us_ = 0;
+  busy_us_ = attention_us_ = 0;
   has_part_ = slice != nullptr;
   is_done = false;
   // The whole team waits for these, and only this runner for the shared expert of another pass.
@@ -186,7 +186,9 @@ void SpanPass::add_shared_expert() {
 bool SpanPass::LayerJob::run_slice() {
   const Micros started = pass_.context_.clock.now();
   (pass_.*work_)();
-  pass_.busy_us_ += pass_.context_.clock.now() - started;
+  const Micros took = pass_.context_.clock.now() - started;
+  pass_.busy_us_ += took;
+  if (this == &pass_.attention_) pass_.attention_us_ += took;
   return true;
 }
 

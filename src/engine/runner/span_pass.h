@@ -46,6 +46,8 @@ class SpanPass final : public Job {
   Micros advanced_at() const { return advanced_at_; }
   // Once done: spent computing, by the thread that ran it.
   Micros busy_us() const { return busy_us_; }
+  // The part of that for attention and projections, but for a slice's.
+  Micros attention_us() const { return attention_us_; }
   uint32_t layers_done() const { return layer_index_; }
   uint32_t rows() const { return rows_; }
   // Once done: the new cache rows of the step that begins at `row`.
@@ -109,6 +111,7 @@ class SpanPass final : public Job {
   Micros began_ = 0;
   Micros advanced_at_ = 0;
   Micros busy_us_ = 0;
+  Micros attention_us_ = 0;
 };
 
 }  // namespace moehub

@@ -7,6 +7,7 @@
 #include "engine/runner/pass_choice.h"
 #include "engine/runner/prompt_sharing.h"
 #include "engine/runner/span_pass.h"
+#include "engine/runner/work_meter.h"
 #include "engine/waits.h"
 
 namespace moehub {
@@ -163,6 +164,7 @@ class SpanRunner final : public Actor {
     passes_.splice(passes_.end(), spare_passes_, spare_passes_.begin());
     ++backlog_of(pass).passes;
     backlog_of(pass).on_lane |= choice.on_lane;
+    if (tuning_.has_crews) work_.note_begun(passes_);
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
     if (context_.layout.in_step) dispatcher_.lockstep().note_pass_begun(span, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
@@ -195,6 +197,7 @@ class SpanRunner final : public Actor {
       const auto pass = next++;
       if (!pass->is_done) continue;
       note_work(*pass);
+      if (tuning_.has_crews) work_.note_finished(*pass, now);
       if (pass->is_urgent) decoded_at_ = now;
       if (tuning_.gathers)
         gathering_.note_finished(pass->steps, (now - pass->began()) / pass->layers_done(), now);
@@ -254,6 +257,7 @@ class SpanRunner final : public Actor {
     for (PartId span = 0; span < context_.layout.spans.size() && pace.expert_ns == 0; ++span) {
       if (holdings_.holds(span)) pace.expert_ns = holdings_.parts[span].weights->trial_expert_ns;
     }
+    if (tuning_.has_crews) work_.tell(pace, context_.clock.now());
     return pace;
   }
 
@@ -275,6 +279,7 @@ class SpanRunner final : public Actor {
   PromptSharing sharing_;
   Gathering gathering_;
   PaceMeter pace_;
+  WorkMeter work_{context_.config};
   RunnerLoad load_;
   std::list<SpanPass> passes_;  // under way, oldest first
   std::list<SpanPass> spare_passes_;
