@@ -72,13 +72,14 @@ bool lane_has_time_for_piece(const RunnerLoad& load, const Tuning& tuning) {
 
 std::optional<PassChoice> choose_pieces(const RunnerLoad& load, const Tuning& tuning) {
   if (load.pieces.ready_rows == 0) return {};
-  if (load.pieces.passes < most_piece_passes(load, tuning)) {
+  const uint32_t ahead = load.pieces.passes - load.outranked_passes;
+  if (ahead < most_piece_passes(load, tuning)) {
     const bool is_long = load.piece_position >= kLongContext;
     // A helper that has other work, or must wait for a core, only holds the piece up.
     const bool threads_are_idle = load.decoding.passes + load.pieces.passes + 2 <= load.threads;
     // Threads that each take a piece never wait for each other, so a backlog of prompts goes faster that way.
     return PassChoice{.piece_rows = tuning.pass_prompt_rows,
-                      .takes_team = tuning.heavy && (is_long || load.pieces.passes == 0),
+                      .takes_team = tuning.heavy && (is_long || ahead == 0),
                       .welcomes_help = is_long && threads_are_idle};
   }
   // Only the first piece, since the next may be a long one.

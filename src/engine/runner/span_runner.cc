@@ -81,6 +81,9 @@ class SpanRunner final : public Actor {
     const std::deque<QueuedStep>& pieces = queue_.ready_steps(false);
     load_.piece_position = pieces.empty() ? 0 : pieces.front().position;
     load_.piece_rows = pieces.empty() ? 0 : pieces.front().rows();
+    load_.outranked_passes = std::ranges::count_if(passes_, [&](const SpanPass& pass) {
+      return !pieces.empty() && pass.ranking.rank > pieces.front().ranking.rank;
+    });
   }
 
   // Returns when to look again.
@@ -168,6 +171,7 @@ class SpanRunner final : public Actor {
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
     if (context_.layout.in_step) dispatcher_.lockstep().note_pass_begun(span, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
+    pass.ranking = {pass.is_urgent ? uint8_t{0} : pass.steps.front().ranking.rank};
     pass.on_lane = choice.on_lane;
     pass.takes_team = choice.takes_team;
     pass.welcomes_help = choice.welcomes_help;
@@ -178,16 +182,22 @@ class SpanRunner final : public Actor {
     executor_->start(pass);
   }
 
-  // Decoding and pieces take turns, and of each the oldest goes first. False if no pass could go on.
+  // Decoding and pieces take turns, each by rank and then by age. False if no pass could go on.
   bool advance_on_lane() {
     for (const bool urgent : {!last_was_urgent_, last_was_urgent_}) {
+      SpanPass* first = nullptr;
       for (SpanPass& pass : passes_) {
         if (!pass.on_lane || pass.is_urgent != urgent || !pass.can_advance()) continue;
-        last_was_urgent_ = urgent;
-        pass.advance(dispatcher_);
-        if (pass.is_done) finish_passes(context_.clock.now());
-        return true;
+        if (first && !first->ranking.yields_to(pass.ranking.rank)) continue;
+        if (first) ++first->ranking.times_passed;
+        first = &pass;
       }
+      if (!first) continue;
+      last_was_urgent_ = urgent;
+      first->ranking.times_passed = 0;
+      first->advance(dispatcher_);
+      if (first->is_done) finish_passes(context_.clock.now());
+      return true;
     }
     return false;
   }

@@ -8,8 +8,6 @@ namespace moehub {
 namespace {
 
 constexpr size_t kMostSpareBatches = 32;
-// So that no piece waits for ever. One late in a long prompt costs as much as twenty early ones.
-constexpr uint32_t kMostTimesPassed = 32;
 
 // Closes the gaps in the steps and their rows.
 void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_rows_only, size_t row_bytes) {
@@ -110,10 +108,8 @@ void StepQueue::line_up(QueuedStep queued, Micros now) {
   Line& ready = line(queued.open->batch.decoding);
   ready.rows += queued.rows();
   if (queued.open->batch.decoding) return ready.steps.push_back(std::move(queued));
-  const auto place = std::ranges::find_if(ready.steps, [&](const QueuedStep& it) {
-    return it.open->batch.rank > queued.open->batch.rank && it.times_passed < kMostTimesPassed;
-  });
-  if (place != ready.steps.end()) ++place->times_passed;
+  queued.ranking = {queued.open->batch.rank};
+  const auto place = take_place_in(ready.steps, queued.ranking.rank, &QueuedStep::ranking);
   ready.steps.insert(place, std::move(queued));
 }
 

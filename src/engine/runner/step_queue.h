@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "engine/cache/cache_desk.h"
+#include "engine/ranks.h"
 
 namespace moehub {
 
@@ -29,7 +30,7 @@ struct QueuedStep {
   uint32_t position = 0;
   uint32_t end = 0;
   std::span<uint8_t> hidden;  // inside the batch: the inputs, and then the outputs
-  uint32_t times_passed = 0;
+  Ranking ranking;
 
   const Step& step() const { return open->batch.steps[index]; }
   uint32_t rows() const { return end - position; }
