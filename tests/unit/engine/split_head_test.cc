@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "engine/tuning.h"
 #include "plan/planner.h"
 #include "protocol/head.h"
 #include "unit/engine/engine_cluster.h"
@@ -116,6 +117,24 @@ TEST_P(SplitHeadTest, HoldersThatHaveDroppedTheLogitsGetTheRowsAgain) {
   cluster_.network.resume(kHub);
   cluster_.expect_reference_answers();
   EXPECT_GT(probe_counter("head.logits_forgotten"), before);
+}
+
+TEST_P(SplitHeadTest, AScoredPromptWaitsForItsScores) {
+  Generation generation = cluster_.random_generation(3000, 1);
+  generation.extras = Extras{.top_logprobs = 0, .echo = true};
+  const AnswerLayout layout(generation);
+  cluster_.network.set_delay({kMillisecond, 0});
+  const StreamId id = cluster_.start(generation);
+  uint32_t most_unscored = 0;
+  cluster_.network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<StepBatch>([&](const StepBatch& batch) {
+      const uint32_t scored = layout.position_after(cluster_.control().made[id].size());
+      most_unscored = std::max(most_unscored, batch.steps[0].position + batch.steps[0].count - scored);
+    });
+  };
+  cluster_.expect_reference_answers();
+  const Tuning tuning(cluster_.config(), GetParam());
+  EXPECT_LE(most_unscored, 2 * tuning.prompt_window);
 }
 
 TEST_P(SplitHeadTest, RandomFaultsChangeNoTokenOrScore) {
