@@ -13,6 +13,8 @@ namespace {
 constexpr double kRowsAlone = 88;
 // What one runner can add to a round while the others' shared experts hide its lateness.
 constexpr double kRowsOfAPart = 24;
+// A crew that is short of aides takes more each, rather than another round.
+constexpr double kStretch = 1.5;
 // All streams also wait for these rows' experts, so a crew takes no more.
 constexpr double kRowsOfACrew = 144;
 constexpr double kLeastRows = 8;
@@ -52,7 +54,7 @@ uint32_t Slicing::runners_wanted() const {
 uint32_t Slicing::rows(uint32_t runners) const {
   // Where few runners have many streams each, more prompts come to each too.
   const double alone = std::max<double>(kRowsAlone, load.decoding.ready_rows) / row_cost(*this);
-  const double together = std::min(runners * kRowsOfAPart / row_cost(*this), kRowsOfACrew);
+  const double together = std::min(runners * kRowsOfAPart * kStretch / row_cost(*this), kRowsOfACrew);
   return slice_of(*this, std::max(alone, together), std::max(kLeastRows, runners * kLeastRows / 2));
 }
 
