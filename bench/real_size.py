@@ -73,12 +73,27 @@ def draw_requests(draw: random.Random, users: int, histories: list[list[int]]) -
     draw.shuffle(sizes)
     sizes += [(round(PROMPT_TOKENS * draw.uniform(0.9, 1.1)), ANSWER_TOKENS) for _ in range(10 * users)]
     odds = [0.5**index for index in range(len(histories))]
-    return [(draw.choices(histories, odds)[0] + draw_tokens(draw, prompt), answer) for prompt, answer in sizes]
+    return [
+        (draw.choices(histories, odds)[0] + draw_tokens(draw, prompt), answer) for prompt, answer in sizes
+    ]
 
 
-def run_load(moehub: Path, folder: Path, cores: list[int], requests: list[tuple[list[int], int]], load: str) -> Any:
+def run_load(
+    moehub: Path, folder: Path, cores: list[int], requests: list[tuple[list[int], int]], load: str
+) -> Any:
     workload = write_requests(folder / "requests.jsonl", requests)
-    return ask(*on_cores(cores), moehub, "bench", "--dir", folder, "--workload", workload, "--quiet", "--json", *load.split())
+    return ask(
+        *on_cores(cores),
+        moehub,
+        "bench",
+        "--dir",
+        folder,
+        "--workload",
+        workload,
+        "--quiet",
+        "--json",
+        *load.split(),
+    )
 
 
 def give_each_worker_its_cores(folder: Path, cores: list[int], threads: int) -> None:
@@ -161,8 +176,17 @@ def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
         wait_until_loaded(server, folder)
         give_each_worker_its_cores(folder, cores, threads)
         for history in histories[1:]:
-            alone = run_load(moehub, folder, cores[busy:], [(history + [10], 1)], "--users 1 --requests 1 --check 0 --patience 900")
-            print(f"alone, up to {len(history)} tokens: {alone['first_token_ms']['max'] / 1e3:.1f} s", flush=True)
+            alone = run_load(
+                moehub,
+                folder,
+                cores[busy:],
+                [(history + [10], 1)],
+                "--users 1 --requests 1 --check 0 --patience 900",
+            )
+            print(
+                f"alone, up to {len(history)} tokens: {alone['first_token_ms']['max'] / 1e3:.1f} s",
+                flush=True,
+            )
         users = arguments.users or shape.users
         load = f"--users {users} --ramp 0.3 --warmup {arguments.warmup} --seconds {arguments.seconds}"
         load += f" --seed {arguments.seed} --check {arguments.check} {FAULTS.get(arguments.fault, '')}"
@@ -185,7 +209,13 @@ def main() -> None:
     parser.add_argument("--server", type=Path, help="another moehub to run the cluster, such as an older one")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `moehub up`")
     parser.add_argument("--users", type=int, help="[400 for scale, 54 for slice]")
-    parser.add_argument("--history", type=int, default=0, metavar="TOKENS", help="half of the requests follow a cached text of up to this length")
+    parser.add_argument(
+        "--history",
+        type=int,
+        default=0,
+        metavar="TOKENS",
+        help="half of the requests follow a cached text of up to this length",
+    )
     parser.add_argument("--warmup", type=float, default=6, help="seconds")
     parser.add_argument("--seconds", type=float, default=20, help="to measure")
     parser.add_argument("--check", type=int, default=1, help="answers to compare with the reference")

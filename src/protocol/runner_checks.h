@@ -19,7 +19,8 @@ struct RunnerCheck {
 struct RunnerPace {
   uint32_t expert_ns = 0;  // its usual time for one, or 0 if it has no such spans or does not know yet
   bool is_busy = false;
-  // In one stage, in step: the attention and projections of its decoding streams, in rows that have no context.
+  // In one stage, in step: the attention and projections of its decoding streams, in rows that have no
+  // context.
   uint32_t work = 0;
   uint32_t work_ns = 0;  // what such a row takes through all layers, or 0 if it does not know yet
 };

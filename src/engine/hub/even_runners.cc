@@ -18,15 +18,15 @@ struct Load {
   double ns = 0;
 };
 
-struct Move {
+struct TrackMove {
   TrackWork* track = nullptr;
   Address to;
 };
 
 // From the busiest runner that has one, the move that most lowers the later of the two.
-Move best_move(std::span<TrackWork> tracks, const std::map<Address, Load>& loads, double mean_ns,
+TrackMove best_move(std::span<TrackWork> tracks, const std::map<Address, Load>& loads, double mean_ns,
                double margin_ns) {
-  Move best;
+  TrackMove best;
   std::pair<double, double> best_rank{mean_ns + margin_ns / 2, 0};
   for (TrackWork& track : tracks) {
     if (track.work == 0 || !loads.contains(track.runner)) continue;
@@ -35,7 +35,8 @@ Move best_move(std::span<TrackWork> tracks, const std::map<Address, Load>& loads
       if (!loads.contains(other)) continue;
       const double lead_ns = from.ns - loads.at(other).ns - track.work * loads.at(other).unit_ns;
       const std::pair rank(from.ns, std::min(lead_ns, track.work * from.unit_ns));
-      if (lead_ns > margin_ns && rank > best_rank) std::tie(best, best_rank) = std::pair(Move{&track, other}, rank);
+      if (lead_ns > margin_ns && rank > best_rank)
+        std::tie(best, best_rank) = std::pair(TrackMove{&track, other}, rank);
     }
   }
   return best;

@@ -308,7 +308,8 @@ void RouteTable::deal(PartId span) {
     tracks_[track].route.resize(places_.size());
     Address& evened_to = tracks_[track].evened_to;
     if (evened_to && !takes_tracks(evened_to)) evened_to = {};
-    tracks_[track].route[span] = hop_for(span, track, evened_to ? evened_to : places_[span][holders[track]].runner);
+    tracks_[track].route[span] =
+        hop_for(span, track, evened_to ? evened_to : places_[span][holders[track]].runner);
   }
 }
 

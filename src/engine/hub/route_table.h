@@ -74,8 +74,8 @@ class RouteTable {
   // Takes the timings of a batch of `steps` decoding steps, and at times moves a track to a quicker runner.
   void observe(const Route& route, const std::vector<HopTime>& times, uint32_t steps, Micros wire_us,
                Micros step_us, Micros now);
-  // Call it whenever there is work. In one stage, in step, it now and then asks the runners for their work, and
-  // hands tracks of the busiest to their mirrors.
+  // Call it whenever there is work. In one stage, in step, it now and then asks the runners for their work,
+  // and hands tracks of the busiest to their mirrors.
   void even_out(const HubStreams& streams, Micros step_us, Micros now);
   void note_hedged(Address runner, uint32_t steps) { by_address_.at(runner).times.hedged_steps += steps; }
   std::vector<RunnerTimes> times() const;
