@@ -63,13 +63,19 @@ struct ExpertReply {
   std::optional<TickReport> report;  // in step
 };
 
+// What a runner, or a whole team, brings to the next round.
+struct RoundLoad {
+  uint32_t streams = 0;  // that are decoding
+  uint32_t prompts = 0;  // at most one for each runner
+};
+
 // The earliest tick of a span for which a runner will still send calls. Servers hold that tick for it.
 struct NextCalls {
   static constexpr MessageKind kKind = 0x0182;
   PartId span = 0;
   Tick tick = kNoTick;
   bool needs_team = false;  // it has too many rows to read their experts alone
-  bool decodes = false;     // so the others should keep their prompts from holding up the round
+  RoundLoad load;           // by which the others size their prompts' slices
 };
 
 // From a server that has long been holding a tick.

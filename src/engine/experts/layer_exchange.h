@@ -8,7 +8,7 @@ namespace moehub {
 // A pass's dispatch and combine in one layer.
 struct LayerExchange {
   Batch* batch = nullptr;
-  bool decodes = false;  // some of its rows are decoding steps
+  uint32_t streams = 0;  // that are decoding
   uint32_t layer = 0;
 
   // The dispatcher sets these.

@@ -30,9 +30,9 @@ Tick Lockstep::take_tick(const LayerExchange& pass, Micros now) {
     return promise.pass == &pass || (promise.is_for_next_round && pass.layer == layers.first_layer);
   });
   if (is_alone) return kNoTick;
-  const Tick tick = tick_of(layers, pass.layer, state.front, pass.decodes);
+  const Tick tick = tick_of(layers, pass.layer, state.front, pass.streams > 0);
   state.promises.push_back(
-      {&pass, tick + 1, pass.decodes, pass.layer + 1 == layers.first_layer + layers.layer_count});
+      {&pass, tick + 1, pass.streams, pass.layer + 1 == layers.first_layer + layers.layer_count});
   return tick;
 }
 
@@ -64,7 +64,7 @@ void Lockstep::combined(const LayerExchange& pass, Micros now) {
     if (promise.pass != &pass) continue;
     promise.lapses_at = now + kWaitForNextLayer * patience();
     // It may have just learned that its round is over, and must not hold up a crew that it waits for.
-    promise.tick = tick_of(context_.layout.spans[span], pass.layer + 1, spans_[span].front, pass.decodes);
+    promise.tick = tick_of(context_.layout.spans[span], pass.layer + 1, spans_[span].front, pass.streams > 0);
   }
 }
 
@@ -96,7 +96,20 @@ void Lockstep::on_report(const LayerExchange& pass, const TickReport& report, st
 void Lockstep::on_promise(Address runner, const NextCalls& next, Micros now) {
   if (next.span >= spans_.size() || runner == context_.transport.self()) return;
   if (next.needs_team) spans_[next.span].others_need_team_until = now + kTeamMemory * patience();
-  if (next.decodes) spans_[next.span].others_decode_until = now + kTeamMemory * patience();
+  Heard& heard = spans_[next.span].others[runner];
+  heard.load.prompts = std::min(next.load.prompts, 1U);
+  heard.prompts_until = now + kTeamMemory * patience();
+  // Streams that are late in coming back still count.
+  if (next.load.streams > 0) std::tie(heard.load.streams, heard.streams_until) = std::tie(next.load.streams, heard.prompts_until);
+}
+
+RoundLoad Lockstep::others_load(PartId span, Micros now) const {
+  RoundLoad all;
+  for (const auto& [runner, heard] : spans_[span].others) {
+    if (now < heard.streams_until) all.streams += heard.load.streams;
+    if (now < heard.prompts_until) all.prompts += heard.load.prompts;
+  }
+  return all;
 }
 
 void Lockstep::repeat_to(Address server, PartId span) {
@@ -107,10 +120,10 @@ Micros Lockstep::poll(Micros now) {
   Micros next = kNever;
   for (SpanState& state : spans_) {
     std::erase_if(state.promises, [&](const Promise& promise) { return now >= promise.lapses_at; });
-    NextCalls earliest{.span = state.told.span, .needs_team = state.needs_team};
+    NextCalls earliest{.span = state.told.span, .needs_team = state.needs_team, .load = {.prompts = has_prompt_}};
     for (const Promise& promise : state.promises) {
       if (earliest.tick == kNoTick || promise.tick < earliest.tick) earliest.tick = promise.tick;
-      earliest.decodes |= promise.decodes;
+      earliest.load.streams += promise.streams;
       next = std::min(next, promise.lapses_at);
     }
     if (std::exchange(state.told, earliest).tick == earliest.tick) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "engine/context.h"
@@ -23,7 +24,8 @@ class Lockstep {
   // Between two passes: servers hold the span's next round for this runner, but no longer than `until`.
   void keep_place(PartId span, Micros until);
   void note_pass_begun(PartId span, Micros now);
-  bool others_decode(PartId span, Micros now) const { return now < spans_[span].others_decode_until; }
+  void set_has_prompt(bool has_prompt) { has_prompt_ = has_prompt; }
+  RoundLoad others_load(PartId span, Micros now) const;
 
   // `wire_us` is the call's time between the nodes, if that is known.
   void on_report(const LayerExchange& pass, const TickReport& report, std::optional<Micros> wire_us);
@@ -39,9 +41,14 @@ class Lockstep {
   struct Promise {
     const LayerExchange* pass = nullptr;
     Tick tick = kNoTick;
-    bool decodes = false;
+    uint32_t streams = 0;
     bool is_for_next_round = false;
     Micros lapses_at = kNever;
+  };
+  struct Heard {
+    RoundLoad load;
+    Micros streams_until = 0;
+    Micros prompts_until = 0;
   };
   struct SpanState {
     std::vector<Promise> promises;
@@ -49,7 +56,7 @@ class Lockstep {
     NextCalls told;
     bool needs_team = false;
     Micros others_need_team_until = 0;
-    Micros others_decode_until = 0;
+    std::map<Address, Heard> others;
   };
 
   bool goes_alone(const LayerExchange& pass, PartId span, Micros now);
@@ -60,6 +67,7 @@ class Lockstep {
   Patience patience_;
   std::vector<SpanState> spans_;
   ExpertCosts costs_;
+  bool has_prompt_ = false;
   double wire_us_ = 0;  // of a usual call and its reply
 };
 

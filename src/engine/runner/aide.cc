@@ -12,8 +12,11 @@ void Aide::on_ask(Address lead, const AskForAid& ask, Micros now) {
   const Step& step = ask.step;
   const auto refuse = [&] { context_.transport.send(lead, AidOffer{step.name()}); };
   const bool has_other_seat = seat_ && (seat_->lead != lead || seat_->cache->name() != step.name());
-  if (has_other_seat && (!ask.insists || ask.seat >= seat_->number || seat_->told == Aid::kReady))
-    return refuse();
+  if (has_other_seat && (!ask.insists || ask.seat >= seat_->number || put_off_)) return refuse();
+  if (has_other_seat && seat_->told == Aid::kReady) {
+    put_off_ = {lead, ask};
+    return;
+  }
   const auto mirror = std::ranges::find(ask.hop.mirrors, context_.transport.self());
   const Rank rank = mirror == ask.hop.mirrors.begin() ? Rank::kMirror : Rank::kSpare;
   const CachePtr cache = caches_.open(step, 0, rank);
@@ -71,6 +74,7 @@ void Aide::end_slice(Micros now) {
 }
 
 void Aide::on_dismissal(Address lead, const CacheName& name) {
+  if (put_off_ && put_off_->first == lead) put_off_.reset();
   if (seat_ && seat_->lead == lead && seat_->cache->name() == name) leave();
 }
 
@@ -92,11 +96,15 @@ void Aide::leave() {
 }
 
 Micros Aide::poll(Aid at_best, Micros now) {
+  if (put_off_ && !(seat_ && seat_->told == Aid::kReady)) {
+    const auto [lead, ask] = *std::exchange(put_off_, {});
+    on_ask(lead, ask, now);
+  }
   if (!seat_) return kNever;
   const Micros lapses_at = slice ? kNever : seat_->asked_at + waits::kSeatLife;
   if (at_best == Aid::kRefused || seat_->cache->is_retired() || now >= lapses_at) {
     resign();
-    return kNever;
+    return now;
   }
   if (const std::optional<uint32_t> position = seat_->position) {
     const Aid aid = can_begin_at(*position) ? at_best : Aid::kNotYet;

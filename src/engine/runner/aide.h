@@ -23,7 +23,7 @@ class Aide {
   void on_link_down(Address peer);
   // Tells the lead what has changed. `at_best` is what the runner's other work allows.
   Micros poll(Aid at_best, Micros now);
-  bool is_ready() const { return seat_ && seat_->told == Aid::kReady; }
+  bool expects_a_plan() const { return seat_ && !slice; }
   // Once no pass has it, or will.
   void end_slice(Micros now);
 
@@ -49,6 +49,8 @@ class Aide {
   CacheDesk& caches_;
   StepQueue& queue_;
   std::optional<Seat> seat_;
+  // From a lead with a better claim, while the present one may be planning with this runner.
+  std::optional<std::pair<Address, AskForAid>> put_off_;
   std::deque<std::pair<Address, SliceRows>> early_rows_;
 };
 

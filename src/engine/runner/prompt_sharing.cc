@@ -118,7 +118,7 @@ bool PromptSharing::awaits_aides(Micros now) const {
 Micros PromptSharing::plan_awaited_until() const {
   if (gathering_since_ == kNever) return 0;
   const Micros wait = kWaitForAPlan + 2 * dispatcher_.lockstep().wire_us();
-  if (aide_.is_ready()) return gathering_since_ + 2 * wait;
+  if (aide_.expects_a_plan()) return gathering_since_ + 2 * wait;
   return awaits_aides(gathering_since_) ? gathering_since_ + wait : 0;
 }
 

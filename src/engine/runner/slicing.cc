@@ -17,6 +17,10 @@ constexpr double kRowsOfAPart = 24;
 constexpr double kStretch = 1.5;
 // All streams also wait for these rows' experts, so a crew takes no more.
 constexpr double kRowsOfACrew = 144;
+// Prompts that come together share a round of this many rows for each stream, so that the gaps stay even.
+constexpr double kRowsForAStream = 1.7;
+// But none gets fewer than this, so a backlog is still worked off.
+constexpr double kRowsInACrowd = 32;
 constexpr double kLeastRows = 8;
 
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
@@ -28,13 +32,18 @@ double row_cost(const Slicing& it) {
                                   model.full_attention_period / LayerWeights::bytes_for(model));
 }
 
+double fair_rows(const Slicing& it) {
+  const double round = kRowsForAStream * std::max(it.team.streams, it.planned_streams);
+  return std::max(round - it.team.streams, kRowsOfACrew) / std::max(it.team.prompts, 1U);
+}
+
 // Equal slices take no more rounds.
 uint32_t slice_of(const Slicing& it, double usual_rows, double least_rows) {
   const uint32_t piece = prompt_rows_in_a_pass(it.model);
-  if (!it.streams_wait) return piece;
+  if (it.team.streams == 0) return piece;
   const double backlog = std::max(1.0, it.load.pieces.ready_rows / (2.0 * piece));
-  const uint32_t most =
-      std::min<double>(std::max(usual_rows * it.share / kUsualPromptShare * backlog, least_rows), piece);
+  const double rows = std::min(usual_rows * backlog, std::max(fair_rows(it), kRowsInACrowd * backlog));
+  const uint32_t most = std::min<double>(std::max(rows * it.share / kUsualPromptShare, least_rows), piece);
   const uint32_t left = it.load.piece_rows;
   return left <= most ? most : divide_up(left, divide_up(left, most));
 }

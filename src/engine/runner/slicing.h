@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "engine/runner/pass_choice.h"
+#include "protocol/experts.h"
 
 namespace moehub {
 
@@ -12,7 +13,8 @@ struct Slicing {
   const ModelConfig& model;
   const RunnerLoad& load;
   uint32_t share = 0;        // the percentage of the time that the prompts ask for
-  bool streams_wait = true;  // some are decoding, on any runner
+  RoundLoad team;  // with this runner
+  uint32_t planned_streams = 0;
   Micros round_trip_us = 0;
 
   uint32_t runners_wanted() const;

@@ -14,9 +14,13 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   part_projection_.goes_first = attention_.goes_first = part_attention_.goes_first = true;
   batch_ = takes_team || welcomes_help ? &shared_ : &alone_;
   batch_->clear();
-  exchange_ = {batch_, decodes()};
+  exchange_ = {batch_, streams()};
   storages_.clear();
   for (const QueuedStep& step : whole_steps()) storages_.push_back(step.cache->lend(step.end));
+}
+
+uint32_t SpanPass::streams() const {
+  return std::ranges::count_if(steps, [](const QueuedStep& it) { return it.open->batch.decoding; });
 }
 
 std::span<const QueuedStep> SpanPass::whole_steps() const {

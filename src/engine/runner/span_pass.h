@@ -37,6 +37,7 @@ class SpanPass final : public Job {
   bool can_advance() const;
   void advance(Dispatcher& dispatcher);
 
+  uint32_t streams() const;  // that are decoding
   bool decodes() const { return !steps.empty() && steps.front().open->batch.decoding; }
   bool has_own_pieces() const { return !steps.empty() && !steps.back().open->batch.decoding; }
   // Once done: the slice's part has come through every layer.

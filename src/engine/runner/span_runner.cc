@@ -56,6 +56,7 @@ class SpanRunner final : public Actor {
   Micros poll() override {
     const Micros now = context_.clock.now();
     finish_passes(now);
+    if (context_.layout.in_step) dispatcher_.lockstep().set_has_prompt(has_prompt_for_next_round());
     const Micros shared_at = tuning_.has_crews ? share_prompts(now) : kNever;
     const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : start_passes(now);
     const Micros next = std::min({shared_at, gathered_at, caches_.poll(now), dispatcher_.poll(now)});
@@ -116,11 +117,12 @@ class SpanRunner final : public Actor {
 
   Slicing slicing(PartId span, Micros now) {
     note_load();
-    const bool streams_wait = load_.decoding.ready_rows + load_.decoding.passes > 0 ||
-                              gathering_.awaits_streams(now) ||
-                              dispatcher_.lockstep().others_decode(span, now);
-    return {context_.config, load_, queue_.prompt_share(), context_.layout.in_step && streams_wait,
-            dispatcher_.lockstep().wire_us()};
+    if (!context_.layout.in_step) return {context_.config, load_};
+    RoundLoad team = dispatcher_.lockstep().others_load(span, now);
+    const bool are_away = load_.decoding.passes > 0 || gathering_.awaits_streams(now);
+    team.streams += std::max<uint32_t>(queue_.ready_steps(true).size(), are_away ? streams_ : 0);
+    ++team.prompts;
+    return {context_.config, load_, queue_.prompt_share(), team, context_.settings.planned_streams, dispatcher_.lockstep().wire_us()};
   }
 
   Micros share_prompts(Micros now) {
@@ -169,7 +171,7 @@ class SpanRunner final : public Actor {
     backlog_of(pass).on_lane |= choice.on_lane;
     if (tuning_.has_crews) work_.note_begun(passes_);
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
-    if (context_.layout.in_step) dispatcher_.lockstep().note_pass_begun(span, now);
+    if (context_.layout.in_step) note_begun_in_step(pass, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.ranking = {pass.is_urgent ? uint8_t{0} : pass.steps.front().ranking.rank};
     pass.on_lane = choice.on_lane;
@@ -180,6 +182,17 @@ class SpanRunner final : public Actor {
     if (pass.on_lane) return;
     executor_->set_background_share(queue_.prompt_share());
     executor_->start(pass);
+  }
+
+  void note_begun_in_step(const SpanPass& pass, Micros now) {
+    if (pass.decodes()) streams_ = std::max(pass.streams(), load_.decoding.passes > 1 ? streams_ : 0);
+    dispatcher_.lockstep().note_pass_begun(pass.span, now);
+  }
+
+  bool has_prompt_for_next_round() const {
+    return queue_.ready_rows(false) > 0 || std::ranges::any_of(passes_, [](const SpanPass& pass) {
+      return pass.has_own_pieces() && !pass.steps.back().needs_output();
+    });
   }
 
   // Decoding and pieces take turns, each by rank and then by age. False if no pass could go on.
@@ -293,6 +306,7 @@ class SpanRunner final : public Actor {
   RunnerLoad load_;
   std::list<SpanPass> passes_;  // under way, oldest first
   std::list<SpanPass> spare_passes_;
+  uint32_t streams_ = 0;  // in step: that decoded here in the latest round
   Micros decoded_at_ = 0;  // when the last decoding pass ended
   bool last_was_urgent_ = false;
   Micros long_prompt_until_ = 0;

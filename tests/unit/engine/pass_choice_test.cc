@@ -22,12 +22,35 @@ TEST(PassChoice, SlicesAreEqualAndFollowTheShareTheBacklogAndTheContext) {
   const auto rows = [model = *find_preset("full")](uint32_t waiting, uint32_t position, uint32_t share = 33) {
     const RunnerLoad load{
         .decoding = {27}, .pieces = {waiting}, .piece_position = position, .piece_rows = 240};
-    return Slicing{model, load, share}.rows(1);
+    return Slicing{model, load, share, {400, 1}}.rows(1);
   };
   EXPECT_EQ(rows(240, 0), 80);
   EXPECT_EQ(rows(240, 0, 16), 40);
   EXPECT_EQ(rows(2400, 0), 256);
   EXPECT_EQ(rows(240, 128'000), 30);
+}
+
+TEST(PassChoice, CrewsGrowWithTheContextAndPromptsShareARound) {
+  const ModelConfig model = *find_preset("full");
+  RunnerLoad load{.pieces = {256}, .piece_rows = 256};
+  Slicing slicing{model, load, 33, {400, 1}, 400, 300};
+  EXPECT_EQ(slicing.runners_wanted(), 6);
+  EXPECT_EQ(slicing.rows(4), 128);
+  slicing.team.prompts = 4;
+  EXPECT_EQ(slicing.runners_wanted(), 3);
+  EXPECT_EQ(slicing.rows(3), 64);
+  slicing.team = {20, 4};
+  EXPECT_EQ(slicing.rows(4), 128);
+  load.piece_position = 128'000;
+  EXPECT_EQ(slicing.runners_wanted(), 15);
+  EXPECT_EQ(slicing.rows(15), 128);
+}
+
+TEST(PassChoice, NoCrewIsWantedIfItsLinksCostMoreThanItSaves) {
+  const ModelConfig model = *find_preset("full");
+  const RunnerLoad load{.pieces = {256}, .layer_row_us = 5, .piece_rows = 256};
+  EXPECT_GT((Slicing{model, load, 33, {400, 1}, 400, 300}.runners_wanted()), 1);
+  EXPECT_EQ((Slicing{model, load, 33, {400, 1}, 400, 2000}.runners_wanted()), 1);
 }
 
 }  // namespace
