@@ -100,7 +100,8 @@ void Lockstep::on_promise(Address runner, const NextCalls& next, Micros now) {
   heard.load.prompts = std::min(next.load.prompts, 1U);
   heard.prompts_until = now + kTeamMemory * patience();
   // Streams that are late in coming back still count.
-  if (next.load.streams > 0) std::tie(heard.load.streams, heard.streams_until) = std::tie(next.load.streams, heard.prompts_until);
+  if (next.load.streams > 0)
+    std::tie(heard.load.streams, heard.streams_until) = std::tie(next.load.streams, heard.prompts_until);
 }
 
 RoundLoad Lockstep::others_load(PartId span, Micros now) const {
@@ -120,7 +121,8 @@ Micros Lockstep::poll(Micros now) {
   Micros next = kNever;
   for (SpanState& state : spans_) {
     std::erase_if(state.promises, [&](const Promise& promise) { return now >= promise.lapses_at; });
-    NextCalls earliest{.span = state.told.span, .needs_team = state.needs_team, .load = {.prompts = has_prompt_}};
+    NextCalls earliest{
+        .span = state.told.span, .needs_team = state.needs_team, .load = {.prompts = has_prompt_}};
     for (const Promise& promise : state.promises) {
       if (earliest.tick == kNoTick || promise.tick < earliest.tick) earliest.tick = promise.tick;
       earliest.load.streams += promise.streams;

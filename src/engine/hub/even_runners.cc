@@ -25,7 +25,7 @@ struct TrackMove {
 
 // From the busiest runner that has one, the move that most lowers the later of the two.
 TrackMove best_move(std::span<TrackWork> tracks, const std::map<Address, Load>& loads, double mean_ns,
-               double margin_ns) {
+                    double margin_ns) {
   TrackMove best;
   std::pair<double, double> best_rank{mean_ns + margin_ns / 2, 0};
   for (TrackWork& track : tracks) {

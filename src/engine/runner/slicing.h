@@ -12,8 +12,8 @@ namespace moehub {
 struct Slicing {
   const ModelConfig& model;
   const RunnerLoad& load;
-  uint32_t share = 0;        // the percentage of the time that the prompts ask for
-  RoundLoad team;  // with this runner
+  uint32_t share = 0;  // the percentage of the time that the prompts ask for
+  RoundLoad team;      // with this runner
   uint32_t planned_streams = 0;
   Micros round_trip_us = 0;
 

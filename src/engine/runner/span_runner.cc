@@ -15,6 +15,8 @@ namespace {
 
 // Each reads the dense weights again.
 constexpr size_t kMostPassesInARound = 4;
+// Of a runner with several spans, whose streams keep it busy in another than the piece's.
+constexpr uint32_t kTurnsForOnePiece = 4;
 // To a hub on the same lane and back.
 constexpr Micros kLongestReturn = kMillisecond;
 
@@ -122,7 +124,12 @@ class SpanRunner final : public Actor {
     const bool are_away = load_.decoding.passes > 0 || gathering_.awaits_streams(now);
     team.streams += std::max<uint32_t>(queue_.ready_steps(true).size(), are_away ? streams_ : 0);
     ++team.prompts;
-    return {context_.config, load_, queue_.prompt_share(), team, context_.settings.planned_streams, dispatcher_.lockstep().wire_us()};
+    return {context_.config,
+            load_,
+            queue_.prompt_share(),
+            team,
+            context_.settings.planned_streams,
+            dispatcher_.lockstep().wire_us()};
   }
 
   Micros share_prompts(Micros now) {
@@ -134,6 +141,13 @@ class SpanRunner final : public Actor {
                          slicing(0, now), now);
   }
 
+  // A piece rides only with its own span's streams, and there may be none.
+  PartId choose_span(bool decodes, bool takes_pieces) {
+    const bool passes_a_piece = takes_pieces && queue_.next_span(decodes) != queue_.next_span(false);
+    pieces_passed_ = passes_a_piece ? (pieces_passed_ + 1) % kTurnsForOnePiece : 0;
+    return queue_.next_span(decodes && (!passes_a_piece || pieces_passed_ > 0));
+  }
+
   // Usually one pass at a time, with prompts riding along. Returns when to look again.
   Micros start_gathered_pass(Micros now) {
     const bool decodes = queue_.ready_rows(true) > 0 && may_begin(true);
@@ -143,7 +157,7 @@ class SpanRunner final : public Actor {
     const Micros begin_at =
         std::max(gathering_.begin_at(line, !passes_.empty()), sharing_.plan_awaited_until());
     if (now < begin_at) return begin_at;
-    const PartId span = sharing_.waiting_slice() ? 0 : queue_.next_span(decodes);
+    const PartId span = sharing_.waiting_slice() ? 0 : choose_span(decodes, takes_pieces);
     if (takes_pieces) sharing_.plan(slicing(span, now), now);
     start_pass({.decoding_rows = gathering_.rows_to_take(line),
                 .piece_rows = takes_pieces && !sharing_.waiting_slice() ? slicing(span, now).rows(1) : 0,
@@ -191,8 +205,8 @@ class SpanRunner final : public Actor {
 
   bool has_prompt_for_next_round() const {
     return queue_.ready_rows(false) > 0 || std::ranges::any_of(passes_, [](const SpanPass& pass) {
-      return pass.has_own_pieces() && !pass.steps.back().needs_output();
-    });
+             return pass.has_own_pieces() && !pass.steps.back().needs_output();
+           });
   }
 
   // Decoding and pieces take turns, each by rank and then by age. False if no pass could go on.
@@ -306,8 +320,9 @@ class SpanRunner final : public Actor {
   RunnerLoad load_;
   std::list<SpanPass> passes_;  // under way, oldest first
   std::list<SpanPass> spare_passes_;
-  uint32_t streams_ = 0;  // in step: that decoded here in the latest round
-  Micros decoded_at_ = 0;  // when the last decoding pass ended
+  uint32_t streams_ = 0;        // in step: that decoded here in the latest round
+  uint32_t pieces_passed_ = 0;  // in a row
+  Micros decoded_at_ = 0;       // when the last decoding pass ended
   bool last_was_urgent_ = false;
   Micros long_prompt_until_ = 0;
   Micros pieces_move_until_ = 0;

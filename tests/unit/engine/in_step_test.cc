@@ -129,6 +129,36 @@ TEST(InStep, APromptGoesInSlicesOnlyWhileOthersDecode) {
   cluster.expect_reference_answers();
 }
 
+TEST(InStep, APieceIsNotStarvedByTheDecodingOfAnotherSpan) {
+  EngineCluster cluster(in_step(2), 1, 1);
+  const Address worker = Address::of(EngineCluster::kFirstWorker);
+  SimLane& hub = cluster.network.lane(Address::of(EngineCluster::kHub));
+  uint64_t serial = 0;
+  const auto send = [&](PartId span, bool decoding) {
+    ++serial;
+    hub.send(worker, StepBatch{.hub = hub.self(),
+                               .serial = serial,
+                               .span = span,
+                               .decoding = decoding,
+                               .route = {{worker}, {worker}},
+                               .times = std::vector<HopTime>(span),
+                               .steps = {{.id = {serial}, .stamp = {1, 1}, .count = 1, .capacity = 1}},
+                               .hidden = Bytes(hidden_bytes(cluster.config()))});
+  };
+  std::vector<uint64_t> done;
+  cluster.network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<BatchDone>([&](const BatchDone& batch) { done.push_back(batch.serial); });
+  };
+  // More often than a pass ends.
+  constexpr uint64_t kPiece = 20;
+  while (serial < 500) {
+    serial + 1 == kPiece ? send(0, false) : send(1, true);
+    cluster.network.run_for(50);
+  }
+  cluster.network.on_send = nullptr;
+  EXPECT_EQ(std::ranges::count(done, kPiece), 1);
+}
+
 TEST(InStep, ARunnerMayDieBetweenAnyTwoSlices) {
   for (uint32_t seed = 1; seed <= 12; ++seed) {
     EngineCluster cluster(in_step(1), kWorkers, 3, seed);
