@@ -149,11 +149,12 @@ TEST(InStep, APieceIsNotStarvedByTheDecodingOfAnotherSpan) {
   cluster.network.on_send = [&](Address, const Envelope& envelope) {
     envelope.handle<BatchDone>([&](const BatchDone& batch) { done.push_back(batch.serial); });
   };
-  // More often than a pass ends.
+  // A step arrives in every turn of the lane.
+  cluster.network.set_delay({100, 0});
   constexpr uint64_t kPiece = 20;
   while (serial < 500) {
     serial + 1 == kPiece ? send(0, false) : send(1, true);
-    cluster.network.run_for(50);
+    cluster.network.run_for(cluster.network.turn_time);
   }
   cluster.network.on_send = nullptr;
   EXPECT_EQ(std::ranges::count(done, kPiece), 1);
