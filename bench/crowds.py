@@ -16,7 +16,9 @@ from local_cluster import local_cluster
 
 Report = dict[str, Any]
 PROMISED_PACE = 25
-SETTLING_S = 8
+PROMISED_GAP_MS = 40
+# The users' first prompts take about 12 s.
+SETTLING_S = 15
 
 
 @dataclass
