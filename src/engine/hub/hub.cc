@@ -9,6 +9,7 @@
 #include "engine/hub/row_survey.h"
 #include "engine/hub/step_sender.h"
 #include "engine/hub/token_maker.h"
+#include "engine/hub/trial_steps.h"
 #include "engine/waits.h"
 #include "protocol/experts.h"
 
@@ -30,6 +31,7 @@ class Hub final : public Actor {
         row_bytes_(hidden_bytes(context.config)),
         routes_(context),
         watch_(context, routes_),
+        trials_(context, head, routes_),
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
         sender_(context, head, streams_, flights_, report_,
                 std::bind_front(&Recovery::keep_to_track, &recovery_)),
@@ -47,6 +49,7 @@ class Hub final : public Actor {
   void on_message(const Envelope& envelope) override {
     const Address from = envelope.from;
     now_ = context_.clock.now();
+    if (trials_.take(envelope, now_)) return;
     if (envelope.read(done_)) return on_batch_done();
     if (tokens_.take(envelope)) return;
     survey_.on_message(envelope, now_);
@@ -91,6 +94,7 @@ class Hub final : public Actor {
     const Micros next_draw = tokens_.poll();
     now_ = context_.clock.now();
     watch_.poll(flights_.usual_silence_us(), now_);
+    trials_.poll(now_);
     flights_.poll(now_);
     recovery_.poll(now_);
     room_finder_.poll(now_);
@@ -305,6 +309,7 @@ class Hub final : public Actor {
   HubReport report_;
   RouteTable routes_;
   RunnerWatch watch_;
+  TrialSteps trials_;
   Flights flights_;
   StepSender sender_;
   TokenMaker tokens_;

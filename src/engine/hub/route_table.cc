@@ -25,7 +25,7 @@ constexpr uint64_t kMostPaceRatio = 4;
 constexpr double kPaceExponent = 1.5;
 constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
 constexpr Micros kNegligibleUs = 200;
-// It doubles each time that the runner is still slow.
+// Before the first trial. It doubles each time that streams find the runner slow after all.
 constexpr Micros kFirstRest = 2 * kSecond;
 constexpr uint32_t kMostRestDoublings = 4;
 constexpr uint32_t kStrikesBeforeRest = 3;
@@ -436,20 +436,17 @@ bool RouteTable::find_who_needs_detours(Micros now) {
   return changed;
 }
 
-// No probe shows that a runner computes slowly or is far from its experts, so one track tries it now and
-// then.
+// For a runner that computes slowly or is far from its experts. TrialSteps brings it back.
 bool RouteTable::rest_the_slowest(std::vector<Place>& places, Micros step_us, Micros now) {
   Micros quickest = kNever;
   for (const Place& place : places) {
     if (place.inside_us > 0 && place.quota > 1) quickest = std::min(quickest, place.inside_us);
   }
+  if (quickest == kNever) return false;
   bool changed = false;
   for (Place& place : places) {
-    if (place.rests_until != 0) {
-      if (now < place.rests_until) continue;
-      place.rests_until = 0;
-      changed = true;
-    } else if (place.inside_us > 0 && quickest != kNever) {
+    place.quick_us = quickest * 3 / 2 + step_us / 4;
+    if (place.rests_until == 0 && place.inside_us > 0) {
       const bool is_slow = place.quota == 1 && is_far_slower(place.inside_us, quickest, false, step_us / 2);
       place.strikes = is_slow ? place.strikes + 1 : 0;
       if (place.strikes < kStrikesBeforeRest) continue;
@@ -460,6 +457,26 @@ bool RouteTable::rest_the_slowest(std::vector<Place>& places, Micros step_us, Mi
     }
   }
   return changed;
+}
+
+std::vector<RouteTable::Resting> RouteTable::ready_for_trial(Micros now) const {
+  uint32_t rows = 0;
+  for (const Track& track : tracks_) rows = std::clamp(track.streams, rows, kMostRepeatedRows);
+  std::vector<Resting> resting;
+  for (PartId span = 0; span < places_.size() && rows > 0; ++span) {
+    for (const Place& place : places_[span]) {
+      if (place.rests_until != 0 && now >= place.rests_until && is_fit(place.runner, span))
+        resting.push_back({place.runner, span, rows, place.quick_us});
+    }
+  }
+  return resting;
+}
+
+void RouteTable::end_rest(const Resting& resting) {
+  for (Place& place : places_[resting.span]) {
+    if (place.runner == resting.runner) place.rests_until = 0;
+  }
+  deal_all();
 }
 
 std::vector<RunnerTimes> RouteTable::times() const {

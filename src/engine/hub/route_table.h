@@ -32,6 +32,14 @@ class RouteTable {
     kUnlinked,  // not even a mirror
   };
 
+  // A runner that has lost a span's last track for its slow steps.
+  struct Resting {
+    Address runner;
+    PartId span = 0;
+    uint32_t rows = 0;    // that a track would bring it
+    Micros quick_us = 0;  // that it may take for them
+  };
+
   explicit RouteTable(const EngineContext& context);
 
   void on_roster(const Roster& roster);
@@ -77,6 +85,8 @@ class RouteTable {
   // Call it whenever there is work. In one stage, in step, it now and then asks the runners for their work,
   // and hands tracks of the busiest to their mirrors.
   void even_out(const HubStreams& streams, Micros step_us, Micros now);
+  std::vector<Resting> ready_for_trial(Micros now) const;
+  void end_rest(const Resting& resting);
   void note_hedged(Address runner, uint32_t steps) { by_address_.at(runner).times.hedged_steps += steps; }
   std::vector<RunnerTimes> times() const;
 
@@ -101,6 +111,7 @@ class RouteTable {
     Micros inside_us = 0;
     uint32_t strikes = 0;        // balancings in a row at which its last track was far too slow
     Micros rests_until = 0;      // 0 unless it has lost that track too
+    Micros quick_us = 0;         // as in Resting
     bool needs_detours = false;  // to each runner of the next span
   };
   struct Track {

@@ -134,14 +134,14 @@ TEST_P(FarExperts, CostTheirRunnerEvenItsLastTrackUntilTheyAreNearAgain) {
   int slow_periods = 0;
   for (int period = 0; period < 40; ++period)
     slow_periods += longest_pause_in(kSecond / 4) > 2 * usual_pause_;
-  EXPECT_LE(slow_periods, 8);
+  EXPECT_EQ(slow_periods, 0);
 
   network_.set_delay(kUsual);
   int steps = 0;
   network_.on_send = [&](Address to, const Envelope& sent) {
     steps += to.node() == kFirst + 2 && sent.kind == StepBatch::kKind;
   };
-  EXPECT_TRUE(network_.run_until([&] { return steps > 100; }, 20 * kSecond));
+  EXPECT_TRUE(network_.run_until([&] { return steps > 100; }, 5 * kSecond));
 }
 
 INSTANTIATE_TEST_SUITE_P(Engine, FarExperts, testing::Values(EngineCluster::mixed_layout()));

@@ -1,5 +1,6 @@
 #include "base/probe.h"
 #include "engine/tuning.h"
+#include "protocol/scheduling.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -7,14 +8,13 @@ namespace moehub {
 namespace {
 
 // Arithmetic takes no simulated time, so a stream's pace is also counted against the prompt's positions.
-TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
+void expect_pace_beside_a_long_prompt(const Layout& layout, float rows_away, uint32_t most_positions_for_each_token, uint64_t seed = 1) {
   constexpr uint32_t kRunning = 50;
   constexpr uint32_t kLongPrompt = 6000;
-  // Through spans a whole window of the prompt can go round in the time of one step.
-  const Layout spans = EngineCluster::spans_layout();
-  for (const auto& [layout, most_positions_for_each_token] :
-       {std::pair(spans, 512U), std::pair(EngineCluster::per_layer_layout(), 256U)}) {
-    EngineCluster cluster(layout, 6, 3);
+  EngineCluster cluster(layout, 6, 3, seed);
+  Allowance allowance;
+  allowance.rows_away[kLongPrompts] = rows_away;
+  cluster.network.lane(Address::of(EngineCluster::kHub)).send(Address::of(EngineCluster::kHub, kFirstHubLane), allowance);
     cluster.start_many(kRunning, 10, 2000);
     ASSERT_TRUE(cluster.run_to_token(20));
     auto& made = cluster.control().made;
@@ -33,7 +33,17 @@ TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
       EXPECT_GE(made[id].size() - tokens.size(), (cluster.network.now() - began) / usual_pause);
     }
     EXPECT_LE(cluster.control().longest_pause, 2 * usual_pause);
-  }
+}
+
+TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
+  // Through spans a whole window of the prompt can go round in the time of one step.
+  expect_pace_beside_a_long_prompt(EngineCluster::spans_layout(), kUnlimitedRows, 512);
+  expect_pace_beside_a_long_prompt(EngineCluster::per_layer_layout(), kUnlimitedRows, 256);
+}
+
+TEST(Engine, TheBrakeOnALongPromptGivesRunningStreamsMoreTurns) {
+  for (uint64_t seed = 1; seed <= (getenv("N") ? 30 : 1); ++seed)
+  expect_pace_beside_a_long_prompt(EngineCluster::spans_layout(), 128, 256, seed);
 }
 
 TEST(Engine, LongPromptsTakeDifferentHolders) {
