@@ -96,6 +96,7 @@ class Hub final : public Actor {
     watch_.poll(flights_.usual_silence_us(), now_);
     trials_.poll(now_);
     flights_.poll(now_);
+    routes_.even_out(streams_, flights_.step_us(), now_);
     recovery_.poll(now_);
     room_finder_.poll(now_);
     const Micros next_survey = survey_.poll(now_);
