@@ -8,31 +8,33 @@ namespace moehub {
 namespace {
 
 // Arithmetic takes no simulated time, so a stream's pace is also counted against the prompt's positions.
-void expect_pace_beside_a_long_prompt(const Layout& layout, float rows_away, uint32_t most_positions_for_each_token, uint64_t seed = 1) {
+void expect_pace_beside_a_long_prompt(const Layout& layout, float rows_away,
+                                      uint32_t most_positions_for_each_token) {
   constexpr uint32_t kRunning = 50;
   constexpr uint32_t kLongPrompt = 6000;
-  EngineCluster cluster(layout, 6, 3, seed);
+  EngineCluster cluster(layout, 6, 3);
   Allowance allowance;
   allowance.rows_away[kLongPrompts] = rows_away;
-  cluster.network.lane(Address::of(EngineCluster::kHub)).send(Address::of(EngineCluster::kHub, kFirstHubLane), allowance);
-    cluster.start_many(kRunning, 10, 2000);
-    ASSERT_TRUE(cluster.run_to_token(20));
-    auto& made = cluster.control().made;
-    const auto before = made;
-    const Micros usual_pause = cluster.control().longest_pause;
-    const Micros began = cluster.network.now();
+  cluster.network.lane(Address::of(EngineCluster::kHub))
+      .send(Address::of(EngineCluster::kHub, kFirstHubLane), allowance);
+  cluster.start_many(kRunning, 10, 2000);
+  ASSERT_TRUE(cluster.run_to_token(20));
+  auto& made = cluster.control().made;
+  const auto before = made;
+  const Micros usual_pause = cluster.control().longest_pause;
+  const Micros began = cluster.network.now();
 
-    const StreamId long_one = cluster.start(cluster.random_generation(kLongPrompt, 1));
-    const StreamId short_one = cluster.start(cluster.random_generation(10, 1));
-    ASSERT_TRUE(cluster.network.run_until([&] { return made.contains(short_one); }));
-    EXPECT_FALSE(made.contains(long_one));
-    ASSERT_TRUE(cluster.network.run_until([&] { return made.contains(long_one); }));
+  const StreamId long_one = cluster.start(cluster.random_generation(kLongPrompt, 1));
+  const StreamId short_one = cluster.start(cluster.random_generation(10, 1));
+  ASSERT_TRUE(cluster.network.run_until([&] { return made.contains(short_one); }));
+  EXPECT_FALSE(made.contains(long_one));
+  ASSERT_TRUE(cluster.network.run_until([&] { return made.contains(long_one); }));
 
-    for (const auto& [id, tokens] : before) {
-      EXPECT_GE(made[id].size() - tokens.size(), kLongPrompt / most_positions_for_each_token);
-      EXPECT_GE(made[id].size() - tokens.size(), (cluster.network.now() - began) / usual_pause);
-    }
-    EXPECT_LE(cluster.control().longest_pause, 2 * usual_pause);
+  for (const auto& [id, tokens] : before) {
+    EXPECT_GE(made[id].size() - tokens.size(), kLongPrompt / most_positions_for_each_token);
+    EXPECT_GE(made[id].size() - tokens.size(), (cluster.network.now() - began) / usual_pause);
+  }
+  EXPECT_LE(cluster.control().longest_pause, 2 * usual_pause);
 }
 
 TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
@@ -42,8 +44,7 @@ TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
 }
 
 TEST(Engine, TheBrakeOnALongPromptGivesRunningStreamsMoreTurns) {
-  for (uint64_t seed = 1; seed <= (getenv("N") ? 30 : 1); ++seed)
-  expect_pace_beside_a_long_prompt(EngineCluster::spans_layout(), 128, 256, seed);
+  expect_pace_beside_a_long_prompt(EngineCluster::spans_layout(), 128, 256);
 }
 
 TEST(Engine, LongPromptsTakeDifferentHolders) {
