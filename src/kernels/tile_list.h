@@ -9,13 +9,13 @@
 
 namespace moehub {
 
-// kTile positions of a narrow cache.
+// kTile positions of a cache.
 struct CacheTile {
   const uint8_t* keys;  // the values are a plane further on
   const uint8_t* exponents;
 };
 
-// The tiles that some narrow attentions read, in order, so that neither reading nor fetching ahead has to
+// The tiles that some attentions read, in order, so that neither reading nor fetching ahead has to
 // look for the ends of pages or of attentions. A prompt's rows share theirs. Reusable.
 class TileList {
  public:

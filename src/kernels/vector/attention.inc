@@ -12,12 +12,11 @@ __attribute__((flatten)) void make_cache_row(const int32_t* key, const int32_t* 
 }
 
 void attend(std::span<const Attention> attentions, int32_t* scratch) {
-  if constexpr (kWide) return attend_by_blocks<VectorDots>(attentions, scratch);
-  constexpr uint32_t kLongestFused = 3072;
+  constexpr uint32_t kLongestFused = kWide ? 1024 : 3072;
   const auto is_long = [](const Attention& attention) { return attention.last - attention.first >= kLongestFused; };
   with_head_size(attentions.front().cache.shape.size, [&](auto size) {
-    if (size == kBlockSize && std::ranges::any_of(attentions, is_long))
+    if (size >= kBlockSize && std::ranges::any_of(attentions, is_long))
       return attend_by_blocks<VectorDots>(attentions, scratch);
-    if constexpr (!kWide) attend_fused<size>(attentions, scratch);
+    attend_fused<size>(attentions, scratch);
   });
 }

@@ -28,6 +28,33 @@ MOEHUB_INLINE Vec score_of(Vec products, Vec query_exponent, Vec key_exponents) 
          clamp(wide_score_shift(Size) - (exponents >> 3), kLeastScoreShift, 31);
 }
 
+// Weighs the wide scores of one vector of positions after another.
+class WideWeigher {
+ public:
+  // The best scores, with and without the values' exponents.
+  MOEHUB_INLINE WideWeigher(Vec best, Vec best_plain, uint32_t position, bool dithers)
+      : best_(best),
+        best_plain_(best_plain),
+        dither_(dithers ? dither_at(position) + lane_numbers() * kDitherStep : splat(1 << (kWeightBits - 1))),
+        dither_step_(splat(dithers ? dither_at(kLanes) : 0)),
+        to_dither_of_total_(splat(dithers ? 7 : kWeightBits)) {}
+
+  // `bonuses` are the value_exponents().
+  MOEHUB_INLINE Vec next(Vec plain_scores, Vec bonuses, Vec& total) {
+    const Vec dither = dither_ & kDitherMask;
+    dither_ = dither + dither_step_;
+    total = settled(total + ((weights_below(best_plain_ - plain_scores, 0) + (dither >> to_dither_of_total_)) >> 8));
+    return (weights_below(best_ - bonuses - plain_scores, 0) + dither) >> kWeightBits;
+  }
+
+ private:
+  Vec best_;
+  Vec best_plain_;
+  Vec dither_;  // in its low bits
+  Vec dither_step_;
+  Vec to_dither_of_total_;
+};
+
 // 64 bits for each lane. Given an array of numbers, GCC adds them one at a time.
 struct WideSums {
   Wide even;

@@ -56,25 +56,15 @@ class BlockSoftmax {
 
   MOEHUB_INLINE void weigh(const Steps& steps, const int32_t* scores, const auto& take) {
     const Vec best = splat(best_);
-    const Vec best_plain = splat(best_plain_);
     const HalfWeights half_weights;
-    // Of the next lanes' positions, in its low bits.
-    Vec dither = dithers_ ? dither_at(steps.chunk.start + steps.chunk.from) + lane_numbers() * kDitherStep : splat(1 << (kWeightBits - 1));
-    const Vec dither_step = splat(dithers_ ? dither_at(kLanes) : 0);
-    const Vec to_dither_of_total = splat(dithers_ ? 7 : kWeightBits);
+    WideWeigher weigher(best, splat(best_plain_), steps.chunk.start + steps.chunk.from, dithers_);
     Vec total{};
     for (size_t slot = steps.chunk.from, to = steps.chunk.to; slot < to; slot += 2 * kLanes) {
       Vec own[2];  // weights if wide, else what to look them up by
       MOEHUB_UNROLL for (size_t v = 0; v < 2; ++v) {
         const Vec score = load(scores + slot + v * kLanes);
-        own[v] = best - score;
-        if constexpr (kWide) {
-          dither &= kDitherMask;
-          own[v] = (weights_below(own[v], 0) + dither) >> kWeightBits;
-          const Vec below_plain = best_plain - score + steps.values[slot / kLanes + v];
-          total += (weights_below(below_plain, 0) + (dither >> to_dither_of_total)) >> 8;
-          dither += dither_step;
-        }
+        const Vec bonuses = steps.values[slot / kLanes + v];
+        own[v] = kWide ? weigher.next(score - bonuses, bonuses, total) : best - score;
       }
       Vec weights[2] = {halves_of(own[0], own[1])};
       if constexpr (!kWide) {

@@ -58,19 +58,26 @@ class SplitInputs {
     } else {
       add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_step);
     }
-    for (uint64_t left = left_out<Length>(at); left != 0; left &= left - 1) {
-      static constexpr uint32_t kOneByte[] = {0xff, 0xff00, 0xff0000, 0xff000000};
-      const size_t input = std::countr_zero(left);
-      const Vec alone = splat_bytes(values + input / 4 * 4) & settled(splat_bytes(&kOneByte[input % 4]));
-      const Vec offset = multiply_bytes(splat(0x80808080), alone);
-      MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
-        const Vec products = multiply_bytes(load(weights_of(v) + input / 4 * quad_bytes), alone);
-        sums[v] = add_widened(sums[v], whole(halves(products) - halves(offset)));
-      }
+    constexpr size_t kAtOnce = std::min<size_t>(Length, 64);
+    for (size_t first = 0; first < Length; first += kAtOnce) {
+      for (uint64_t left = left_out<kAtOnce>(at + first); left != 0; left &= left - 1)
+        add_alone(first + std::countr_zero(left), values, weights_of, quad_bytes, sums);
     }
   }
 
  private:
+  template <size_t Vectors>
+  static MOEHUB_INLINE void add_alone(size_t input, const int8_t* values, const auto& weights_of, size_t quad_bytes,
+                                      Vec (&sums)[Vectors]) {
+    static constexpr uint32_t kOneByte[] = {0xff, 0xff00, 0xff0000, 0xff000000};
+    const Vec alone = splat_bytes(values + input / 4 * 4) & settled(splat_bytes(&kOneByte[input % 4]));
+    const Vec offset = multiply_bytes(splat(0x80808080), alone);
+    MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
+      const Vec products = multiply_bytes(load(weights_of(v) + input / 4 * quad_bytes), alone);
+      sums[v] = add_widened(sums[v], whole(halves(products) - halves(offset)));
+    }
+  }
+
   template <int Distance>
   static MOEHUB_INLINE Vec over_quads(Vec pairs) {
     return HalfSum::of(pairs, exchange<Distance>(pairs));

@@ -20,6 +20,6 @@ class PairInputs {
   }
 
  private:
-  SplitInputs<4 * kBlockSize> split_;
-  int8_t bytes_[4 * kBlockSize];
+  SplitInputs<4 * kHeadSizeLimit> split_;
+  int8_t bytes_[4 * kHeadSizeLimit];
 };

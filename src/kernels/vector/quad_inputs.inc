@@ -28,17 +28,19 @@ class QuadInputs {
     // Or GCC would spread all the inputs over vectors before a caller's loop, and spill them.
     const int8_t* bytes = bytes_ + at;
     asm volatile("" : "+r"(bytes));
-    MOEHUB_UNROLL for (size_t input = 0; input < Length; input += 4) {
-      if (input % kInputsInAStep == 0) each_step();
-      MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
-        MOEHUB_UNROLL for (size_t row = 0; row < Rows; ++row) {
-          sums[row][v] = dot_quads(sums[row][v], unsigned_quads(load(weights_of(row, v) + input / 4 * quad_bytes)),
-                                   signed_quads(splat_bytes(bytes + row * Length + input)));
+    MOEHUB_UNROLL for (size_t step = 0; step < Length; step += kInputsInAStep) {
+      each_step();
+      MOEHUB_UNROLL for (size_t input = step; input < step + kInputsInAStep; input += 4) {
+        MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
+          MOEHUB_UNROLL for (size_t row = 0; row < Rows; ++row) {
+            sums[row][v] = dot_quads(sums[row][v], unsigned_quads(load(weights_of(row, v) + input / 4 * quad_bytes)),
+                                     signed_quads(splat_bytes(bytes + row * Length + input)));
+          }
         }
       }
     }
   }
 
  private:
-  alignas(kCacheLine) int8_t bytes_[4 * kBlockSize];
+  alignas(kCacheLine) int8_t bytes_[4 * kHeadSizeLimit];
 };

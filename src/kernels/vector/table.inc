@@ -13,6 +13,8 @@ constexpr Ranges kRanges = ranges_of(kArithmetic);
 #include "kernels/vector/small_experts.inc"
 #include "kernels/vector/attention_steps.inc"
 #include "kernels/vector/block_softmax.inc"
+#include "kernels/vector/fused_tiles.inc"
+#include "kernels/vector/fused_softmax.inc"
 #include "kernels/vector/fused_attention.inc"
 #include "kernels/vector/attention.inc"
 #include "kernels/vector/selection.inc"

@@ -98,7 +98,7 @@ struct SomePrompt {
       : length(dice.between(0, 3) == 0
                    ? kChunkRows * dice.between(1, 2) + dice.between(0, 8)
                    : dice.between(1, dice.one_of({164, 164, 420, 420, 1316,
-                                                  arithmetic == Arithmetic::kNarrow ? 7000U : 1316U}))),
+                                                  arithmetic == Arithmetic::kNarrow ? 7000U : 2300U}))),
         history(dice, arithmetic, kernel, shape, length) {
     const uint32_t rows = heads > 20 ? 1 : std::min(dice.one_of({1, 1, 2, 11}), length);
     const uint32_t window =

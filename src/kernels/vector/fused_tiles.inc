@@ -1,0 +1,116 @@
+// How fused_attention.inc goes through a TileList.
+
+// Keys meet a query as a panel's weights meet a row.
+constexpr size_t kTilesInAPanel = kPanelOutputs / kTile;
+template <uint32_t Size>
+constexpr size_t kTilesAhead = Size == kTile ? 16 : 8;
+constexpr size_t kToValueExponents = kWide ? kBlockRows : 0;
+
+// Goes through a TileList ahead of the keys or the values that are read, kTile dimensions of a tile in a step.
+template <uint32_t Size, bool Keys>
+class TileFetcher {
+ public:
+  MOEHUB_INLINE explicit TileFetcher(std::span<const CacheTile> all)
+      : next_(all.data()), end_of_all_(next_ + all.size()) {
+    for (size_t i = 0; Keys && i < std::min(all.size(), kExponentsAhead); ++i) fetch_exponents(&all[i]);
+    aim_beyond(next_);
+    catch_up();
+  }
+
+  MOEHUB_INLINE void aim_beyond(const CacheTile* end) {
+    end_ = end + std::min<size_t>(end_of_all_ - end, kTilesAhead<Size>);
+  }
+  MOEHUB_INLINE void step() {
+    if (next_ >= end_) return;
+    const size_t offset = Size == kTile ? 0 : offset_;
+    const uint8_t* const lines = next_->keys + (Keys ? 0 : kBlockRows * Size) + offset;
+    if (spares_caches_) {
+      MOEHUB_UNROLL for (size_t i = 0; i < kStep; i += kCacheLine) __builtin_prefetch(lines + i, 0, 0);
+    } else {
+      MOEHUB_UNROLL for (size_t i = 0; i < kStep; i += kCacheLine) __builtin_prefetch(lines + i);
+    }
+    if (Keys) fetch_exponents(next_ + std::min<size_t>(end_of_all_ - next_ - 1, kExponentsAhead));
+    const bool ends_tile = offset + kStep == kTile * Size;
+    next_ += ends_tile;
+    if (Size != kTile) offset_ = ends_tile ? 0 : offset + kStep;
+  }
+  MOEHUB_INLINE void catch_up() {
+    while (next_ < end_) step();
+  }
+
+ private:
+  static constexpr size_t kStep = size_t{kTile} * kTile;
+  // Exponents begin a page, and go further ahead, since its address takes as long to translate as a line to come.
+  static constexpr size_t kExponentsAhead = 24;
+
+  static MOEHUB_INLINE void fetch_exponents(const CacheTile* tile) {
+    __builtin_prefetch(tile->exponents);
+    if (kWide) __builtin_prefetch(tile->exponents + kToValueExponents);
+  }
+
+  const CacheTile* next_;
+  const CacheTile* end_;
+  const CacheTile* end_of_all_;
+  size_t offset_ = 0;
+  // Rows that are read once a token should not push out the weights. But on Intel's processors such a
+  // non-temporal fetch halves attention's speed.
+  bool spares_caches_ = is_amd_processor();
+};
+
+template <uint32_t Size>
+struct Fetchers {
+  TileFetcher<Size, true> keys;
+  TileFetcher<Size, false> values;
+};
+
+// The slots [first, last] of some tiles.
+struct Reach {
+  const CacheTile* tiles;
+  int16_t first;
+  uint32_t last;
+
+  MOEHUB_INLINE size_t count() const { return last / kTile + 1; }
+  MOEHUB_INLINE size_t panels() const { return last / kPanelOutputs + 1; }
+};
+
+// A window's first and last tiles each lack just the slots that the other has. Order does not matter to the
+// result, so they are joined, which saves a ninth of a window of 128.
+template <uint32_t Size>
+class JoinedTile {
+ public:
+  // The slots before `border` are those of `last`.
+  MOEHUB_INLINE CacheTile join(CacheTile first, CacheTile last, int8_t border) {
+    const auto blend = [&]<size_t Bytes>(const int8_t* slots, const uint8_t* from_first, const uint8_t* from_last,
+                                         uint8_t* to) __attribute__((always_inline)) {
+      using Some __attribute__((vector_size(Bytes), aligned(1), may_alias)) = int8_t;
+      const Some is_last = *reinterpret_cast<const Some*>(slots) < border;
+      *reinterpret_cast<Some*>(to) =
+          is_last ? *reinterpret_cast<const Some*>(from_last) : *reinterpret_cast<const Some*>(from_first);
+    };
+    MOEHUB_UNROLL for (size_t plane = 0; plane < 2; ++plane) {
+      MOEHUB_UNROLL for (size_t i = 0; i < kTile * Size; i += sizeof(Vec)) {
+        const size_t at = plane * kBlockRows * Size + i;
+        blend.template operator()<sizeof(Vec)>(&kSlots[plane][i % kSlots[0].size()], first.keys + at,
+                                               last.keys + at, planes_ + at);
+      }
+    }
+    for (size_t at = 0; at <= kToValueExponents; at += kBlockRows)
+      blend.template operator()<kTile>(kSlots[2].data(), first.exponents + at, last.exponents + at, exponents_ + at);
+    return {planes_, exponents_};
+  }
+
+ private:
+  // Of each byte of a tile's keys, values and exponents.
+  static constexpr auto kSlots = [] {
+    std::array<std::array<int8_t, size_t{kTile} * kTile>, 3> slots{};
+    for (size_t i = 0; i < slots[0].size(); ++i) {
+      slots[0][i] = i / 4 % kTile;
+      slots[1][i] = i / kTile / 2 * 2 + i % 2;
+      slots[2][i] = i % kTile;
+    }
+    return slots;
+  }();
+
+  alignas(kCacheLine) uint8_t planes_[(kBlockRows + kTile) * Size];
+  uint8_t exponents_[kToValueExponents + kTile];
+};
