@@ -7,64 +7,64 @@
 namespace moehub {
 namespace {
 
-struct Recipe {
+struct PoolKeys {
   std::string model;
   Cut cut;
   uint32_t hub_lanes = 0;
   uint32_t planned_streams = 0;
 
-  bool operator==(const Recipe&) const = default;
+  bool operator==(const PoolKeys&) const = default;
 };
 
-Recipe recipe_of(const ClusterConfig& config, std::optional<GroupId> group) {
-  Recipe recipe{config.model, config.cut, config.settings.hub_lanes, config.settings.planned_streams};
+PoolKeys keys_of(const ClusterConfig& config, std::optional<GroupId> group) {
+  PoolKeys keys{config.model, config.cut, config.settings.hub_lanes, config.settings.planned_streams};
   const GroupConfig* own = group ? config.find_group(*group) : nullptr;
-  if (own == nullptr) return recipe;
+  if (own == nullptr) return keys;
   // The parts of a cut only make sense together, and only for one model.
   if (config.model_of(group) != config.model || own->cut != Cut())
-    recipe = {config.model_of(group), own->cut, 0, recipe.planned_streams};
-  if (own->hub_lanes != 0) recipe.hub_lanes = own->hub_lanes;
-  if (own->planned_streams != 0) recipe.planned_streams = own->planned_streams;
-  return recipe;
+    keys = {config.model_of(group), own->cut, 0, keys.planned_streams};
+  if (own->hub_lanes != 0) keys.hub_lanes = own->hub_lanes;
+  if (own->planned_streams != 0) keys.planned_streams = own->planned_streams;
+  return keys;
 }
 
-void put_at_top_level(const Recipe& recipe, ClusterConfig& config) {
-  config.model = recipe.model;
-  config.cut = recipe.cut;
-  config.settings.hub_lanes = recipe.hub_lanes;
-  config.settings.planned_streams = recipe.planned_streams;
+void put_at_top_level(const PoolKeys& keys, ClusterConfig& config) {
+  config.model = keys.model;
+  config.cut = keys.cut;
+  config.settings.hub_lanes = keys.hub_lanes;
+  config.settings.planned_streams = keys.planned_streams;
 }
 
 bool follows_top_level(const ClusterConfig& config, std::optional<GroupId> group) {
-  return recipe_of(config, group) == recipe_of(config, std::nullopt);
+  return keys_of(config, group) == keys_of(config, std::nullopt);
 }
 
 }  // namespace
 
 ClusterConfig pool_of(const ClusterConfig& config, std::optional<GroupId> group) {
-  const Recipe recipe = recipe_of(config, group);
+  const PoolKeys keys = keys_of(config, group);
   std::set<std::optional<GroupId>> members;
   for (const NodeConfig& node : config.nodes) {
-    if (node.role == Role::kWorker && recipe_of(config, node.own_group()) == recipe)
+    if (node.role == Role::kWorker && keys_of(config, node.own_group()) == keys)
       members.insert(node.own_group());
   }
   ClusterConfig pool = config;
   std::erase_if(pool.nodes, [&](const NodeConfig& node) { return !members.contains(node.own_group()); });
   pool.models.clear();
   pool.group_tables.clear();
-  put_at_top_level(recipe, pool);
+  put_at_top_level(keys, pool);
   return pool;
 }
 
 void save_pool(const ClusterConfig& pool, ClusterConfig& config) {
-  const Recipe recipe = recipe_of(pool, std::nullopt);
+  const PoolKeys keys = keys_of(pool, std::nullopt);
   for (const GroupId group : pool.groups()) {
     const GroupConfig plain{.number = group, .standby = config.is_standby(group)};
     if (const GroupConfig* own = config.find_group(group); own == nullptr || *own == plain) {
-      put_at_top_level(recipe, config);
+      put_at_top_level(keys, config);
     } else {
       config.group_table(group) = {
-          group, recipe.model, recipe.cut, recipe.hub_lanes, recipe.planned_streams, plain.standby};
+          group, keys.model, keys.cut, keys.hub_lanes, keys.planned_streams, plain.standby};
     }
   }
 }
@@ -79,7 +79,7 @@ Result<Layout> settle_pool(ClusterConfig& pool, const ModelConfig& model) {
 ClusterConfig as_run_by(const NodeConfig& node, const ClusterConfig& config, const ClusterConfig& settled) {
   ClusterConfig run = config;
   if (!follows_top_level(config, node.own_group())) std::erase_if(run.nodes, std::mem_fn(&NodeConfig::spare));
-  put_at_top_level(recipe_of(settled, std::nullopt), run);
+  put_at_top_level(keys_of(settled, std::nullopt), run);
   run.model = config.model;
   return run;
 }
