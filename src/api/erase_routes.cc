@@ -42,7 +42,7 @@ void refuse_for(const std::vector<StreamId>& follow_ups, Front& front, HttpExcha
   described["follow_ups"] = ids;
   HttpResponse response = error.to_response();
   response.body = json_text({{"error", described}});
-  front.metrics.count_error(error.code);
+  front.metrics.of_default_model().count_error(error.code);
   exchange.respond(response);
 }
 

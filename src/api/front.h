@@ -2,15 +2,15 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 
+#include "api/catalogue.h"
 #include "api/keyring.h"
 #include "api/metrics.h"
 #include "api/options.h"
 #include "api/queue_places.h"
 #include "api/shapes/bodies.h"
 #include "api/shared_room.h"
-#include "api/token_sizes.h"
-#include "text/tokenizer.h"
 
 namespace moehub {
 
@@ -21,15 +21,16 @@ inline ApiError no_room() {
 
 // What a coordinator's API lanes share. All of it is constant or thread-safe.
 struct Front {
-  Front(ApiOptions given, const Tokenizer& tokenizer, std::unique_ptr<Keyring> keyring)
-      : options(std::move(given)), tokenizer(tokenizer), keyring(std::move(keyring)) {}
+  Front(ApiOptions given, std::shared_ptr<const Catalogue> models, std::unique_ptr<Keyring> keyring)
+      : options(std::move(given)), keyring(std::move(keyring)) {
+    set_models(std::move(models));
+  }
+  Front(const ApiOptions& given, const Tokenizer& tokenizer, std::unique_ptr<Keyring> keyring)
+      : Front(given, Catalogue::of_one({given.model, given.model_fingerprint, {std::shared_ptr<void>(), &tokenizer}}), std::move(keyring)) {}
 
   const ApiOptions options;
-  const Tokenizer& tokenizer;
   const std::unique_ptr<Keyring> keyring;
-  const BodyParser parser{options, tokenizer};
-  const TokenSizes token_sizes{tokenizer};
-  ApiMetrics metrics{options.model.name};
+  ApiMetrics metrics;
   // For whatever a request makes this node hold, from its parsing until its client has taken the answer.
   const std::shared_ptr<SharedRoom> room = std::make_shared<SharedRoom>(options.listen.limits.readers_bytes);
   const QueuePlaces slot_places{options.listen.limits.queued_for_slots};
@@ -37,9 +38,25 @@ struct Front {
   const Micros started_wall = SystemClock().wall();
 
   void send_error(HttpExchange& exchange, const ApiError& error) {
-    metrics.count_error(error.code);
+    metrics.of_default_model().count_error(error.code);
     exchange.respond(error.to_response());
   }
+
+  std::shared_ptr<const Catalogue> models() const {
+    const std::lock_guard lock(models_mutex_);
+    return models_;
+  }
+  void set_models(std::shared_ptr<const Catalogue> models) {
+    for (const Catalogue::Name& name : models->names()) metrics.of(name.model->made_with.name);
+    metrics.set_default_model(models->names().front().text);
+    const std::lock_guard lock(models_mutex_);
+    models_.swap(models);
+  }
+  BodyParser parser() const { return BodyParser(models()); }
+
+ private:
+  mutable std::mutex models_mutex_;
+  std::shared_ptr<const Catalogue> models_;
 };
 
 }  // namespace moehub

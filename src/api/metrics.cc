@@ -40,30 +40,37 @@ void add_process_samples(std::vector<MetricSample>& samples) {
 
 }  // namespace
 
-struct ApiMetrics::Families {
+struct ModelMetrics::Families {
   using Counters = prometheus::Family<prometheus::Counter>;
 
-  explicit Families(const std::string& model_name) : labels{{"model_name", model_name}} {}
+  Families(prometheus::Registry& registry, const std::string& model_name) : labels{{"model_name", model_name}}, registry(registry) {}
 
   Counters& counters(const char* name, const char* help) {
-    return prometheus::BuildCounter().Name(name).Help(help).Labels(labels).Register(registry);
+    return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
   }
   prometheus::Gauge& gauge(const char* name, const char* help) {
-    return prometheus::BuildGauge().Name(name).Help(help).Labels(labels).Register(registry).Add({});
+    return prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add(labels);
   }
   prometheus::Histogram& histogram(const char* name, const char* help, const std::vector<double>& bounds) {
-    return prometheus::BuildHistogram().Name(name).Help(help).Labels(labels).Register(registry).Add({},
+    return prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add(labels,
                                                                                                     bounds);
   }
+  prometheus::Counter& counter_in(Counters& family, const char* label, std::string_view value) const {
+    std::map<std::string, std::string> all = labels;
+    all.emplace(label, value);
+    return family.Add(all);
+  }
+  prometheus::Counter& ending(Finish finish) const { return counter_in(endings, "finished_reason", name_of(finish)); }
+  prometheus::Counter& error(std::string_view code) const { return counter_in(errors, "code", code); }
 
   std::map<std::string, std::string> labels;
-  prometheus::Registry registry;
+  prometheus::Registry& registry;
   prometheus::Gauge& waiting = gauge("vllm:num_requests_waiting", "Readers here that have no token yet.");
   prometheus::Gauge& running = gauge("vllm:num_requests_running", "Readers here that have had a token.");
   prometheus::Counter& prompt_tokens =
-      counters("vllm:prompt_tokens_total", "Prompt tokens of requests accepted here.").Add({});
+      counters("vllm:prompt_tokens_total", "Prompt tokens of requests accepted here.").Add(labels);
   prometheus::Counter& tokens =
-      counters("vllm:generation_tokens_total", "New tokens delivered to this node's clients.").Add({});
+      counters("vllm:generation_tokens_total", "New tokens delivered to this node's clients.").Add(labels);
   Counters& endings = counters("vllm:request_success_total", "Requests accepted here and read to their end.");
   Counters& errors = counters("moehub_api_errors_total", "Refusals and errors that the routes sent.");
   prometheus::Histogram& first_token =
@@ -78,44 +85,53 @@ struct ApiMetrics::Families {
                 {.1, .3, 1, 2.5, 5, 10, 20, 30, 60, 120, 240, 480, 960, 3600});
 };
 
-ApiMetrics::ApiMetrics(const std::string& model_name) : families_(std::make_unique<Families>(model_name)) {
+ModelMetrics::ModelMetrics(prometheus::Registry& registry, const std::string& model_name) : families_(std::make_unique<Families>(registry, model_name)) {
   // increase() cannot see a counter's first step unless the zero before it was scraped.
   for (const Finish finish :
        {Finish::kStop, Finish::kLength, Finish::kCancelled, Finish::kDeadline, Finish::kDiverged}) {
-    families_->endings.Add({{"finished_reason", std::string(name_of(finish))}});
+    families_->ending(finish);
   }
   for (const char* code : {"overloaded", "stalled", "diverged", "deadline_exceeded"})
-    families_->errors.Add({{"code", code}});
+    families_->error(code);
   probe_counter("streams.ended_diverged");
 }
 
-ApiMetrics::~ApiMetrics() = default;
+ModelMetrics::~ModelMetrics() = default;
 
-void ApiMetrics::add_waiting(int requests) { families_->waiting.Increment(requests); }
+void ModelMetrics::add_waiting(int requests) { families_->waiting.Increment(requests); }
 
-void ApiMetrics::add_running(int requests) { families_->running.Increment(requests); }
+void ModelMetrics::add_running(int requests) { families_->running.Increment(requests); }
 
-void ApiMetrics::count_accepted(size_t prompt_tokens) { families_->prompt_tokens.Increment(prompt_tokens); }
+void ModelMetrics::count_accepted(size_t prompt_tokens) { families_->prompt_tokens.Increment(prompt_tokens); }
 
-void ApiMetrics::count_first_token(Micros wait) {
+void ModelMetrics::count_first_token(Micros wait) {
   families_->tokens.Increment();
   families_->first_token.Observe(seconds(wait));
 }
 
-void ApiMetrics::count_tokens(size_t count, Micros gap) {
+void ModelMetrics::count_tokens(size_t count, Micros gap) {
   families_->tokens.Increment(count);
   for (size_t i = 0; i < count; ++i) families_->gap.Observe(i == 0 ? seconds(gap) : 0);
 }
 
-void ApiMetrics::count_ending(Finish finish, Micros since_request) {
-  families_->endings.Add({{"finished_reason", std::string(name_of(finish))}}).Increment();
+void ModelMetrics::count_ending(Finish finish, Micros since_request) {
+  families_->ending(finish).Increment();
   families_->whole_request.Observe(seconds(since_request));
 }
 
-void ApiMetrics::count_error(const std::string& code) { families_->errors.Add({{"code", code}}).Increment(); }
+void ModelMetrics::count_error(const std::string& code) { families_->error(code).Increment(); }
+
+ApiMetrics::ApiMetrics() : registry_(std::make_unique<prometheus::Registry>()) {}
+
+ApiMetrics::~ApiMetrics() = default;
+
+ModelMetrics& ApiMetrics::of(const std::string& model_name) {
+  const std::lock_guard lock(mutex_);
+  return models_.try_emplace(model_name, *registry_, model_name).first->second;
+}
 
 std::string ApiMetrics::render(std::vector<MetricSample> samples) const {
-  return prometheus::TextSerializer().Serialize(families_->registry.Collect()) +
+  return prometheus::TextSerializer().Serialize(registry_->Collect()) +
          render_node_metrics(std::move(samples));
 }
 

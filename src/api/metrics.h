@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -10,13 +13,17 @@
 #include "base/clock.h"
 #include "base/request.h"
 
+namespace prometheus {
+class Registry;
+}
+
 namespace moehub {
 
-// What a coordinator's API lanes see of their clients. Thread-safe.
-class ApiMetrics {
+// What a coordinator's API lanes see of one model's clients. Thread-safe.
+class ModelMetrics {
  public:
-  explicit ApiMetrics(const std::string& model_name);
-  ~ApiMetrics();
+  ModelMetrics(prometheus::Registry& registry, const std::string& model_name);
+  ~ModelMetrics();
 
   void add_waiting(int requests);
   void add_running(int requests);
@@ -27,12 +34,31 @@ class ApiMetrics {
   void count_ending(Finish finish, Micros since_request);
   void count_error(const std::string& code);
 
+ private:
+  struct Families;
+  std::unique_ptr<Families> families_;
+};
+
+// Those of every model. Thread-safe.
+class ApiMetrics {
+ public:
+  ApiMetrics();
+  ~ApiMetrics();
+
+  // They last as long as this does.
+  ModelMetrics& of(const std::string& model_name);
+  // For whatever has no model yet.
+  ModelMetrics& of_default_model() { return *default_; }
+  void set_default_model(const std::string& name) { default_ = &of(name); }
+
   // The body of /metrics, with `samples` and those that every node has.
   std::string render(std::vector<MetricSample> samples) const;
 
  private:
-  struct Families;
-  std::unique_ptr<Families> families_;
+  const std::unique_ptr<prometheus::Registry> registry_;
+  std::mutex mutex_;
+  std::map<std::string, ModelMetrics> models_;
+  std::atomic<ModelMetrics*> default_ = nullptr;
 };
 
 // `samples`, the probe counts and the process's use of memory, CPU and descriptors, as Prometheus text.

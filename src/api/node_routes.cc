@@ -13,30 +13,32 @@ MetricSample keys_sample(bool stale) {
   return {"moehub_keys_stale", "1 while the keys file cannot be read.", stale ? 1.0 : 0.0};
 }
 
-}  // namespace
-namespace {
-
 constexpr Micros kLongestWaitOfADeclaration = 5 * kSecond;
 
-}  // namespace
-
-nlohmann::json ApiServer::model_object() const {
-  return {{"id", front_->options.model.name},
+nlohmann::json model_object(const Catalogue::Name& name, const Front& front) {
+  return {{"id", name.text},
           {"object", "model"},
-          {"created", front_->started_wall / kSecond},
+          {"created", front.started_wall / kSecond},
           {"owned_by", "moehub"},
-          {"max_model_len", front_->parser.limits().context_limit}};
+          {"root", name.model->made_with.name},
+          {"fingerprint", fmt::format("{:016x}", name.model->folder.fingerprint)},
+          {"max_model_len", name.model->limits.context_limit}};
 }
 
+}  // namespace
+
 ApiResult<> ApiServer::list_models(Call& call) {
-  return call.respond(
-      {.body = json_text({{"object", "list"}, {"data", nlohmann::json::array({model_object()})}})});
+  const std::shared_ptr<const Catalogue> models = front_->models();
+  nlohmann::json data;
+  for (const Catalogue::Name& name : models->names()) data.push_back(model_object(name, *front_));
+  return call.respond({.body = json_text({{"object", "list"}, {"data", data}})});
 }
 
 ApiResult<> ApiServer::get_model(Call& call) {
-  if (call.name != front_->options.model.name)
-    return refuse(404, "model_not_found", "there is no such model");
-  return call.respond({.body = json_text(model_object())});
+  const std::shared_ptr<const Catalogue> models = front_->models();
+  const Catalogue::Name* name = models->find(call.name);
+  if (name == nullptr) return refuse(404, "model_not_found", "there is no such model");
+  return call.respond({.body = json_text(model_object(*name, *front_))});
 }
 
 ApiResult<> ApiServer::get_health(Call& call) {

@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -71,10 +70,8 @@ struct ApiOptions {
   std::string operators_key_hash;   // empty on a gateway
 
   GroupTable groups;  // as the cluster file lists them
-  ModelConfig model;  // its name is the id in /v1/models
+  ModelConfig model;
   uint64_t model_fingerprint = 0;
-  std::set<uint64_t> models_with_this_tokenizer;  // whose saved answers can be worded too
-  bool allows_outdated_model = false;             // the setting `allow_outdated_model`
   std::string coordinator;                        // its name; empty on a gateway
 };
 

@@ -108,8 +108,8 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
     offload(
         reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
         [&given = *ordering, front = front_, owner = reading.caller->owner(), wall] {
-          if (given.only_counts) return front->parser.input_to_count(given.request, wall, given.recalled);
-          return front->parser.order(given.shape, given.request, owner, wall, given.recalled);
+          if (given.only_counts) return front->parser().input_to_count(given.request, wall, given.recalled);
+          return front->parser().order(given.shape, given.request, owner, wall, given.recalled);
         },
         [this, ordering](Order order) {
           ordering->mentions = std::move(order.mentions);
@@ -156,8 +156,8 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
     const size_t bytes = encoded_bytes(saved->request) + saved->answer.size();
     offload(
         exchange, owner, bytes,
-        [mention, front = front_, earlier = std::move(*saved)] {
-          return recall(mention, earlier, front->tokenizer);
+        [mention, earlier = std::move(*saved)] {
+          return recall(mention, earlier);
         },
         keep);
   };

@@ -81,7 +81,7 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
                   .request = std::move(choice.request),
                   .idempotent = choice.idempotent,
                   .up_to_date = reading.form == Form::kSnapshot,
-                  .key = {choice.digest}};
+                  .key = {choice.digest, choice.catalogue}};
     OpenRequest& request = add(std::move(reading), std::move(submit), std::move(choice.unmarked));
     if (!request.refuse_if_stale(0)) list ? request.join(list) : request.send();
   }

@@ -154,7 +154,7 @@ std::optional<OwnerId> ApiServer::owner_of(const HttpRequest& head) {
 }
 
 HttpResponse ApiServer::turn_away(const HttpRequest& head, const ApiError& error) {
-  front_->metrics.count_error(error.code);
+  front_->metrics.of_default_model().count_error(error.code);
   return refusal_of(head, error).to_response();
 }
 

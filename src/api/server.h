@@ -114,7 +114,6 @@ class ApiServer final : public Actor, public HttpHandler {
   template <AdminAction action>
   ApiResult<> administer(Call& call);
 
-  nlohmann::json model_object() const;
   void query_status(std::function<void(const std::string&)> then);
   void send_status_query();
   Address control_lane() const { return Address::of(transport_.self().node()); }

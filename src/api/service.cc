@@ -62,6 +62,7 @@ class Service final : public ApiService {
     if (!front_->keyring->keyless()) keys_watcher_ = std::jthread(watch_keys, std::ref(*front_->keyring));
     listener_->start();
   }
+  void set_models(std::shared_ptr<const Catalogue> models) override { front_->set_models(std::move(models)); }
   void close_port() override { listener_->stop(); }
 
   void stop() override {
@@ -91,7 +92,7 @@ class Service final : public ApiService {
 
 }  // namespace
 
-Result<std::unique_ptr<ApiService>> ApiService::open(ApiOptions options, const Tokenizer& tokenizer) {
+Result<std::unique_ptr<ApiService>> ApiService::open(ApiOptions options, std::shared_ptr<const Catalogue> models) {
   auto keyring = Keyring::open(options.keys_file);
   if (!keyring) return tl::unexpected(keyring.error());
   auto listener = Listener::open(options.listen);
@@ -101,7 +102,7 @@ Result<std::unique_ptr<ApiService>> ApiService::open(ApiOptions options, const T
         fmt::format("to listen on {}, which is not loopback, the API needs a keys file: see `moehub key add`",
                     options.listen.host));
   }
-  auto front = std::make_shared<Front>(std::move(options), tokenizer, std::move(*keyring));
+  auto front = std::make_shared<Front>(std::move(options), std::move(models), std::move(*keyring));
   return std::make_unique<Service>(std::move(front), std::move(*listener));
 }
 

@@ -14,8 +14,8 @@ class io_context;
 
 namespace moehub {
 
+class Catalogue;
 class KnownFacts;
-class Tokenizer;
 
 // A coordinator's HTTP front: one listening socket, whose connections are dealt in turn to its API lanes.
 //
@@ -23,8 +23,8 @@ class Tokenizer;
 //   lanes' io_contexts. The service itself may be destroyed at any time after stop.
 class ApiService {
  public:
-  // Binds the port and reads the keys and the certificate. `tokenizer` must outlive the actors.
-  static Result<std::unique_ptr<ApiService>> open(ApiOptions options, const Tokenizer& tokenizer);
+  // Binds the port and reads the keys and the certificate.
+  static Result<std::unique_ptr<ApiService>> open(ApiOptions options, std::shared_ptr<const Catalogue> models);
   virtual ~ApiService() = default;
 
   virtual uint16_t port() const = 0;
@@ -44,6 +44,8 @@ class ApiService {
   // The rest may be called from any thread.
   virtual KnownFacts& key_facts() = 0;
   virtual void start() = 0;
+  // Open streams keep the models that they have.
+  virtual void set_models(std::shared_ptr<const Catalogue> models) = 0;
 
   // Frees the port for another process. Each open connection is served for one more request.
   virtual void close_port() = 0;

@@ -35,7 +35,7 @@ ApiResult<> ApiServer::convert_text(Call& call) {
     offload(
         reading.exchange, reading.caller->owner(), bytes,
         [front = front_, body = std::move(request->body), wall] {
-          return (front->parser.*convert)(body, wall);
+          return (front->parser().*convert)(body, wall);
         },
         [this, reading](std::string body) { readers_.respond(reading, {.body = std::move(body)}); });
   };
@@ -105,8 +105,8 @@ ApiResult<> ApiServer::get_input_items(Call& call) {
       const Micros created_wall = saved->request.created_wall;
       offload(
           exchange, caller->owner(), bytes,
-          [page, id, front = front_, request = std::move(saved->request)] {
-            return list_input_items(id, request, page, front->tokenizer);
+          [page, id, tokenizer = saved->tokenizer, request = std::move(saved->request)] {
+            return list_input_items(id, request, page, *tokenizer);
           },
           [this, id, exchange, caller, created_wall](std::string body) {
             readers_.respond({.id = id, .exchange = exchange, .caller = caller}, {.body = std::move(body)},

@@ -78,8 +78,8 @@ uint32_t slot_of(uint64_t hash, uint32_t slots) {
   return best;
 }
 
-uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t model_fingerprint) {
-  uint64_t hash = XXH3_64bits_withSeed(MOEHUB_VERSION, sizeof MOEHUB_VERSION, model_fingerprint);
+uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t models_digest) {
+  uint64_t hash = XXH3_64bits_withSeed(MOEHUB_VERSION, sizeof MOEHUB_VERSION, models_digest);
   for (const GroupId holder : key_holders) hash = scramble(hash + holder + 1);
   return std::max<uint32_t>(hash, KeyMark::kUnknownEpoch + 1);
 }

@@ -13,7 +13,7 @@ namespace moehub {
 uint32_t slot_of(uint64_t hash, uint32_t slots);
 
 // For a KeyMark. Under one epoch, one key and body always get the same id in the same group.
-uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t model_fingerprint);
+uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t models_digest);
 
 // One API lane's choice of a group for a new stream, and of a coordinator in another group.
 class Chooser {
@@ -28,8 +28,8 @@ class Chooser {
 
   // Depends on nothing but the id and the cluster file's key_groups.
   GroupId group_for_key(const StreamId& id) const;
-  uint32_t key_epoch(uint64_t model_fingerprint) const {
-    return key_epoch_of(table_.key_holders, model_fingerprint);
+  uint32_t key_epoch(uint64_t models_digest) const {
+    return key_epoch_of(table_.key_holders, models_digest);
   }
   // Where an earlier attempt at this id may be: its own group first, then those with keys of other epochs.
   std::vector<GroupId> groups_to_search(const StreamId& id, uint32_t epoch) const;

@@ -12,7 +12,7 @@ Trip::Trip(StreamOrder order, UnmarkedClues unmarked)
       id_(std::visit([](const auto& one) { return one.id; }, order_)),
       has_key_(has<Submit>() && unopened()->idempotent),
       stage_(kInLine),
-      search_{std::move(unmarked)} {}
+      search_{std::move(unmarked), has<Submit>() ? unopened()->key.epoch : 0} {}
 
 void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
   auto& submit = std::get<Submit>(order_);
@@ -30,7 +30,7 @@ void Trip::begin_round(const Chooser& chooser, Micros now) {
   id_ = submit->id;
   submit->boots_mark.reset();
   if (submit->key.digest == 0) return stage_.enter(kSent);
-  submit->key.epoch = chooser.key_epoch(submit->request.model_fingerprint);
+  submit->key.epoch = chooser.key_epoch(search_.catalogue);
   search_.groups = chooser.groups_to_search(id_, submit->key.epoch);
   search_.asked = 0;
   search_.may_be_unmarked = search_.has_rival = false;

@@ -19,8 +19,8 @@ class Trip {
  public:
   // For a request that needs no coordinator.
   Trip() = default;
-  // A Submit whose key has a digest first looks for an earlier attempt's stream, and joins that. Reader ids
-  // are below 2^56.
+  // A Submit whose key has a digest first looks for an earlier attempt's stream, and joins that. Its key's
+  // epoch need only stand for the models' names: each round adds the groups. Reader ids are below 2^56.
   explicit Trip(StreamOrder order, UnmarkedClues unmarked = {});
 
   ReaderId reader() const { return reader_; }
@@ -84,6 +84,7 @@ class Trip {
   };
   struct Search {
     UnmarkedClues unmarked;
+    uint32_t catalogue = 0;
     std::vector<GroupId> groups;
     size_t asked = 0;              // of those, in vain
     bool may_be_unmarked = false;  // these two are as in KeyedFound

@@ -4,16 +4,13 @@
 
 namespace moehub {
 
-ApiOptions api_options(const NodeSpec& spec, const NodeConfig& self, const DescriptorBudget& budget) {
-  HttpLimits limits = HttpLimits::from(spec.config.settings);
+ApiOptions api_options(const ClusterConfig& config, const NodeConfig& self, const DescriptorBudget& budget) {
+  HttpLimits limits = HttpLimits::from(config.settings);
   limits.connections = budget.connections;
-  return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key, limits,
-                     spec.config.allowed_origins},
-          .keys_file = spec.config.keys_file,
-          .groups = table_of(spec.config, self.group),
-          .model = spec.model,
-          .model_fingerprint = spec.model_fingerprint,
-          .allows_outdated_model = spec.config.settings.allow_outdated_model != 0,
+  return {.listen = {self.api.host, self.api.port, config.tls_certificate, config.tls_key, limits,
+                     config.allowed_origins},
+          .keys_file = config.keys_file,
+          .groups = table_of(config, self.group),
           .coordinator = self.name};
 }
 

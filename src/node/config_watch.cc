@@ -42,14 +42,15 @@ Result<ClusterConfig> ConfigWatch::read_at_start() {
   return read().map([this](const ClusterConfig& config) { return at_start_ = latest_ = config; });
 }
 
-std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec) {
+std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec, NodeRole& role) {
   const std::optional<GroupId> group = spec.self().own_group();
   Result<ClusterConfig> config = read();
-  const Result<Cut> usable = config.and_then([&](const ClusterConfig& edited) {
+  Result<Cut> usable = config.and_then([&](const ClusterConfig& edited) {
     return check_same_place(edited, spec).and_then([&] {
       return cut_at_next_start(pool_of(edited, group), spec);
     });
   });
+  if (usable) usable = role.open_models(*config).and_then([&] { return usable; });
   error_ = usable ? "" : usable.error().message;
   if (!usable) {
     spdlog::error("ignored the changed cluster file: {}", error_);

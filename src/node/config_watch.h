@@ -5,7 +5,7 @@
 
 #include "api/keys.h"
 #include "base/files.h"
-#include "node/assembly.h"
+#include "node/roles.h"
 
 namespace moehub {
 
@@ -17,7 +17,7 @@ class ConfigWatch {
   Result<ClusterConfig> read_at_start();
   bool has_changed() const { return file_version(file_) != version_; }
   // What the node that started as `spec` goes by from now on. Empty if it has to ignore the file.
-  std::optional<ClusterConfig> read_again(const NodeSpec& spec);
+  std::optional<ClusterConfig> read_again(const NodeSpec& spec, NodeRole& role);
   // Whether a coordinator's keys file has changed.
   bool read_keys_again(const NodeSpec& spec);
   NodeFacts facts(const NodeSpec& spec) const;

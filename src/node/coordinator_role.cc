@@ -9,11 +9,11 @@
 #include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
-#include "node/earlier_models.h"
 #include "node/key_holders.h"
 #include "node/key_host.h"
 #include "node/keys_file_note.h"
 #include "node/link_setup.h"
+#include "node/model_shelf.h"
 #include "node/old_usage_files.h"
 #include "node/roles.h"
 #include "streams/store/rocks_store.h"
@@ -27,7 +27,7 @@ class CoordinatorRole final : public NodeRole {
   CoordinatorRole(const NodeSpec& spec, const ModelFolder& model)
       : spec_(spec),
         tokenizer_(model.tokenizer),
-        models_with_this_tokenizer_(note_tokenizer(spec.self().data_dir, model)),
+        shelf_(spec.self().data_dir),
         pool_(spec.self().threads) {}
 
   Result<> open(const TensorSource& source, Network& network) {
@@ -36,6 +36,8 @@ class CoordinatorRole final : public NodeRole {
     if (budget->cut) spdlog::warn("{}", budget->summary);
     if (const Result<> noted = note_keys_file(spec_.self().data_dir, spec_.config.keys_file); !noted)
       spdlog::warn("{}", noted.error().message);
+    const auto models = shelf_.catalogue_for(spec_.config);
+    if (!models) return tl::unexpected(models.error());
     LaneHost& control = network.lane(kControlLane);
     if (spec_.layout.kind == LayoutKind::kPerLayer)
       spdlog::info("loading attention, routers and shared experts");
@@ -49,11 +51,10 @@ class CoordinatorRole final : public NodeRole {
         .and_then([&](std::unique_ptr<Store> store) {
           store_ =
               with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "records");
-          ApiOptions options = api_options(spec_, spec_.self(), *budget);
-          options.models_with_this_tokenizer = models_with_this_tokenizer_;
+          ApiOptions options = api_options(spec_.config, spec_.self(), *budget);
           return read_secret(spec_.config.secret_file).and_then([&](const std::string& secret) {
             options.operators_key_hash = hash_key(operators_key_of(secret));
-            return ApiService::open(std::move(options), *tokenizer_);
+            return ApiService::open(std::move(options), *models);
           });
         })
         .map([&](std::unique_ptr<ApiService> api) {
@@ -67,6 +68,9 @@ class CoordinatorRole final : public NodeRole {
     spdlog::info("the API is at {}", spec_.config.url_of(spec_.self()));
   }
   void close_to_clients() override { api_->stop(); }
+  Result<> open_models(const ClusterConfig& edited) override {
+    return shelf_.catalogue_for(edited).map([this](const auto& models) { api_->set_models(models); });
+  }
   void reconfigure(const ClusterConfig& config) override {
     control_->membership().reconfigure(config);
     key_keeper_->reconfigure(table_of(config, spec_.self().group));
@@ -104,7 +108,7 @@ class CoordinatorRole final : public NodeRole {
 
   const NodeSpec& spec_;
   const std::shared_ptr<const Tokenizer> tokenizer_;
-  const std::set<uint64_t> models_with_this_tokenizer_;
+  ModelShelf shelf_;
   SystemClock clock_;
   ThreadPool pool_;
   HubWeights weights_;
@@ -123,12 +127,6 @@ class CoordinatorRole final : public NodeRole {
 
 Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
                                                    Network& network) {
-  if (model.has_outdated_tokenizer) {
-    spdlog::warn(
-        "{} gives some texts other ids than `transformers`, and may turn users' text into control tokens; "
-        "import its checkpoint again",
-        spec.config.model);
-  }
   auto role = std::make_unique<CoordinatorRole>(spec, model);
   return role->open(*model.weights, network).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }

@@ -12,9 +12,9 @@
 #include "base/files.h"
 #include "base/secrets.h"
 #include "groups/lookout.h"
-#include "model/model_folder.h"
 #include "node/api_options.h"
 #include "node/link_setup.h"
+#include "node/model_shelf.h"
 #include "node/process.h"
 #include "node/stand_in.h"
 
@@ -67,15 +67,17 @@ class Gateway {
     return read_cluster_config(options_.cluster_file)
         .and_then([this](ClusterConfig config) {
           config_ = std::move(config);
-          return open_model(options_.model.empty() ? config_.model : options_.model);
+          std::map<std::string, std::string> stand_ins;
+          if (!options_.model.empty()) stand_ins[config_.model] = options_.model;
+          return shelf_.emplace("", std::move(stand_ins)).catalogue_for(config_);
         })
-        .and_then([this](ModelFolder model) {
-          model_ = std::move(model);
+        .and_then([this](std::shared_ptr<const Catalogue> models) {
+          models_ = std::move(models);
           return secret_for(options_, config_);
         })
         .and_then([this](const std::string& secret) {
           return Network::listen(
-              {.identity = {.name = draw_name(config_), .model_fingerprint = model_.fingerprint},
+              {.identity = {.name = draw_name(config_)},
                .secret = secret,
                .delay = std::llround(config_.rtt_ms * kMillisecond / 2),
                .gateway = true});
@@ -94,8 +96,10 @@ class Gateway {
     while (!asks_to_stop(signal) && !serving_ && clock_.now() < began + kWaitForFirstNews)
       signal = observe(signals, kMillisecond);
     api_->start();
-    spdlog::info("moehub " MOEHUB_VERSION " gateway for {} ({:016x}) at {}", model_.config.name,
-                 model_.fingerprint, options_.listen.to_string());
+    for (const auto& [name, model] : models_->names()) {
+      spdlog::info("moehub " MOEHUB_VERSION " gateway for {} ({:016x}) at {}", name,
+                 model->folder.fingerprint, options_.listen.to_string());
+    }
     for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) follow_file(signal);
     if (signal != SIGINT) {
       api_->close_port();
@@ -111,18 +115,18 @@ class Gateway {
   Result<> open_api() {
     if (options_.plain_http && !options_.listen.is_loopback())
       return fail("--plain-http would send keys and prompts in clear, so it needs a loopback address");
-    NodeSpec spec{.config = config_, .model = model_.config, .model_fingerprint = model_.fingerprint};
+    ClusterConfig config = config_;
     if (options_.plain_http || !options_.tls_certificate.empty()) {
-      spec.config.tls_certificate = options_.tls_certificate;
-      spec.config.tls_key = options_.tls_key;
+      config.tls_certificate = options_.tls_certificate;
+      config.tls_key = options_.tls_key;
     }
     const NodeConfig self{.api = options_.listen};
     const Result<DescriptorBudget> budget = budget_descriptors(config_, self);
     if (!budget) return tl::unexpected(budget.error());
     if (budget->cut) spdlog::warn("{}", budget->summary);
-    ApiOptions api = api_options(spec, self, *budget);
+    ApiOptions api = api_options(config, self, *budget);
     api.groups = gateway_table_of(config_);
-    return ApiService::open(std::move(api), *model_.tokenizer)
+    return ApiService::open(std::move(api), models_)
         .map([this](std::unique_ptr<ApiService> opened) {
           api_ = std::move(opened);
           control().add(lookout_.emplace(config_, clock_, control(), std::random_device()()));
@@ -149,7 +153,9 @@ class Gateway {
     const FileVersion version = file_version(options_.cluster_file);
     if (std::exchange(file_version_, version) == version && signal != SIGHUP) return;
     Result<ClusterConfig> config = read_cluster_config(options_.cluster_file);
-    if (!config) return spdlog::error("ignored the changed cluster file: {}", config.error().message);
+    const auto models = config.and_then([this](const ClusterConfig& read) { return shelf_->catalogue_for(read); });
+    if (!models) return spdlog::error("ignored the changed cluster file: {}", models.error().message);
+    api_->set_models(models_ = *models);
     spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
     network_->set_directory(directory_of(*config));
     control().post([this, config = std::move(*config)] { lookout_->reconfigure(config); });
@@ -171,7 +177,8 @@ class Gateway {
   FileVersion file_version_ = file_version(options_.cluster_file);
   SystemClock clock_;
   ClusterConfig config_;
-  ModelFolder model_;
+  std::optional<ModelShelf> shelf_;
+  std::shared_ptr<const Catalogue> models_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<ApiService> api_;
   std::optional<Lookout> lookout_;

@@ -212,7 +212,7 @@ class Node {
   }
 
   void reload() {
-    std::optional<ClusterConfig> config = config_watch_.read_again(spec_);
+    std::optional<ClusterConfig> config = config_watch_.read_again(spec_, *role_);
     tell_control_lane(config_watch_.facts(spec_));
     if (!config) return;
     tell_key_holders(*config);

@@ -17,6 +17,8 @@ class NodeRole {
   // On the main thread, while the lanes run.
   virtual void open_to_clients() {}
   virtual void close_to_clients() = 0;
+  // Before reconfigure(). If it fails, the edit is ignored.
+  virtual Result<> open_models(const ClusterConfig& /*edited*/) { return {}; }
 
   // On the control lane.
   virtual void reconfigure(const ClusterConfig& config) = 0;

@@ -11,11 +11,12 @@
 
 namespace moehub {
 
-// What a retry can tell of a stream that a release without key marks saved.
+// What a retry can tell of a stream that an earlier release saved without today's key mark.
 struct UnmarkedClues {
   std::vector<StreamId> ids;  // that those releases may have given it under this model
   int64_t key_seconds = 0;    // the time in the key, or 0
   uint64_t model_fingerprint = 0;
+  uint64_t digest_without_model = 0;  // with which 0.8.0 to 0.10.0 would have marked it
 };
 
 struct KeyQuery {

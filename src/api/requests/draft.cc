@@ -34,16 +34,6 @@ bool is_sound(const Presentation& presentation) {
 
 bool echoes(const Generation& generation) { return generation.extras && generation.extras->echo; }
 
-// Empty if this node's vocabulary may not be the one that it was made with.
-std::optional<MadeWith> made_with_of(const Request& request, const Front& front) {
-  const MadeWith& ours = front.parser.made_with();
-  if (std::optional<MadeWith> saved = made_with_in(request.presentation))
-    return saved->vocabulary == ours.vocabulary ? saved : std::nullopt;
-  const bool is_known = request.model_fingerprint == front.options.model_fingerprint ||
-                        front.options.models_with_this_tokenizer.contains(request.model_fingerprint);
-  return is_known ? std::optional(ours) : std::nullopt;
-}
-
 // A score that looks like a control token of only one of them fails too, which is rare and safe.
 bool agree_on_controls(const MadeWith& one, const MadeWith& other, std::span<const Token> tokens) {
   return std::ranges::all_of(tokens,
@@ -57,54 +47,55 @@ ApiResult<std::unique_ptr<Draft>> Draft::open(Opened opened, const Reading& read
   std::optional<Presentation> presentation = Presentation::decode(request.presentation);
   if (!presentation)
     return tl::unexpected(resumable_error("unavailable", "another version saved this stream"));
-  std::optional<MadeWith> made_with = made_with_of(request, front);
+  std::shared_ptr<const ServedModel> model = front.models()->able_to_word(request);
+  if (!model) return tl::unexpected(other_tokenizer());
+  const MadeWith& ours = model->made_with;
+  MadeWith made_with = made_with_in(request.presentation).value_or(ours);
   // A follow-up turn reads the conversation from the prompt, unless the turns are saved.
-  const bool words_prompt = echoes(request.generation) || !front.tokenizer.is_from_checkpoint();
-  const MadeWith& ours = front.parser.made_with();
-  if (!made_with || (words_prompt && made_with->control_edges != ours.control_edges &&
-                     !agree_on_controls(*made_with, ours, request.generation.prompt))) {
+  const bool words_prompt = echoes(request.generation) || !model->tokenizer.is_from_checkpoint();
+  if (made_with.vocabulary != ours.vocabulary || (words_prompt && made_with.control_edges != ours.control_edges &&
+                     !agree_on_controls(made_with, ours, request.generation.prompt))) {
     return tl::unexpected(other_tokenizer());
   }
-  const TokenLimits wordable{front.tokenizer.size(), kLongestContext};
+  const TokenLimits wordable{model->tokenizer.size(), kLongestContext};
   if (!check_generation(request.generation, wordable) || !is_sound(*presentation))
     return refuse(409, "cancelled", "the stream cannot be read, because its saved request is not valid");
   if (reading.form == Reading::Form::kSnapshot && request.retention != kNever)
     return refuse(404, "stream_not_found", "it was made with `store` false, so it can only be resumed");
   if (reading.as_response) presentation->shape = Shape::kResponse;
-  return std::make_unique<Draft>(std::move(opened), std::move(*presentation), std::move(*made_with), reading,
-                                 front);
+  return std::make_unique<Draft>(std::move(opened), std::move(*presentation), std::move(made_with), reading, std::move(model));
 }
 
 Draft::Draft(Opened opened, Presentation presentation, MadeWith made_with, const Reading& reading,
-             const Front& front)
-    : front_(front),
+ std::shared_ptr<const ServedModel> model)
+    : model_(std::move(model)),
       id_(reading.id),
       cursor_(reading.cursor.token),
       request_(std::move(opened.request)),
       made_with_(std::move(made_with)),
-      has_other_controls_(made_with_.control_edges != front.parser.made_with().control_edges),
+      has_other_controls_(made_with_.control_edges != model_->made_with.control_edges),
       is_response_(presentation.shape == Shape::kResponse),
       saved_at_opening_(AnswerLayout(request_.generation).answer_tokens_in(opened.saved_tokens)),
       ended_at_opening_(opened.ended),
-      text_(&front.tokenizer, made_with_.end_tokens(), request_.generation) {
+      text_(&model_->tokenizer, made_with_.end_tokens(), request_.generation) {
   const Generation& generation = request_.generation;
   if (presentation.token_ids) prompt_bytes_ = generation.prompt.size() * TokenSizes::kIdBytes;
-  if (echoes(generation)) prompt_bytes_ = front.token_sizes.of_text(generation.prompt);
+  if (echoes(generation)) prompt_bytes_ = model_->token_sizes.of_text(generation.prompt);
   if (AnswerLayout(generation).has_scores())
-    logprobs_ = std::make_unique<Logprobs>(front.tokenizer, generation);
+    logprobs_ = std::make_unique<Logprobs>(model_->tokenizer, generation);
   const Subject subject{id_,
                         request_,
                         made_with_.name,
                         std::move(presentation),
                         reading.cursor,
-                        front.tokenizer,
+                        model_->tokenizer,
                         logprobs_.get()};
   wording_ = is_response_ ? word_as_response(subject) : word_as_completion(subject);
   tokens_.reserve(generation.max_tokens);
 }
 
 ApiResult<> Draft::add(const Delivered& delivered) {
-  if (has_other_controls_ && !agree_on_controls(made_with_, front_.parser.made_with(), delivered.tokens))
+  if (has_other_controls_ && !agree_on_controls(made_with_, model_->made_with, delivered.tokens))
     return tl::unexpected(other_tokenizer());
   if (add_words(delivered)) return {};
   MOEHUB_PROBE("api.tokens_out_of_order");
@@ -123,17 +114,17 @@ void Draft::measure_scores(const Delivered& delivered) {
   const AnswerLayout layout(request_.generation);
   const uint64_t prompt_words = layout.words_before(layout.prompt_length());
   for (size_t i = 1 - delivered.first_index % 2; i < delivered.tokens.size(); i += 2) {
-    scores_bytes_ += front_.token_sizes.of_score(delivered.tokens[i]);
+    scores_bytes_ += model_->token_sizes.of_score(delivered.tokens[i]);
     if (delivered.first_index + i < prompt_words) prompt_scores_bytes_ = scores_bytes_;
   }
 }
 
 bool Draft::add_tokens(uint32_t first_index, std::span<const Token> tokens, Finish finish) {
-  const auto known = [this](Token token) { return token < front_.tokenizer.size(); };
+  const auto known = [this](Token token) { return token < model_->tokenizer.size(); };
   if (first_index != tokens_.size() || !std::ranges::all_of(tokens, known)) return false;
   if (tokens.empty()) return true;
   tokens_.insert(tokens_.end(), tokens.begin(), tokens.end());
-  text_bytes_ += front_.token_sizes.of_text(tokens);
+  text_bytes_ += model_->token_sizes.of_text(tokens);
   finish_ = finish;
   return true;
 }
@@ -197,7 +188,7 @@ std::optional<ApiError> Draft::cursor_past(size_t length) const {
 
 AnswerSoFar Draft::answer(Held held) const {
   AnswerSoFar answer{.tokens = tokens_, .finish = finish_};
-  AnswerText text(&front_.tokenizer, made_with_.end_tokens(), request_.generation);
+  AnswerText text(&model_->tokenizer, made_with_.end_tokens(), request_.generation);
   if (shows_only_prompt(request_.generation)) return answer;
   for (const Token token : tokens_) answer.text += text.push(token).text;
   if (finish_ != Finish::kNone && held == Held::kShownAtTheEnd) answer.text += text.held();

@@ -17,7 +17,7 @@ class Draft {
   // Refuses a stream that this node cannot word, or that `reading` may not see.
   static ApiResult<std::unique_ptr<Draft>> open(Opened opened, const Reading& reading, const Front& front);
   Draft(Opened opened, Presentation presentation, MadeWith made_with, const Reading& reading,
-        const Front& front);
+ std::shared_ptr<const ServedModel> model);
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
 
@@ -26,6 +26,8 @@ class Draft {
   void end(Finish finish) { finish_ = finish; }
 
   const Request& request() const { return request_; }
+  const std::string& model_name() const { return model_->made_with.name; }
+  const std::shared_ptr<const Tokenizer>& tokenizer() const { return model_->folder.tokenizer; }
   const std::vector<Token>& tokens() const { return tokens_; }
   Finish finish() const { return finish_; }
   uint32_t saved_at_opening() const { return saved_at_opening_; }
@@ -61,7 +63,7 @@ class Draft {
   void measure_scores(const Delivered& delivered);
   AnswerSoFar answer(Held held = Held::kShownAtTheEnd) const;
 
-  const Front& front_;
+  const std::shared_ptr<const ServedModel> model_;  // that words it
   const StreamId id_;
   const uint32_t cursor_;  // the first token that the client lacks
   const Request request_;

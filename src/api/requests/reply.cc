@@ -38,9 +38,10 @@ size_t bytes_to_read(const Request& request) {
 Reply::Reply(Reading reading, Front& front)
     : reading_(std::move(reading)),
       front_(front),
+      metrics_(&front.metrics.of_default_model()),
       pacer_(longest_pacing_of(front.options.listen.limits.longest_hold)),
       room_(front.room, reading_.caller->owner()) {
-  front_.metrics.add_waiting(1);
+  metrics_->add_waiting(1);
 }
 
 Reply::~Reply() {
@@ -51,7 +52,7 @@ void Reply::let_go() {
   phase_ = phase_ == Phase::kStreaming ? Phase::kAnsweredInEvents
            : phase_ == Phase::kOpened  ? Phase::kAnsweredWhole
                                        : Phase::kAnsweredUnopened;
-  draft_ && !draft_->tokens().empty() ? front_.metrics.add_running(-1) : front_.metrics.add_waiting(-1);
+  draft_ && !draft_->tokens().empty() ? metrics_->add_running(-1) : metrics_->add_waiting(-1);
   draft_.reset();
   own_bytes_ = sizeof *this + kUncountedBytes;
   count_unsent(unsent_bytes_);
@@ -94,10 +95,12 @@ void Reply::on_opened(Opened opened, Micros now) {
   }
   phase_ = Phase::kOpened;
   draft_ = std::move(*draft);
+  std::exchange(metrics_, &front_.metrics.of(draft_->model_name()))->add_waiting(-1);
+  metrics_->add_waiting(1);
   needs_a_reader_ = !draft_->ended_at_opening() && !request.background;
   last_token_at_ = now;
   if (draft_->saved_at_opening() > 0) reading_.submitted_at = 0;  // a retry that joined
-  if (reading_.submitted_at != 0) front_.metrics.count_accepted(request.generation.prompt.size());
+  if (reading_.submitted_at != 0) metrics_->count_accepted(request.generation.prompt.size());
 }
 
 void Reply::on_delivered(const Delivered& delivered, Micros now) {
@@ -113,18 +116,18 @@ void Reply::on_delivered(const Delivered& delivered, Micros now) {
 
 void Reply::note_new_tokens(size_t had, Micros now) {
   if (had == 0) {
-    front_.metrics.add_waiting(-1);
-    front_.metrics.add_running(1);
+    metrics_->add_waiting(-1);
+    metrics_->add_running(1);
   }
   const size_t has = draft_->tokens().size();
   size_t fresh = has - std::clamp<size_t>(draft_->saved_at_opening(), had, has);
   for (size_t i = 0; i < fresh; ++i) pacer_.on_arrival(now);
   if (fresh > 0 && had == 0 && reading_.submitted_at != 0) {
-    front_.metrics.count_first_token(now - reading_.submitted_at);
+    metrics_->count_first_token(now - reading_.submitted_at);
     last_token_at_ = now;
     --fresh;
   }
-  if (fresh > 0) front_.metrics.count_tokens(fresh, now - std::exchange(last_token_at_, now));
+  if (fresh > 0) metrics_->count_tokens(fresh, now - std::exchange(last_token_at_, now));
 }
 
 void Reply::on_ended(const Ended& ended, Micros now) {
@@ -139,7 +142,7 @@ void Reply::on_ended(const Ended& ended, Micros now) {
     --choices->unfinished;
     choices->bytes += draft_->bytes_of_whole();
   }
-  if (reading_.submitted_at != 0) front_.metrics.count_ending(ended.finish, now - reading_.submitted_at);
+  if (reading_.submitted_at != 0) metrics_->count_ending(ended.finish, now - reading_.submitted_at);
 }
 
 void Reply::on_erased(const EraseAnswer& answer) {
@@ -297,7 +300,7 @@ void Reply::word(std::string& out) {
     return;
   }
   if (reading_.form != Form::kEvents) {
-    if (is_failure(draft_->finish())) front_.metrics.count_error(std::string(name_of(draft_->finish())));
+    if (is_failure(draft_->finish())) metrics_->count_error(std::string(name_of(draft_->finish())));
     out = draft_->whole();
     return;
   }
@@ -306,16 +309,16 @@ void Reply::word(std::string& out) {
   due_.end &= draft_->worded() == draft_->tokens().size();
   if (!due_.end) return;
   if (const auto* error = last<ApiError>()) {
-    front_.metrics.count_error(error->code);
+    metrics_->count_error(error->code);
     draft_->append_error(*error, draft_->tokens().size(), draft_->finish(), out);
   } else if (const std::optional<ApiError> ending = draft_->append_ending(out)) {
-    front_.metrics.count_error(ending->code);
+    metrics_->count_error(ending->code);
   }
 }
 
 Reply::Progress Reply::send(std::string& text, Micros now) {
   if (reading_.take_snapshot)
-    return hand_over(EarlierStream{draft_->request(), std::move(text), due_.end, draft_->tokens()});
+    return hand_over(EarlierStream{draft_->request(), std::move(text), due_.end, draft_->tokens(), draft_->tokenizer()});
   if (reading_.form != Form::kEvents) return respond(std::move(text));
   const bool first = std::exchange(phase_, Phase::kStreaming) == Phase::kOpened;
   if (first) reading_.exchange->begin_events({{"X-Stream-Id", reading_.id.to_string()}});
@@ -332,7 +335,7 @@ Reply::Progress Reply::send(std::string& text, Micros now) {
 
 Reply::Progress Reply::end_at_once(const ApiError& error) {
   if (phase_ != Phase::kStreaming) return refuse_request(error);
-  front_.metrics.count_error(error.code);
+  metrics_->count_error(error.code);
   std::string event;
   draft_->append_error(error, std::max(sent_, reading_.cursor.token), Finish::kNone, event);
   free_slot();

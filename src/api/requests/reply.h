@@ -105,6 +105,7 @@ class Reply {
 
   Reading reading_;
   Front& front_;
+  ModelMetrics* metrics_;  // the default model's, until the stream is opened
   Phase phase_ = Phase::kUnopened;
   std::unique_ptr<Draft> draft_;
   bool needs_a_reader_ = false;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "api/shapes/choices.h"
@@ -124,95 +124,29 @@ void take_names(std::vector<Submission>& choices, const std::vector<Submission>&
   }
 }
 
-void mark_choices(std::vector<Submission>& choices, uint64_t attempt) {
+void mark_choices(std::vector<Submission>& choices, uint64_t attempt, std::string_view model) {
   std::set<StreamId> ids;
   for (size_t i = 0; i < choices.size(); ++i) {
     Submission& choice = choices[i];
-    choice.digest = digest_of_choice(attempt, i);
+    choice.unmarked.digest_without_model = digest_of_choice(attempt, i);
+    choice.digest = digest_with_model(choice.unmarked.digest_without_model, model);
     if (ids.insert(choice.id).second) continue;
     choice.unmarked.ids.push_back(choice.id);
     choice.id = name_duplicate(choice.id, i);
   }
 }
 
-}  // namespace
-
-struct BodyParser::Posted {
+struct Posted {
   Shape shape;
   std::string_view key;  // the Idempotency-Key, or empty
   OwnerId owner;
   Micros wall;
   const Recalled& recalled;
+  const ServedModel& model;
 };
 
-BodyParser::BodyParser(const ApiOptions& options, const Tokenizer& tokenizer)
-    : options_(options),
-      tokenizer_(tokenizer),
-      made_with_(MadeWith::of(options.model, tokenizer)),
-      limits_(limits_for_new_requests(options.model, options.allows_outdated_model)) {}
-
-ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
-  ApiResult<json> body = parse_request_body(text).map_error(bad_request);
-  const json* model = body ? find_field(*body, "model") : nullptr;
-  if (model == nullptr || *model == options_.model.name) return body;
-  if (!model->is_string()) return refuse(400, "invalid_type", "`model` must be a string", "model");
-  return refuse(404, "model_not_found",
-                fmt::format("`model` must be {}, the one served here", options_.model.name), "model");
-}
-
-ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                                   const Recalled& recalled) const {
-  ApiResult<json> body = parse_for_our_model(request.body);
-  if (!body) return tl::unexpected(body.error());
-  const Posted posted{shape, request.header("idempotency-key"), owner, wall, recalled};
-  const int64_t key_seconds = seconds_in_key(posted.key);
-  const Served served{tokenizer_, limits_, key_seconds != 0 ? key_seconds : wall / kSecond, request.body};
-  if (posted.key.empty()) return order_of(std::move(*body), posted, served);
-  return order_of(*body, posted, served).and_then([&](Order order) {
-    return name_as_released(order, *body, posted, served).map([&] { return std::move(order); });
-  });
-}
-
-ApiResult<> BodyParser::name_as_released(Order& order, const json& body, const Posted& posted,
-                                         Served served) const {
-  const int64_t key_seconds = seconds_in_key(posted.key);
-  const bool has_own_date = order.tells_date && key_seconds == 0;
-  served.now_s = key_seconds;
-  served.limits = options_.model;
-  std::optional<Order> undated;
-  if (has_own_date || limits_.context_is_lowered) {
-    ApiResult<Order> again = order_of(body, posted, served);
-    if (!again) return tl::unexpected(again.error());
-    undated = std::move(*again);
-  }
-  std::vector<Submission>& named = undated ? undated->choices : order.choices;
-  std::vector<json> earlier_bodies = as_earlier_releases_read(body, posted.shape);
-  served.body_text = {};
-  if (std::optional<json> respelt = respelt_for_naming(body, posted.shape)) {
-    earlier_bodies.push_back(body);
-    if (const ApiResult<Order> plain = order_of(std::move(*respelt), posted, served))
-      take_names(named, plain->choices);
-  }
-  for (size_t i = 0; i < order.choices.size(); ++i) {
-    Submission& choice = order.choices[i];
-    const Generation& generation = named.at(i).request.generation;
-    choice.id = named[i].id;
-    choice.request.generation.sampling.seed = generation.sampling.seed;
-    choice.request.prompt_is_dated = has_own_date && generation.prompt != choice.request.generation.prompt;
-    choice.unmarked = {.key_seconds = key_seconds, .model_fingerprint = options_.model_fingerprint};
-  }
-  mark_choices(order.choices, digest_of_attempt(posted.owner, posted.key, posted.shape, body));
-  served.answer_room = kEarlierAnswerRoom;
-  for (json& earlier_body : earlier_bodies) {
-    const ApiResult<Order> earlier = order_of(std::move(earlier_body), posted, served);
-    for (size_t i = 0; earlier && i < std::min(earlier->choices.size(), order.choices.size()); ++i)
-      order.choices[i].unmarked.ids.push_back(earlier->choices[i].id);
-  }
-  return {};
-}
-
-ApiResult<Order> BodyParser::order_of(json body, const Posted& posted, const Served& served) const {
-  const auto& [shape, key, owner, wall, recalled] = posted;
+ApiResult<Order> order_of(json body, const Posted& posted, const Served& served) {
+  const auto& [shape, key, owner, wall, recalled, model] = posted;
   Parsed<Choices> choices =
       refuse_unsupported_in(posted.shape, body).and_then([&] { return take_choices(body, posted.shape); });
   if (!choices) return tl::unexpected(bad_request(choices.error()));
@@ -241,7 +175,7 @@ ApiResult<Order> BodyParser::order_of(json body, const Posted& posted, const Ser
     if (grammar_bytes > kMaxRequestBytes)
       return refuse(400, "invalid_value", "`n` and the prompts make too many choices for so large a schema",
                     "n");
-    Submission first{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
+    Submission first{.request = {std::move(parsed->generation), owner, model.folder.fingerprint},
                      .idempotent = !key.empty()};
     Presentation& presentation = parsed->presentation;
     const Parsed<> delivery =
@@ -256,20 +190,107 @@ ApiResult<Order> BodyParser::order_of(json body, const Posted& posted, const Ser
       choice.request.generation.sampling.seed += parsed->seed_given ? sample : order.choices.size() - 1;
       choice.id = key.empty() ? name_at_random(choice.request, presentation, parsed->seed_given, wall)
                               : name_by_key(choice.request, presentation, parsed->seed_given, key, wall);
-      choice.request.presentation += presentation.encode_rest(made_with_);
+      choice.request.presentation += presentation.encode_rest(model.made_with);
     }
   }
   return order;
 }
 
+ApiResult<> name_as_released(Order& order, const json& body, const Posted& posted,
+                                         Served served) {
+  const int64_t key_seconds = seconds_in_key(posted.key);
+  const bool has_own_date = order.tells_date && key_seconds == 0;
+  served.now_s = key_seconds;
+  served.limits = posted.model.folder.config;
+  std::optional<Order> undated;
+  if (has_own_date || posted.model.limits.context_is_lowered) {
+    ApiResult<Order> again = order_of(body, posted, served);
+    if (!again) return tl::unexpected(again.error());
+    undated = std::move(*again);
+  }
+  std::vector<Submission>& named = undated ? undated->choices : order.choices;
+  std::vector<json> earlier_bodies = as_earlier_releases_read(body, posted.shape);
+  served.body_text = {};
+  if (std::optional<json> respelt = respelt_for_naming(body, posted.shape)) {
+    earlier_bodies.push_back(body);
+    if (const ApiResult<Order> plain = order_of(std::move(*respelt), posted, served))
+      take_names(named, plain->choices);
+  }
+  for (size_t i = 0; i < order.choices.size(); ++i) {
+    Submission& choice = order.choices[i];
+    const Generation& generation = named.at(i).request.generation;
+    choice.id = named[i].id;
+    choice.request.generation.sampling.seed = generation.sampling.seed;
+    choice.request.prompt_is_dated = has_own_date && generation.prompt != choice.request.generation.prompt;
+    choice.unmarked = {.key_seconds = key_seconds, .model_fingerprint = posted.model.folder.fingerprint};
+  }
+  const json* name = find_field(body, "model");
+  mark_choices(order.choices, digest_of_attempt(posted.owner, posted.key, posted.shape, body),
+               name != nullptr ? name->get<std::string>() : "");
+  served.answer_room = kEarlierAnswerRoom;
+  for (json& earlier_body : earlier_bodies) {
+    const ApiResult<Order> earlier = order_of(std::move(earlier_body), posted, served);
+    for (size_t i = 0; earlier && i < std::min(earlier->choices.size(), order.choices.size()); ++i)
+      order.choices[i].unmarked.ids.push_back(earlier->choices[i].id);
+  }
+  return {};
+}
+
+ApiResult<const ServedModel*> model_named_in(const json& body, const Catalogue& models) {
+  const json* name = find_field(body, "model");
+  if (name == nullptr) return models.names().front().model;
+  if (!name->is_string()) return refuse(400, "invalid_type", "`model` must be a string", "model");
+  if (const Catalogue::Name* found = models.find(name->get_ref<const std::string&>())) return found->model;
+  std::vector<std::string_view> names;
+  for (const Catalogue::Name& served : models.names()) names.push_back(served.text);
+  return refuse(404, "model_not_found",
+                fmt::format("`model` must be {}, the {} served here", fmt::join(names, " or "),
+                            names.size() == 1 ? "one" : "ones"),
+                "model");
+}
+
+// Releases with one model refused any other's name, so none of their streams is such a request's.
+void note_catalogue(std::vector<Submission>& choices, const json& body, const Catalogue& models) {
+  const json* name = find_field(body, "model");
+  for (Submission& choice : choices) {
+    choice.catalogue = models.digest();
+    if (name != nullptr && *name != models.top_level_name()) choice.unmarked.digest_without_model = 0;
+  }
+}
+
+// Calls `use` with the parsed body and the model that it is for.
+template <typename Use>
+auto with_body_and_model(const std::string& text, const Catalogue& models, const Use& use) {
+  return parse_request_body(text).map_error(bad_request).and_then([&](json body) {
+    return model_named_in(body, models).and_then([&](const ServedModel* model) { return use(body, *model); });
+  });
+}
+
+}  // namespace
+
+ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
+                                   const Recalled& recalled) const {
+  return with_body_and_model(request.body, *models_, [&](json& body, const ServedModel& model) {
+    const Posted posted{shape, request.header("idempotency-key"), owner, wall, recalled, model};
+    const int64_t key_seconds = seconds_in_key(posted.key);
+    const Served served{model.tokenizer, model.limits, key_seconds != 0 ? key_seconds : wall / kSecond, request.body};
+    if (posted.key.empty()) return order_of(std::move(body), posted, served);
+    return order_of(body, posted, served).and_then([&](Order order) {
+      return name_as_released(order, body, posted, served).map([&] {
+        note_catalogue(order.choices, body, *models_);
+        return std::move(order); });
+    });
+  });
+}
+
 ApiResult<Order> BodyParser::input_to_count(const HttpRequest& request, Micros wall,
                                             const Recalled& recalled) const {
-  const auto parse = [&](const json& body) -> Parsed<Order> {
+  const auto parse = [&](const json& body, const ServedModel& model) -> Parsed<Order> {
     Parsed<std::vector<Mention>> mentions =
         refuse_unsupported_in(Shape::kResponse, body).and_then([&] { return mentions_in(body); });
     if (!mentions) return tl::unexpected(mentions.error());
     if (!mentions->empty() && recalled.empty()) return Order{.mentions = std::move(*mentions)};
-    Served served{tokenizer_, limits_, wall / kSecond, request.body};
+    Served served{model.tokenizer, model.limits, wall / kSecond, request.body};
     const auto only = [](std::vector<Token> prompt) { return Order{{{.request = {{std::move(prompt)}}}}}; };
     if (truncates(body))
       return parse_body(Shape::kResponse, body, served, recalled).map([&](ParsedBody parsed) {
@@ -279,47 +300,46 @@ ApiResult<Order> BodyParser::input_to_count(const HttpRequest& request, Micros w
       return only(std::move(prompt.tokens));
     });
   };
-  return parse_for_our_model(request.body).and_then([&](const json& body) {
-    return parse(body).map_error(bad_request);
+  return with_body_and_model(request.body, *models_, [&](const json& body, const ServedModel& model) {
+    return parse(body, model).map_error(bad_request);
   });
 }
 
 ApiResult<std::string> BodyParser::tokenize(const std::string& text, Micros wall) const {
-  const auto encode = [&](const json& body) -> Parsed<std::vector<Token>> {
+  const auto encode = [&](const json& body, const ServedModel& model) -> Parsed<std::vector<Token>> {
     if (find_field(body, "messages") != nullptr)
-      return parse_chat_prompt(body, {tokenizer_, limits_, wall / kSecond, text}).map([](ChatPrompt prompt) {
+      return parse_chat_prompt(body, {model.tokenizer, model.limits, wall / kSecond, text}).map([](ChatPrompt prompt) {
         return std::move(prompt.tokens);
       });
-    return require(body, "prompt").and_then([this](const json* prompt) -> Parsed<std::vector<Token>> {
+    return require(body, "prompt").and_then([&](const json* prompt) -> Parsed<std::vector<Token>> {
       if (!prompt->is_string()) return refuse_field("prompt", "invalid_type", "must be a string");
       const auto& prompt_text = prompt->get_ref<const std::string&>();
       if (prompt_text.size() > kMaxTokenizedBytes)
         return refuse_field("prompt", "invalid_value",
                             fmt::format("may have at most {} bytes", kMaxTokenizedBytes));
-      std::vector<Token> ids = tokenizer_.encode(prompt_text);
-      return refuse_outdated_text(prompt_text, ids, "prompt", tokenizer_, limits_).map([&] {
+      std::vector<Token> ids = model.tokenizer.encode(prompt_text);
+      return refuse_outdated_text(prompt_text, ids, "prompt", model.tokenizer, model.limits).map([&] {
         return std::move(ids);
       });
     });
   };
-  return parse_for_our_model(text)
-      .and_then([&](const json& body) { return encode(body).map_error(bad_request); })
-      .map([this](const std::vector<Token>& tokens) {
-        return json_text(
-            {{"tokens", tokens}, {"count", tokens.size()}, {"max_model_len", limits_.context_limit}});
-      });
+  return with_body_and_model(text, *models_, [&](const json& body, const ServedModel& model) {
+    return encode(body, model).map_error(bad_request).map([&](const std::vector<Token>& tokens) {
+      return json_text(
+          {{"tokens", tokens}, {"count", tokens.size()}, {"max_model_len", model.limits.context_limit}});
+    });
+  });
 }
 
 ApiResult<std::string> BodyParser::detokenize(const std::string& text, Micros /*wall*/) const {
-  return parse_for_our_model(text)
-      .and_then([this](const json& body) {
-        return require(body, "tokens")
-            .and_then([this](const json* list) { return parse_token_ids(*list, "tokens", options_.model); })
-            .map_error(bad_request);
-      })
-      .map([this](const std::vector<Token>& tokens) {
-        return json_text({{"prompt", tokenizer_.decode(tokens)}});
-      });
+  return with_body_and_model(text, *models_, [](const json& body, const ServedModel& model) {
+    return require(body, "tokens")
+        .and_then([&](const json* list) { return parse_token_ids(*list, "tokens", model.folder.config); })
+        .map_error(bad_request)
+        .map([&](const std::vector<Token>& tokens) {
+          return json_text({{"prompt", model.tokenizer.decode(tokens)}});
+        });
+  });
 }
 
 }  // namespace moehub

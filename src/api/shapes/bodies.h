@@ -5,14 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "api/catalogue.h"
 #include "api/http/error.h"
-#include "api/options.h"
 #include "api/shapes/conversation.h"
 #include "api/shapes/generations.h"
 #include "api/shapes/presentation.h"
 #include "base/request.h"
 #include "protocol/key_search.h"
-#include "text/tokenizer.h"
 
 namespace moehub {
 
@@ -24,6 +23,7 @@ struct Submission {
   // With an Idempotency-Key, these two are as in KeyQuery.
   uint64_t digest = 0;
   UnmarkedClues unmarked;
+  uint32_t catalogue = 0;  // the digest of the one that chose its model
 };
 
 // What one POST asks for.
@@ -37,12 +37,7 @@ struct Order {
 
 class BodyParser {
  public:
-  // Both must outlive this.
-  BodyParser(const ApiOptions& options, const Tokenizer& tokenizer);
-
-  // For new requests.
-  const TokenLimits& limits() const { return limits_; }
-  const MadeWith& made_with() const { return made_with_; }
+  explicit BodyParser(std::shared_ptr<const Catalogue> models) : models_(std::move(models)) {}
 
   // Validates everything, and names each stream: at random, or by a hash if there is an Idempotency-Key.
   ApiResult<Order> order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
@@ -56,18 +51,7 @@ class BodyParser {
   ApiResult<std::string> detokenize(const std::string& body, Micros wall) const;
 
  private:
-  struct Posted;
-
-  ApiResult<nlohmann::json> parse_for_our_model(const std::string& text) const;
-  ApiResult<Order> order_of(nlohmann::json body, const Posted& posted, const Served& served) const;
-  // As every release would name its streams, which is with no date that the key lacks.
-  ApiResult<> name_as_released(Order& order, const nlohmann::json& body, const Posted& posted,
-                               Served served) const;
-
-  const ApiOptions& options_;
-  const Tokenizer& tokenizer_;
-  const MadeWith made_with_;
-  const TokenLimits limits_;
+  const std::shared_ptr<const Catalogue> models_;
 };
 
 }  // namespace moehub

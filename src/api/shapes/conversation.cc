@@ -48,14 +48,13 @@ std::optional<std::vector<Turn>> turns_of(const Request& request, const Tokenize
 }
 
 // An item each, as its output has them.
-std::vector<Turn> turns_of_answer(const StreamId& id, const EarlierStream& earlier,
-                                  const Tokenizer& tokenizer) {
+std::vector<Turn> turns_of_answer(const StreamId& id, const EarlierStream& earlier) {
   const Request& request = earlier.request;
   const std::optional<AnswerFormat> format =
       Presentation::decode(request.presentation).value_or(Presentation()).format;
   if (!format) return {{"assistant", earlier.answer}};
   const auto read =
-      read_parts(*format, text_of_saved(request, tokenizer), earlier.tokens, /*has_ended=*/true);
+      read_parts(*format, text_of_saved(request, *earlier.tokenizer), earlier.tokens, /*has_ended=*/true);
   std::vector<Turn> turns;
   for (const AnswerPart& part : read->parts()) turns.push_back(turn_of(part, call_id(id, turns.size())));
   if (turns.empty()) turns.push_back({"assistant"});
@@ -87,8 +86,7 @@ Parsed<std::vector<Mention>> mentions_in(const json& body) {
   return mentions;
 }
 
-ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream& earlier,
-                                    const Tokenizer& tokenizer) {
+ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream& earlier) {
   const auto refuse_mention = [&](int status, const char* code, const char* complaint) {
     return refuse(status, code, fmt::format("`{}` {}", mention.field, complaint), mention.field);
   };
@@ -100,11 +98,11 @@ ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream&
     return std::vector{turns[mention.index]};
   };
   if (mention.part == Mention::Part::kAnswer)
-    return pick(turns_of_answer(mention.stream, earlier, tokenizer));
-  std::optional<std::vector<Turn>> turns = turns_of(earlier.request, tokenizer);
+    return pick(turns_of_answer(mention.stream, earlier));
+  std::optional<std::vector<Turn>> turns = turns_of(earlier.request, *earlier.tokenizer);
   if (!turns) return refuse_mention(400, "invalid_value", "must name a response of this model");
   if (mention.part == Mention::Part::kTurn) return pick(*turns);
-  std::ranges::move(turns_of_answer(mention.stream, earlier, tokenizer), std::back_inserter(*turns));
+  std::ranges::move(turns_of_answer(mention.stream, earlier), std::back_inserter(*turns));
   return std::move(*turns);
 }
 

@@ -3,6 +3,7 @@
 // The turns behind /v1/responses: those that a body gives, and those that it takes from saved streams.
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,6 +27,7 @@ struct EarlierStream {
   std::string answer;
   bool finished = false;
   std::vector<Token> tokens;
+  std::shared_ptr<const Tokenizer> tokenizer;  // of its own model, which need not be a follow-up's
 };
 
 // A place where a body names a saved stream, or an item of it.
@@ -44,8 +46,7 @@ using Recalled = std::map<std::string, std::vector<Turn>>;
 // Its previous_response_id and item references.
 Parsed<std::vector<Mention>> mentions_in(const nlohmann::json& body);
 
-ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream& earlier,
-                                    const Tokenizer& tokenizer);
+ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream& earlier);
 
 // As if the client had sent it all. As with OpenAI, no instructions are among them.
 Parsed<std::vector<Turn>> conversation_of(const nlohmann::json& body, const Recalled& recalled);

@@ -104,7 +104,7 @@ StreamId name_duplicate(const StreamId& id, uint64_t choice) {
 
 uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body) {
   // As with ids, neither the fields' order nor the way in which the answer is delivered makes another
-  // request. `model` can only name the one that is served.
+  // request. Up to 0.10.0, neither did `model`.
   Bytes hashed;
   for (const auto& field : body.items()) {
     if (field.key() == "stream" || field.key() == "model" || field.value().is_null()) continue;
@@ -116,6 +116,10 @@ uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, con
 
 uint64_t digest_of_choice(uint64_t attempt, uint64_t choice) {
   return std::max<uint64_t>(hash_of_values(attempt, choice)[0], 1);
+}
+
+uint64_t digest_with_model(uint64_t choice, std::string_view model) {
+  return std::max<uint64_t>(hash_of_values(choice, model)[0], 1);
 }
 
 }  // namespace moehub

@@ -34,5 +34,7 @@ StreamId name_duplicate(const StreamId& id, uint64_t choice);
 uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body);
 // Never 0.
 uint64_t digest_of_choice(uint64_t attempt, uint64_t choice);
+// With `model` as it was sent, so that a retry finds its stream after that name has moved. Never 0.
+uint64_t digest_with_model(uint64_t choice, std::string_view model);
 
 }  // namespace moehub

@@ -51,8 +51,10 @@ std::optional<KeyMark> KeyFinder::mark_of(const StreamId& id, OwnerId owner) con
 
 std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   if (mark_of(query.id, query.owner)) return query.id;
-  for (const StreamId& id : table_.index().keys().ids_with(query.digest)) {
-    if (mark_of(id, query.owner)) return id;
+  for (const uint64_t digest : {query.digest, query.unmarked.digest_without_model}) {
+    for (const StreamId& id : table_.index().keys().ids_with(digest)) {
+      if (mark_of(id, query.owner)) return id;
+    }
   }
   for (const StreamId& id : query.unmarked.ids) {
     if (is_of_old_format(mark_of(id, query.owner).value_or(KeyMark{}))) return id;

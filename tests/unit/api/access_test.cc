@@ -215,7 +215,7 @@ TEST_F(AccessTest, KeepsOtherSitesPagesOutOfAKeylessCluster) {
 }
 
 TEST_F(AccessTest, RefusesToListenOffLoopbackWithoutKeys) {
-  const auto service = ApiService::open({.listen = {.host = "0.0.0.0", .port = 0}}, *tokenizer_);
+  const auto service = ApiService::open({.listen = {.host = "0.0.0.0", .port = 0}}, tiny_model());
   ASSERT_FALSE(service);
   EXPECT_THAT(service.error().message, HasSubstr("keys file"));
 }

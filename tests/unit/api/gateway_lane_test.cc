@@ -104,7 +104,6 @@ class GatewayLane : public testing::Test {
   }
 
   const ClusterConfig config_ = groups_of_three(1);
-  const std::shared_ptr<const Tokenizer> tokenizer_ = Tokenizer::synthetic();
   SimNetwork network_;
   SimLane& lane_ = network_.lane(Address::of(kGateway, kFirstApiLane));
   SimLane& control_lane_ = network_.lane(Address::of(kGateway));
@@ -112,8 +111,7 @@ class GatewayLane : public testing::Test {
   std::deque<PlayedCoordinator> coordinators_;
   Lookout lookout_{config_, control_lane_, control_lane_, 1};
   ApiServer server_{std::make_shared<Front>(
-                        ApiOptions{.groups = gateway_table_of(config_), .model = find_preset("tiny").value()},
-                        *tokenizer_, Keyring::open({}).value()),
+                        ApiOptions{.groups = gateway_table_of(config_)}, Catalogue::of_one({*find_preset("tiny"), 0, Tokenizer::synthetic()}), Keyring::open({}).value()),
                     lane_,
                     lane_,
                     {[](const OffloadedJob& job) {

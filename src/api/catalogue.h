@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "api/shapes/made_with.h"
+#include "api/token_sizes.h"
+#include "base/request.h"
+#include "model/answer_lines.h"
+#include "model/model_folder.h"
+
+namespace moehub {
+
+// All that the API needs of a model. It needs no weights.
+struct ServedModel {
+  ModelFolder folder;
+  bool allows_outdated = false;  // the setting `allow_outdated_model`
+  // The fingerprints of those whose streams from 0.7.0 and earlier it can word too.
+  std::set<uint64_t> models_with_this_tokenizer;
+
+  const Tokenizer& tokenizer = *folder.tokenizer;
+  const MadeWith made_with = MadeWith::of(folder.config, tokenizer);
+  const TokenLimits limits = limits_for_new_requests(folder.config, allows_outdated);
+  const TokenSizes token_sizes{tokenizer};
+};
+
+// The models behind one address, and the names that lead to them.
+class Catalogue {
+ public:
+  struct Entry {
+    std::shared_ptr<const ServedModel> model;
+    std::vector<std::string> aliases;
+    bool takes_requests = true;  // or else it only words saved streams
+  };
+  struct Name {
+    std::string text;
+    const ServedModel* model;
+  };
+
+  // A name goes to the first entry that has it. The first of all must take requests.
+  Catalogue(std::vector<Entry> entries, std::string top_level_name);
+  static std::shared_ptr<const Catalogue> of_one(ModelFolder folder);
+
+  const std::vector<Entry>& entries() const { return entries_; }
+  // The first is for requests that name no model.
+  const std::vector<Name>& names() const { return names_; }
+  // Null if there is none.
+  const Name* find(std::string_view name) const;
+  // Its own model, or else the most alike with its vocabulary. Null if none is known to have that.
+  std::shared_ptr<const ServedModel> able_to_word(const Request& saved) const;
+  // Of the cluster file's `model`.
+  const std::string& top_level_name() const { return top_level_name_; }
+  // Equal only where every name leads to the same model.
+  uint32_t digest() const { return digest_; }
+
+ private:
+  std::vector<Entry> entries_;
+  std::string top_level_name_;
+  std::vector<Name> names_;
+  uint32_t digest_ = 0;
+};
+
+}  // namespace moehub
