@@ -331,14 +331,14 @@ Result<> await_drained(const ClusterClient& group, const std::string& node, Micr
   }
 }
 
-Result<> await_up(const ClusterClient& cluster, const std::string& node, Micros timeout) {
+Result<> try_until_it_works(const std::function<Result<>()>& attempt, Micros timeout) {
   const SystemClock clock;
   const Micros deadline = clock.now() + timeout;
   std::string told;
   while (true) {
-    Result<> up = cluster.check_up(node);
-    if (up || clock.now() >= deadline) return up;
-    if (std::exchange(told, up.error().message) != up.error().message)
+    Result<> done = attempt();
+    if (done || clock.now() >= deadline) return done;
+    if (std::exchange(told, done.error().message) != done.error().message)
       fmt::print(stderr, "waiting: {}\n", told);
     std::this_thread::sleep_for(kPollPeriod);
   }

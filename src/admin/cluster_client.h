@@ -2,6 +2,7 @@
 
 // An operator's blocking calls to a running cluster.
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -71,6 +72,7 @@ class ClusterClient {
 
 // Waits until the node has no streams and the group can do without it.
 Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout);
-Result<> await_up(const ClusterClient& cluster, const std::string& node, Micros timeout);
+// Prints each new reason for a failure, and returns the last.
+Result<> try_until_it_works(const std::function<Result<>()>& attempt, Micros timeout);
 
 }  // namespace moehub

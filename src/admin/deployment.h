@@ -27,6 +27,7 @@ struct Deployment {
   uint16_t api_port = 8000;   // likewise
   bool plain_http = false;
   std::vector<std::string> overrides;
+  Settings settings;  // before those
 };
 
 // A group's first host runs only a coordinator. Each other host runs a worker, and the next few also run the

@@ -82,6 +82,13 @@ std::string safe_nodes(const json& status) {
 
 }  // namespace
 
+bool is_on_standby(const json& status) {
+  const json rows = status.value("groups", json::array());
+  return std::any_of(rows.begin(), rows.end(), [&](const json& row) {
+    return row.at("group") == status.at("group") && row.value("standby", false);
+  });
+}
+
 std::string describe_status(const json& status) {
   const json& layout = status.at("layout");
   std::string text = fmt::format(
@@ -118,7 +125,7 @@ std::string describe_status(const json& status) {
 }
 
 std::string describe_groups(const std::vector<json>& statuses) {
-  std::vector<TableRow> rows{{"GROUP", "NODES UP", "COPIES", "STREAMS", "SLOW", "RISKS", "STATE"}};
+  std::vector<TableRow> rows{{"GROUP", "NODES UP", "COPIES", "STREAMS", "SLOW", "RISKS", "STATE", "MODEL"}};
   size_t nodes = 0;
   size_t nodes_up = 0;
   size_t streams = 0;
@@ -138,7 +145,7 @@ std::string describe_groups(const std::vector<json>& statuses) {
     rows.push_back({status.at("group").dump(), fmt::format("{}/{}", up, members.size()),
                     status.at("coverage").at("min_copies").dump(), status.at("running_streams").dump(),
                     std::to_string(status.at("slow").size()), std::to_string(status.at("at_risk").size()),
-                    health_of(status)});
+                    health_of(status), status.value("model", "") + (is_on_standby(status) ? ", on standby" : "")});
   }
   rows.push_back({"all", fmt::format("{}/{}", nodes_up, nodes), "", std::to_string(streams)});
   return format_table(rows) + failures;

@@ -7,6 +7,8 @@
 
 namespace moehub {
 
+bool is_on_standby(const nlohmann::json& status);
+
 // One group's /status, for a terminal.
 std::string describe_status(const nlohmann::json& status);
 // A line for each of ClusterClient::group_statuses.

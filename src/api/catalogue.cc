@@ -11,9 +11,7 @@ namespace moehub {
 
 Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name) : entries_(std::move(entries)), top_level_name_(std::move(top_level_name)) {
   const auto add_name = [this](const std::string& name, const ServedModel& model) {
-    if (find(name) != nullptr) return;
-    names_.push_back({name, &model});
-    digest_ = XXH3_64bits_withSeed(name.data(), name.size(), digest_ + model.folder.fingerprint);
+    if (find(name) == nullptr) names_.push_back({name, &model});
   };
   for (const Entry& entry : entries_) {
     if (!entry.takes_requests) continue;
@@ -21,6 +19,10 @@ Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name) : e
     for (const std::string& alias : entry.aliases) add_name(alias, *entry.model);
   }
   MOEHUB_CHECK(!names_.empty());
+  if (const Name* top_level = find(top_level_name_))
+    std::ranges::stable_partition(names_, [model = top_level->model](const Name& name) { return name.model == model; });
+  for (const auto& [text, model] : names_)
+    digest_ = XXH3_64bits_withSeed(text.data(), text.size(), digest_ + model->folder.fingerprint);
 }
 
 std::shared_ptr<const Catalogue> Catalogue::of_one(ModelFolder folder) {

@@ -45,7 +45,7 @@ class Catalogue {
   static std::shared_ptr<const Catalogue> of_one(ModelFolder folder);
 
   const std::vector<Entry>& entries() const { return entries_; }
-  // The first is for requests that name no model.
+  // The first is for requests that name no model: it leads where the top-level name does, if that is served.
   const std::vector<Name>& names() const { return names_; }
   // Null if there is none.
   const Name* find(std::string_view name) const;

@@ -48,7 +48,7 @@ struct Front {
   }
   void set_models(std::shared_ptr<const Catalogue> models) {
     for (const Catalogue::Name& name : models->names()) metrics.of(name.model->made_with.name);
-    metrics.set_default_model(models->names().front().text);
+    metrics.set_default_model(models->names().front().model->made_with.name);
     const std::lock_guard lock(models_mutex_);
     models_.swap(models);
   }

@@ -26,10 +26,10 @@ CommandAction declare(CLI::App& app) {
   const auto options = std::make_shared<LocalOptions>();
   app.add_option("--dir", options->dir, "The cluster's folder. If it holds a cluster, that one comes back")
       ->required();
-  auto* preset = app.add_option("--preset", options->preset, "A synthetic model")
+  auto* preset = app.add_option("--preset", options->presets, "A synthetic model. Repeat it to serve several")
                      ->check(CLI::IsMember(preset_names()))
                      ->default_str("fernhollow");
-  app.add_option("--model", options->model, "A model folder")->excludes(preset);
+  app.add_option("--model", options->models, "A model folder. Likewise")->excludes(preset);
   app.add_option("--expert-bits", options->expert_bits, "4 halves the memory of a preset's experts")
       ->check(CLI::IsMember({4, 8}))
       ->default_str("8");
@@ -39,7 +39,7 @@ CommandAction declare(CLI::App& app) {
       ->default_str("3");
   app.add_option("--groups", options->groups, "Each has its own coordinators and workers")
       ->check(CLI::Range(1, 1024))
-      ->default_str("1");
+      ->default_str("1 a model");
   app.add_option("--spares", options->spares, "More workers, for any group that loses one")
       ->check(CLI::Range(0, 1024));
   app.add_option("--sites", options->places.sites, "Spread a new cluster's nodes over so many made-up sites")

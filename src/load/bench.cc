@@ -107,6 +107,12 @@ class Bench {
       return options_.check > size_t{0} ? fail("--check needs --model or --dir") : Result<>();
     }
     return open_model(options_.model).map([&](ModelFolder model) {
+      // Of several, it is the one whose answers can be checked.
+      for (const nlohmann::json& served : models->value("data", nlohmann::json::array())) {
+        if (served.value("fingerprint", "") != fmt::format("{:016x}", model.fingerprint)) continue;
+        traffic.model_id = report_.model_id = served.value("id", "");
+        break;
+      }
       traffic.vocabulary = model.config.vocabulary;
       traffic.context_limit = model.config.context_limit;
       model_ = std::move(model);

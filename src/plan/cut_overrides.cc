@@ -8,11 +8,18 @@ namespace moehub {
 
 Result<> apply_overrides_to_settled(ClusterConfig& config, const ModelConfig& model,
                                     const std::vector<std::string>& assignments) {
-  const auto settled_kind = config.cut.kind;
+  const ClusterConfig before = config;
+  const auto reopen = [&](const Cut& settled, Cut& cut, uint32_t& hub_lanes) {
+    if (!settled.kind || cut.kind == settled.kind) return false;
+    cut = {};
+    if (hub_lanes == hub_lanes_for({}, *settled.kind, model)) hub_lanes = 0;
+    return true;
+  };
   return apply_overrides(config, assignments).and_then([&]() -> Result<> {
-    if (!settled_kind || config.cut.kind == settled_kind) return {};
-    config.cut = {};
-    if (config.settings.hub_lanes == hub_lanes_for({}, *settled_kind, model)) config.settings.hub_lanes = 0;
+    bool reopened = reopen(before.cut, config.cut, config.settings.hub_lanes);
+    for (size_t i = 0; i < before.group_tables.size(); ++i)
+      reopened |= reopen(before.group_tables[i].cut, config.group_tables[i].cut, config.group_tables[i].hub_lanes);
+    if (!reopened) return {};
     return apply_overrides(config, assignments);
   });
 }

@@ -35,6 +35,10 @@ void put_at_top_level(const PoolKeys& keys, ClusterConfig& config) {
   config.settings.planned_streams = keys.planned_streams;
 }
 
+void put_in_table(const PoolKeys& keys, GroupConfig& table) {
+  table = {table.number, keys.model, keys.cut, keys.hub_lanes, keys.planned_streams, table.standby};
+}
+
 bool follows_top_level(const ClusterConfig& config, std::optional<GroupId> group) {
   return keys_of(config, group) == keys_of(config, std::nullopt);
 }
@@ -63,10 +67,27 @@ void save_pool(const ClusterConfig& pool, ClusterConfig& config) {
     if (const GroupConfig* own = config.find_group(group); own == nullptr || *own == plain) {
       put_at_top_level(keys, config);
     } else {
-      config.group_table(group) = {
-          group, keys.model, keys.cut, keys.hub_lanes, keys.planned_streams, plain.standby};
+      put_in_table(keys, config.group_table(group));
     }
   }
+}
+
+void make_top_level(GroupId group, ClusterConfig& config) {
+  const PoolKeys top = keys_of(config, group);
+  for (const GroupId other : config.groups()) {
+    const PoolKeys own = keys_of(config, other);
+    put_in_table(own == top ? PoolKeys() : own, config.group_table(other));
+  }
+  put_at_top_level(top, config);
+}
+
+std::vector<GroupId> one_group_of_each_pool(const ClusterConfig& config) {
+  std::vector<GroupId> firsts;
+  for (const GroupId group : config.groups()) {
+    const auto is_alike = [&](GroupId first) { return keys_of(config, first) == keys_of(config, group); };
+    if (!config.workers(group).empty() && std::ranges::none_of(firsts, is_alike)) firsts.push_back(group);
+  }
+  return firsts;
 }
 
 Result<Layout> settle_pool(ClusterConfig& pool, const ModelConfig& model) {

@@ -16,6 +16,12 @@ ClusterConfig pool_of(const ClusterConfig& config, std::optional<GroupId> group)
 // Writes a pool's model, cut and planned load wherever `config` has them for the pool's groups.
 void save_pool(const ClusterConfig& pool, ClusterConfig& config);
 
+// Gives the top level, and so the spares, the model and cut of `group`. Every group keeps its own.
+void make_top_level(GroupId group, ClusterConfig& config);
+
+// The first group with workers of each pool.
+std::vector<GroupId> one_group_of_each_pool(const ClusterConfig& config);
+
 // As settle_layout(), but a pool with no groups, which computes nothing, gets some cut too.
 Result<Layout> settle_pool(ClusterConfig& pool, const ModelConfig& model);
 

@@ -14,7 +14,9 @@
 #include "node/process.h"
 #include "plan/cost_model.h"
 #include "plan/cut_overrides.h"
+#include "plan/offers.h"
 #include "plan/planner.h"
+#include "plan/pools.h"
 
 namespace moehub {
 namespace {
@@ -29,8 +31,8 @@ constexpr std::string_view kAdminName = "local-admin";
 // Past this many expert weights, each node computes its own part instead of reading it.
 constexpr uint64_t kLargestWrittenModel = 256 << 20;
 
-Result<fs::path> write_preset(const LocalOptions& options, const fs::path& folder) {
-  return find_preset(options.preset.value_or("fernhollow"), 0, options.expert_bits.value_or(8))
+Result<fs::path> write_preset(const std::string& preset, const LocalOptions& options, const fs::path& folder) {
+  return find_preset(preset, 0, options.expert_bits.value_or(8))
       .and_then([&](const ModelConfig& model) {
         const uint64_t weights = model.expert_weights() * model.layers * model.experts;
         return write_model(model, folder, {.with_weights = weights <= kLargestWrittenModel});
@@ -50,10 +52,11 @@ void set_worker_threads(std::vector<NodeConfig>& nodes, uint32_t threads) {
   }
 }
 
-// The first coordinator of a group has a machine of its own, and the others share those of workers.
-Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const ModelConfig& model,
+// The groups take the models in turn. The first coordinator of a group has a machine of its own, and the others share those of workers.
+Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const std::vector<ModelConfig>& models,
                                            const fs::path& dir) {
-  const uint32_t groups = options.groups.value_or(1);
+  const uint32_t groups = options.groups.value_or(models.size());
+  if (groups < models.size()) return fail(fmt::format("{0} models need --groups {0} or more", models.size()));
   const uint32_t workers = options.workers.value_or(kDefaultWorkers);
   const uint32_t coordinators = options.coordinators.value_or(kDefaultCoordinators);
   if (workers < groups)
@@ -65,6 +68,7 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const Mo
         NodeConfig{.name = name, .role = role, .group = static_cast<GroupId>(group), .data_dir = dir / name});
   };
   for (uint32_t group = 0, first_worker = 0; group < groups; ++group) {
+    const ModelConfig& model = models[group % models.size()];
     const uint32_t size = workers / groups + (group < workers % groups);
     for (uint32_t i = 0; i < coordinators; ++i) {
       NodeConfig& node = add(Role::kCoordinator, fmt::format("c{}", group * coordinators + i), group);
@@ -80,7 +84,7 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const Mo
   for (uint32_t i = 0; i < options.spares; ++i) {
     NodeConfig& node = add(Role::kWorker, fmt::format("s{}", i), 0);
     node.spare = true;
-    node.max_expert_share = stand_in_expert_share(model, workers / groups);
+    node.max_expert_share = stand_in_expert_share(models.front(), workers / groups);
   }
   set_worker_threads(nodes, even_threads(nodes));
   spread_over(options.places, nodes);
@@ -107,26 +111,75 @@ void share_room_for_kept_blocks(ClusterConfig& config) {
   config.settings.checkpoint_disk_mib = std::max<size_t>(kDiskMib / config.nodes.size(), 1);
 }
 
+Result<std::vector<std::string>> provide_models(const LocalOptions& options, const fs::path& dir) {
+  std::vector<std::string> folders;
+  for (const std::string& model : options.models) folders.push_back((fs::weakly_canonical(fs::absolute(model)) / "").parent_path());
+  const std::vector<std::string>& given = folders.empty() ? options.presets : folders;
+  for (const std::string& one : given) {
+    if (std::ranges::count(given, one) > 1) return fail(one + " is given twice");
+  }
+  if (!folders.empty()) return folders;
+  for (const std::string& preset : given.empty() ? std::vector<std::string>{"fernhollow"} : options.presets) {
+    const Result<fs::path> folder = write_preset(preset, options, dir / (folders.empty() ? "model" : "model-" + preset));
+    if (!folder) return tl::unexpected(folder.error());
+    folders.push_back(*folder);
+  }
+  return folders;
+}
+
+Result<> open_models(LocalCluster& cluster) {
+  for (const Offer& offer : offers_of(cluster.config)) {
+    if (cluster.models.contains(offer.folder)) continue;
+    const Result<ModelFolder> model = open_model(cluster.dir / offer.folder);
+    if (!model) return tl::unexpected(model.error());
+    cluster.models[offer.folder] = *model;
+  }
+  cluster.model = cluster.models.at(cluster.config.model);
+  return {};
+}
+
+Result<> change_each_pool(LocalCluster& cluster,
+                          const std::function<Result<>(const ModelConfig&, ClusterConfig&)>& change) {
+  const ClusterConfig before = cluster.config;
+  for (const GroupId group : one_group_of_each_pool(before)) {
+    ClusterConfig pool = pool_of(before, group);
+    if (Result<> changed = change(cluster.models.at(pool.model).config, pool); !changed) return changed;
+    save_pool(pool, cluster.config);
+  }
+  return {};
+}
+
+// `config.models` lists them all. Only one whose name is taken stays there, with its folder's as an alias.
+Result<> share_out_models(const LocalOptions& options, LocalCluster& cluster) {
+  ClusterConfig& config = cluster.config;
+  std::vector<ModelConfig> models;
+  for (ListedModel& listed : config.models) {
+    models.push_back(cluster.models.at(listed.path).config);
+    if (std::ranges::count(models, models.back().name, &ModelConfig::name) > 1)
+      listed.aliases = {fs::path(listed.path).filename()};
+  }
+  return make_nodes(options, models, cluster.dir).map([&](std::vector<NodeConfig> nodes) {
+    config.nodes = std::move(nodes);
+    for (const GroupId group : config.groups()) {
+      if (const size_t turn = group % models.size(); turn != 0) config.group_table(group).model = config.models[turn].path;
+    }
+    std::erase_if(config.models, [](const ListedModel& listed) { return listed.aliases.empty(); });
+  });
+}
+
 Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
   ClusterConfig& config = cluster.config;
   config.secret_file = cluster.dir / "secret";
-  const Result<fs::path> folder = options.model ? fs::weakly_canonical(fs::absolute(*options.model))
-                                                : write_preset(options, cluster.dir / "model");
-  return folder
-      .and_then([&](const fs::path& path) {
-        config.model = path;
-        return open_model(path);
+  return provide_models(options, cluster.dir)
+      .and_then([&](const std::vector<std::string>& folders) {
+        config.model = folders.front();
+        for (const std::string& folder : folders) config.models.push_back({folder});
+        return open_models(cluster);
       })
-      .and_then([&](const ModelFolder& model) {
-        cluster.model = model;
-        return make_nodes(options, model.config, cluster.dir);
-      })
-      .and_then([&](std::vector<NodeConfig> nodes) -> Result<> {
-        config.nodes = std::move(nodes);
+      .and_then([&] { return share_out_models(options, cluster); })
+      .and_then([&]() -> Result<> {
         config.settings.key_groups = config.groups().size();
         share_room_for_kept_blocks(config);
-        if (cluster.model.config.arithmetic != Arithmetic::kNarrow)
-          plan_streams_that_fit(cluster.model.config, config);
         if (fs::exists(config.secret_file)) return {};
         return write_new_secret(config.secret_file);
       });
@@ -138,13 +191,17 @@ Result<> check_same_cluster(const LocalOptions& options, const LocalCluster& clu
     return fail(fmt::format("{} holds a cluster with {} {}: leave that option out, or use another --dir",
                             cluster.dir.string(), option, saved));
   };
-  if (options.preset && *options.preset != cluster.model.config.name)
-    return differs("--preset", cluster.model.config.name);
+  for (const std::string& preset : options.presets) {
+    if (std::ranges::none_of(cluster.models, [&](const auto& one) { return one.second.config.name == preset; }))
+      return differs("--preset", cluster.model.config.name);
+  }
   if (options.expert_bits && *options.expert_bits != cluster.model.config.expert_bits)
     return differs("--expert-bits", cluster.model.config.expert_bits);
-  std::error_code missing;
-  if (options.model && !fs::equivalent(*options.model, config.model, missing))
-    return differs("--model", config.model);
+  for (const std::string& model : options.models) {
+    std::error_code missing;
+    if (std::ranges::none_of(cluster.models, [&](const auto& one) { return fs::equivalent(model, one.first, missing); }))
+      return differs("--model", config.model);
+  }
   const size_t groups = config.groups().size();
   const size_t coordinators = config.coordinators(config.groups().front()).size();
   if (options.groups.value_or(groups) != groups) return differs("--groups", groups);
@@ -180,11 +237,8 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
         cluster.config = std::move(config);
         return follow_folder(cluster.dir, cluster.config);
       })
-      .and_then([&] { return open_model(cluster.config.model); })
-      .and_then([&](const ModelFolder& model) {
-        cluster.model = model;
-        return check_same_cluster(options, cluster);
-      })
+      .and_then([&] { return open_models(cluster); })
+      .and_then([&] { return check_same_cluster(options, cluster); })
       .map([&] {
         if (cluster.config.had_one_busy_copy) share_cores_evenly(cluster.config);
       });
@@ -202,23 +256,35 @@ void plan_fewer_streams_until_they_fit(const ModelConfig& model, ClusterConfig& 
 }
 
 Result<> apply_options(const LocalOptions& options, LocalCluster& cluster) {
-  const bool chooses_streams = cluster.model.config.arithmetic != Arithmetic::kNarrow &&
-                               !fs::exists(cluster.cluster_file()) &&
-                               !overrides_key(options.overrides, "planned_streams");
-  return apply_overrides_to_settled(cluster.config, cluster.model.config, options.overrides).map([&] {
-    if (chooses_streams) plan_fewer_streams_until_they_fit(cluster.model.config, cluster.config);
-  });
+  const bool is_new = !fs::exists(cluster.cluster_file());
+  const auto plan_streams = [&](auto plan) -> Result<> {
+    if (!is_new || overrides_key(options.overrides, "planned_streams")) return {};
+    return change_each_pool(cluster, [&](const ModelConfig& model, ClusterConfig& pool) {
+      if (model.arithmetic != Arithmetic::kNarrow) plan(model, pool);
+      return Result<>();
+    });
+  };
+  return plan_streams(plan_streams_that_fit)
+      .and_then([&] { return apply_overrides_to_settled(cluster.config, cluster.model.config, options.overrides); })
+      .and_then([&] {
+        for (GroupConfig& table : cluster.config.group_tables) {
+          if (!is_new || table.model.empty() || table.cut.kind) continue;
+ table.cut.kind = cluster.config.cut.kind;
+ table.hub_lanes = std::max(table.hub_lanes, cluster.config.settings.hub_lanes);
+        }
+        return open_models(cluster);
+      })
+      .and_then([&] { return plan_streams(plan_fewer_streams_until_they_fit); });
 }
 
 // Nodes start from a saved file that leaves too little room, so only a new one or a change is refused for
 // that.
-Result<Layout> choose_layout(LocalCluster& cluster, bool as_saved) {
-  Result<Layout> layout = settle_layout(cluster.config, cluster.model.config);
-  if (layout || !as_saved) return layout;
-  const std::optional<Layout> fixed = settle_fixed_layout(cluster.config, cluster.model.config);
-  if (!fixed) return layout;
+Result<> choose_cut(bool as_saved, const ModelConfig& model, ClusterConfig& pool) {
+  const Result<Layout> layout = settle_layout(pool, model);
+  if (layout) return {};
+  if (!as_saved || !settle_fixed_layout(pool, model)) return tl::unexpected(layout.error());
   fmt::print(stderr, "starting although {}\n", layout.error().message);
-  return *fixed;
+  return {};
 }
 
 // API ports count up from --port. Any other port stays as it is if it is free, and is otherwise picked.
@@ -266,7 +332,7 @@ LocalOptions with_model_as_option(LocalOptions options, const fs::path& dir) {
   const auto names_model = [&](const std::string& assignment) {
     ClusterConfig blank;
     if (!apply_override(blank, assignment) || blank.model.empty()) return false;
-    options.model = dir / blank.model;
+    options.models = {dir / blank.model};
     return true;
   };
   std::erase_if(options.overrides, names_model);
@@ -303,7 +369,7 @@ Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
 Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
   LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(given.dir))};
   const LocalOptions options = with_model_as_option(given, cluster.dir);
-  if (options.model && options.expert_bits) return fail("--expert-bits is for a preset, not a model folder");
+  if (!options.models.empty() && options.expert_bits) return fail("--expert-bits is for a preset, not a model folder");
   std::optional<uint16_t> port = options.port;
   bool as_saved = false;
   return lock_folder(cluster.dir / "logs")
@@ -325,18 +391,16 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
       })
       .and_then([&] { return assign_ports(port, cluster); })
       .and_then([&] { return options.gateway ? place_gateway(cluster) : Result<>(); })
-      .and_then([&] { return choose_layout(cluster, as_saved); })
-      .and_then([&](Layout layout) {
-        cluster.layout = std::move(layout);
-        return provide_key(options, cluster);
-      })
+      .and_then([&] { return change_each_pool(cluster, std::bind_front(choose_cut, as_saved)); })
+      .and_then([&] { return provide_key(options, cluster); })
       // Read back before it is saved, so that a mistake cannot stay in the folder.
       .and_then(
           [&] { return parse_cluster_config(format_cluster_config(cluster.config), cluster.cluster_file()); })
       .and_then([&](ClusterConfig checked) {
         cluster.config = std::move(checked);
-        return write_cluster_config(cluster.config, cluster.cluster_file());
+        return open_models(cluster);
       })
+      .and_then([&] { return write_cluster_config(cluster.config, cluster.cluster_file()); })
       .and_then([&] { return note_location(cluster.dir); })
       .map([&] { return std::move(cluster); });
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,9 +19,9 @@ namespace moehub {
 // What is absent keeps its value in an existing folder, and takes its default in a new one.
 struct LocalOptions {
   std::filesystem::path dir;
-  std::optional<std::string> preset;
-  std::optional<uint32_t> expert_bits;  // of the preset
-  std::optional<std::string> model;
+  std::vector<std::string> presets;
+  std::optional<uint32_t> expert_bits;  // of the presets
+  std::vector<std::string> models;
   std::optional<uint32_t> workers;       // in all
   std::optional<uint32_t> coordinators;  // in each group
   std::optional<uint32_t> groups;
@@ -36,8 +37,8 @@ struct LocalCluster {
   std::filesystem::path dir;
   ClusterConfig config;
   std::optional<ClusterConfig> before_options;  // if they have changed an existing folder's
-  ModelFolder model;
-  Layout layout;
+  std::map<std::string, ModelFolder> models;  // by folder
+  ModelFolder model;  // the top-level one
   std::optional<std::string> api_key;
   std::optional<Endpoint> gateway;
   Descriptor lock;

@@ -14,6 +14,7 @@
 #include "node/local/readiness.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
+#include "plan/pools.h"
 
 namespace moehub {
 namespace {
@@ -36,13 +37,15 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
                  {"api_key", cluster.api_key ? Json(*cluster.api_key) : Json()},
                  {"cores", available_cores()},
                  {"config", cluster.cluster_file()}};
+  for (const auto& [folder, model] : cluster.models)
+ described["models"].push_back({{"model", folder}, {"model_id", model.config.name}});
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<unsigned> cores = process_cores();
   // So that several clusters on one machine do not all choose the same cores.
   std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
   auto shares = share_cores(cluster.config.nodes, cores);
   // A heavy model's lanes compute nothing, and would leave their cores idle.
-  if (is_heavy(cluster.model.config)) shares.clear();
+  if (std::ranges::any_of(cluster.models, [](const auto& one) { return is_heavy(one.second.config); })) shares.clear();
   for (const NodeConfig& node : cluster.config.nodes) {
     std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
     if (!shares.empty()) argv.push_back(fmt::format("--cores={}", fmt::join(shares[node.name], ",")));
@@ -109,8 +112,11 @@ Result<bool> start_gateway(const LocalCluster& cluster, const Endpoint& gateway,
 
 void announce(const LocalCluster& cluster) {
   const ClusterConfig& config = cluster.config;
-  fmt::print("{} is ready: {} nodes, {} layout\n", cluster.model.config.name, config.nodes.size(),
-             layout_name(cluster.layout.kind));
+  for (const GroupId group : one_group_of_each_pool(config)) {
+    const ClusterConfig pool = pool_of(config, group);
+    fmt::print("{} is ready: {} nodes, {} layout\n", cluster.models.at(pool.model).config.name, pool.nodes.size(),
+               layout_name(pool.cut.kind));
+  }
   for (const NodeConfig* node : config.coordinators(config.groups().front()))
     fmt::print("  {}  {}\n", node->name, config.url_of(*node));
   if (cluster.gateway) fmt::print("  gateway  {}\n", gateway_url(cluster, *cluster.gateway));
