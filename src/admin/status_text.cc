@@ -18,6 +18,15 @@ std::string health_of(const json& status) {
   return health.at("serving") == true ? "serving" : "NOT SERVING: " + health.value("reason", "");
 }
 
+std::string budget_line(const json& budget) {
+  if (!budget.is_object()) return "";
+  const double clock_us = budget.value("clock_us", 0.0);
+  return fmt::format(
+      "Budget: {} of {} streams{}; flex: {} decoding, {} paused, {} queued\n", budget.value("streams", 0),
+      budget.value("max_streams", 0), clock_us > 0 ? ", held to a token in " + milliseconds(clock_us) : "",
+      budget.value("flex_decoding", 0), budget.value("flex_paused", 0), budget.value("flex_queued", 0));
+}
+
 TableRow node_row(const json& node) {
   const double capacity = node.at("cache_capacity_bytes");
   const bool computes = capacity > 0;
@@ -103,6 +112,7 @@ std::string describe_status(const json& status) {
       status.at("coverage").at("complete") == true ? "complete" : "INCOMPLETE",
       status.at("coverage").value("min_copies", 0), status.value("running_streams", 0),
       status.value("waiting_streams", 0), status.value("queued_requests", 0));
+  text += budget_line(status.value("budget", json()));
   const json counters = status.value("counters", json::object());
   const double reused = counters.value("reused_prompt_tokens", 0.0);
   text += fmt::format("Caches: {:.0f}% of prompt tokens were reused\n\n",

@@ -4,6 +4,7 @@
 
 #include "api/requests/choice_list.h"
 #include "protocol/backlog.h"
+#include "protocol/scheduling.h"
 
 namespace moehub {
 namespace {
@@ -260,6 +261,9 @@ void Readers::sweep(Micros now) {
   }
   erasure_watch_.ask_about(held, relay_.table(), now);
   look_after_lists();
+  // First, since most of those that it sends to a full queue come straight back.
+  if (std::exchange(flex_unsent_, flex_line_.unsent()) != flex_line_.unsent())
+    transport_.send(Address::of(transport_.self().node()), FlexAtLane{flex_unsent_});
   flex_line_.look();
 }
 

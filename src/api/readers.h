@@ -82,6 +82,7 @@ class Readers final : public Actor, private RelayListener {
   RequestLane lane_{front_,  clock_,         relay_,
                     limits_, erasure_watch_, std::bind_front(&Readers::run_errand, this)};
   FlexLine flex_line_{lane_, std::bind_front(&Readers::find, this)};
+  uint32_t flex_unsent_ = 0;  // as the control lane was last told
   // Flat, because every token looks here. Requests stay in place, since advancing one may add another.
   boost::unordered_flat_map<ReaderId, std::unique_ptr<OpenRequest>> requests_;
   // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.

@@ -22,6 +22,7 @@ class FlexLine {
   void on_opened(ReaderId id);
   // Call in each sweep.
   void look();
+  uint32_t unsent() const { return waiters_.size() - sent_.size(); }
 
  private:
   struct Waiter {
