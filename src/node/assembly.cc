@@ -101,10 +101,10 @@ Result<HubWeights> HubWeights::load(const TensorSource& source, const Layout& la
 }
 
 HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, const HubWeights& weights,
-                     const Tokenizer* tokenizer, ThreadPool* pool)
+                     const Tokenizer* tokenizer, const EngineMachine& machine)
     : holdings_(spec.layout),
       delays_(clock, transport),
-      context_(engine_context(spec, clock, transport, delays_, {.pool = pool})),
+      context_(engine_context(spec, clock, transport, delays_, machine)),
       hub_(make_hub(context_, weights.head, tokenizer)) {
   if (!weights.span) return;
   const uint64_t weight_bytes = HeadWeights::bytes_for(spec.model) + bytes_of(spec.model, *weights.span);

@@ -94,7 +94,7 @@ struct HubWeights {
 class HubActors {
  public:
   HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, const HubWeights& weights,
-            const Tokenizer* tokenizer, ThreadPool* pool = nullptr);
+            const Tokenizer* tokenizer, const EngineMachine& machine = {});
 
   std::vector<Actor*> actors();
   const Holdings& holdings() const { return holdings_; }

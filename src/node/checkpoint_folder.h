@@ -6,8 +6,14 @@
 #include <optional>
 
 #include "engine/cache/checkpoint_disk.h"
+#include "plan/settings.h"
 
 namespace moehub {
+
+// A coordinator on the same disk must never be refused room for the sake of checkpoints.
+inline uint64_t checkpoint_reserve(const Settings& settings) {
+  return (uint64_t{settings.min_free_disk_mib} + 2048) << 20;
+}
 
 // A folder of files. Failures are not logged, since checkpoints can be computed again.
 class CheckpointFolder final : public CheckpointDisk {

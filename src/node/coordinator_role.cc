@@ -9,6 +9,7 @@
 #include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
+#include "node/hub_disk.h"
 #include "node/key_holders.h"
 #include "node/key_host.h"
 #include "node/keys_file_note.h"
@@ -97,9 +98,12 @@ class CoordinatorRole final : public NodeRole {
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstHubLane + index);
-      for (Actor* actor : hubs_.emplace_back(spec_, clock_, lane, weights_, tokenizer_.get(), pool).actors())
-        lane.add(*actor);
+      const EngineMachine machine =
+          weights_.span ? hub_disks_.emplace_back(spec_, lane).machine_with(pool) : EngineMachine{pool};
+      hubs_.emplace_back(spec_, clock_, lane, weights_, tokenizer_.get(), machine);
+      for (Actor* actor : hubs_.back().actors()) lane.add(*actor);
     }
+    HubDisk::remove_folders_from(kFirstHubLane + hub_disks_.size(), spec_);
     for (uint32_t index = 0; index < spec_.config.settings.api_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstApiLane + index);
       lane.add(*api_actors_.emplace_back(api_->add_lane(lane.io(), clock_, lane)));
@@ -120,6 +124,7 @@ class CoordinatorRole final : public NodeRole {
   std::unique_ptr<Actor> key_holder_listener_;
   std::optional<UsageDesk> usage_desk_;
   std::deque<HubActors> hubs_;
+  std::deque<HubDisk> hub_disks_;
   std::vector<std::unique_ptr<Actor>> api_actors_;
 };
 
