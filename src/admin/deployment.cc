@@ -105,7 +105,10 @@ std::vector<std::string> find_crowded_coordinators(const ClusterConfig& config) 
 }
 
 Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model) {
-  ClusterConfig config{.model = deployment.model, .secret_file = "secret", .keys_file = "keys.toml", .settings = deployment.settings};
+  ClusterConfig config{.model = deployment.model,
+                       .secret_file = "secret",
+                       .keys_file = "keys.toml",
+                       .settings = deployment.settings};
   config.settings.key_groups = deployment.groups;
   const auto lay_out = [&](uint32_t coordinator_fraction) {
     ClusterConfig laid_out = config;

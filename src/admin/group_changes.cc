@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -20,13 +21,15 @@ bool has(const auto& list, const auto& item) { return std::ranges::count(list, i
 std::string next_name(char letter, const ClusterConfig& config) {
   uint64_t number = 0;
   for (const NodeConfig& node : config.nodes) {
-    if (node.name[0] == letter) number = std::max<uint64_t>(number, std::strtoul(&node.name[1], nullptr, 10) + 1);
+    if (node.name[0] == letter)
+      number = std::max<uint64_t>(number, std::strtoul(&node.name[1], nullptr, 10) + 1);
   }
   return fmt::format("{}{}", letter, number);
 }
 
 Result<json> status_of(GroupId group, const std::vector<json>& statuses) {
-  const auto found = std::ranges::find_if(statuses, [&](const json& one) { return one.at("group") == group; });
+  const auto found =
+      std::ranges::find_if(statuses, [&](const json& one) { return one.at("group") == group; });
   if (found == statuses.end()) return fail(fmt::format("the running nodes' file has no group {}", group));
   if (found->contains("error")) return fail(fmt::format("group {}: {}", group, found->value("error", "")));
   return *found;
@@ -35,8 +38,9 @@ Result<json> status_of(GroupId group, const std::vector<json>& statuses) {
 Result<> check_file_is_followed(const std::vector<json>& statuses) {
   for (const json& status : statuses) {
     for (const json& node : status.value("nodes", json::array())) {
-      if (const json error = node.value("config_error", json()); error.is_string() && error != "")
-        return fail(fmt::format("{} ignores the cluster file: {}", node.value("name", ""), error.get<std::string>()));
+      if (const json error = node.value("config_error", json()); error.is_string())
+        return fail(
+            fmt::format("{} ignores the cluster file: {}", node.value("name", ""), error.get<std::string>()));
     }
   }
   return {};
@@ -50,13 +54,14 @@ Offer offer_of(const std::string& folder, const ClusterConfig& config) {
 void add_alias(const std::string& alias, const std::string& folder, ClusterConfig& config) {
   if (has(offer_of(folder, config).aliases, alias)) return;
   const auto listed = std::ranges::find(config.models, folder, &ListedModel::path);
-  (listed == config.models.end() ? config.models.emplace_back(ListedModel{folder}) : *listed).aliases.push_back(alias);
+  (listed == config.models.end() ? config.models.emplace_back(ListedModel{folder}) : *listed)
+      .aliases.push_back(alias);
 }
 
 Result<> check_computes_nothing(GroupId group, const json& status) {
-  if (!is_on_standby(status))
-    return fail(fmt::format("group {} has not read that it is on standby", group));
-  if (const int streams = status.value("running_streams", 0) + status.value("waiting_streams", 0); streams > 0)
+  if (!is_on_standby(status)) return fail(fmt::format("group {} has not read that it is on standby", group));
+  if (const int streams = status.value("running_streams", 0) + status.value("waiting_streams", 0);
+      streams > 0)
     return fail(fmt::format("group {} is computing {} streams", group, streams));
   return {};
 }
@@ -70,8 +75,8 @@ Result<> check_none_unfinished(const json& models_status, const std::vector<json
     const json counts = status->value("unfinished_streams", json());
     if (!counts.is_object()) return fail(fmt::format("group {} cannot count its unfinished streams", group));
     if (const int count = counts.value(models_status.value("model_fingerprint", ""), 0); count > 0) {
-      return fail(fmt::format("group {} has {} unfinished streams of {}, which end within `deadline_s`", group,
-                              count, models_status.value("model", "")));
+      return fail(fmt::format("group {} has {} unfinished streams of {}, which end within `deadline_s`",
+                              group, count, models_status.value("model", "")));
     }
   }
   return {};
@@ -95,7 +100,8 @@ Result<> add_standby_groups(const ClusterConfig& design, ClusterConfig& config) 
   Settings shared = design.settings;
   for (const auto own : {&Settings::hub_lanes, &Settings::planned_streams, &Settings::key_groups})
     shared.*own = config.settings.*own;
-  if (shared != config.settings) return fail("--set: of the settings, a group has only its own hub_lanes and planned_streams");
+  if (shared != config.settings)
+    return fail("--set: of the settings, a group has only its own hub_lanes and planned_streams");
   const GroupId first = config.groups().back() + 1;
   ClusterConfig pool = design;
   for (NodeConfig& node : pool.nodes) {
@@ -149,18 +155,19 @@ Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<js
       return is_last ? check_none_unfinished(*status, statuses, config) : Result<>();
     });
     if (!idle) return idle;
-    if (pool_of(edited, std::nullopt).groups().empty()) make_top_level(heir_of(status->at("model"), edited), edited);
+    if (pool_of(edited, std::nullopt).groups().empty())
+      make_top_level(heir_of(status->at("model"), edited), edited);
   }
   config = std::move(edited);
   return {};
 }
 
 void remove_coordinators(const std::vector<GroupId>& groups, ClusterConfig& config) {
-  std::vector<std::string> unused;
-  for (const GroupId group : groups) unused.push_back(config.model_of(group));
+  std::set<std::string> unused;
+  for (const GroupId group : groups) unused.insert(config.model_of(group));
   std::erase_if(config.nodes, [&](const NodeConfig& node) { return !node.spare && has(groups, node.group); });
   std::erase_if(config.group_tables, [&](const GroupConfig& table) { return has(groups, table.number); });
-  for (const GroupId group : config.groups()) std::erase(unused, config.model_of(group));
+  for (const GroupId group : config.groups()) unused.erase(config.model_of(group));
   std::erase_if(config.models, [&](const ListedModel& model) { return has(unused, model.path); });
 }
 

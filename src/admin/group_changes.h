@@ -17,11 +17,13 @@ Result<> add_standby_groups(const ClusterConfig& design, ClusterConfig& config);
 
 // These two fail, and change nothing, until the cluster is ready for the edit.
 
-// Puts `from` on standby and `to` in service. The names of a model that leaves service go to the first of `to`.
+// Puts `from` on standby and `to` in service. The names of a model that leaves service go to the first of
+// `to`.
 Result<> switch_groups(const std::vector<GroupId>& from, const std::vector<GroupId>& to,
                        const std::vector<nlohmann::json>& statuses, ClusterConfig& config);
 
-// For standby groups. If the top level's model and cut are left without workers, their heirs take their place.
+// For standby groups. If the top level's model and cut are left without workers, their heirs take their
+// place.
 Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<nlohmann::json>& statuses,
                         ClusterConfig& config);
 

@@ -155,7 +155,8 @@ std::string describe_groups(const std::vector<json>& statuses) {
     rows.push_back({status.at("group").dump(), fmt::format("{}/{}", up, members.size()),
                     status.at("coverage").at("min_copies").dump(), status.at("running_streams").dump(),
                     std::to_string(status.at("slow").size()), std::to_string(status.at("at_risk").size()),
-                    health_of(status), status.value("model", "") + (is_on_standby(status) ? ", on standby" : "")});
+                    health_of(status),
+                    status.value("model", "") + (is_on_standby(status) ? ", on standby" : "")});
   }
   rows.push_back({"all", fmt::format("{}/{}", nodes_up, nodes), "", std::to_string(streams)});
   return format_table(rows) + failures;

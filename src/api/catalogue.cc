@@ -9,7 +9,8 @@
 
 namespace moehub {
 
-Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name) : entries_(std::move(entries)), top_level_name_(std::move(top_level_name)) {
+Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name)
+    : entries_(std::move(entries)), top_level_name_(std::move(top_level_name)) {
   const auto add_name = [this](const std::string& name, const ServedModel& model) {
     if (find(name) == nullptr) names_.push_back({name, &model});
   };
@@ -20,7 +21,8 @@ Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name) : e
   }
   MOEHUB_CHECK(!names_.empty());
   if (const Name* top_level = find(top_level_name_))
-    std::ranges::stable_partition(names_, [model = top_level->model](const Name& name) { return name.model == model; });
+    std::ranges::stable_partition(
+        names_, [model = top_level->model](const Name& name) { return name.model == model; });
   for (const auto& [text, model] : names_)
     digest_ = XXH3_64bits_withSeed(text.data(), text.size(), digest_ + model->folder.fingerprint);
 }
@@ -43,7 +45,8 @@ std::shared_ptr<const ServedModel> Catalogue::able_to_word(const Request& saved)
   const auto likeness = [&](const Entry& entry) -> int {
     if (!made_with) return entry.model->models_with_this_tokenizer.contains(saved.model_fingerprint);
     const MadeWith& ours = entry.model->made_with;
-    return ours.vocabulary != made_with->vocabulary ? 0 : 1 + (ours.control_edges == made_with->control_edges);
+    return ours.vocabulary != made_with->vocabulary ? 0
+                                                    : 1 + (ours.control_edges == made_with->control_edges);
   };
   const Entry& best = *std::ranges::max_element(entries_, {}, likeness);
   return likeness(best) > 0 ? best.model : nullptr;

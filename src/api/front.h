@@ -26,7 +26,10 @@ struct Front {
     set_models(std::move(models));
   }
   Front(const ApiOptions& given, const Tokenizer& tokenizer, std::unique_ptr<Keyring> keyring)
-      : Front(given, Catalogue::of_one({given.model, given.model_fingerprint, {std::shared_ptr<void>(), &tokenizer}}), std::move(keyring)) {}
+      : Front(
+            given,
+            Catalogue::of_one({given.model, given.model_fingerprint, {std::shared_ptr<void>(), &tokenizer}}),
+            std::move(keyring)) {}
 
   const ApiOptions options;
   const std::unique_ptr<Keyring> keyring;

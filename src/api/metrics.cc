@@ -43,34 +43,27 @@ void add_process_samples(std::vector<MetricSample>& samples) {
 struct ModelMetrics::Families {
   using Counters = prometheus::Family<prometheus::Counter>;
 
-  Families(prometheus::Registry& registry, const std::string& model_name) : labels{{"model_name", model_name}}, registry(registry) {}
+  explicit Families(const std::string& model_name) : labels{{"model_name", model_name}} {}
 
   Counters& counters(const char* name, const char* help) {
-    return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
+    return prometheus::BuildCounter().Name(name).Help(help).Labels(labels).Register(registry);
   }
   prometheus::Gauge& gauge(const char* name, const char* help) {
-    return prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add(labels);
+    return prometheus::BuildGauge().Name(name).Help(help).Labels(labels).Register(registry).Add({});
   }
   prometheus::Histogram& histogram(const char* name, const char* help, const std::vector<double>& bounds) {
-    return prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add(labels,
+    return prometheus::BuildHistogram().Name(name).Help(help).Labels(labels).Register(registry).Add({},
                                                                                                     bounds);
   }
-  prometheus::Counter& counter_in(Counters& family, const char* label, std::string_view value) const {
-    std::map<std::string, std::string> all = labels;
-    all.emplace(label, value);
-    return family.Add(all);
-  }
-  prometheus::Counter& ending(Finish finish) const { return counter_in(endings, "finished_reason", name_of(finish)); }
-  prometheus::Counter& error(std::string_view code) const { return counter_in(errors, "code", code); }
 
   std::map<std::string, std::string> labels;
-  prometheus::Registry& registry;
+  prometheus::Registry registry;
   prometheus::Gauge& waiting = gauge("vllm:num_requests_waiting", "Readers here that have no token yet.");
   prometheus::Gauge& running = gauge("vllm:num_requests_running", "Readers here that have had a token.");
   prometheus::Counter& prompt_tokens =
-      counters("vllm:prompt_tokens_total", "Prompt tokens of requests accepted here.").Add(labels);
+      counters("vllm:prompt_tokens_total", "Prompt tokens of requests accepted here.").Add({});
   prometheus::Counter& tokens =
-      counters("vllm:generation_tokens_total", "New tokens delivered to this node's clients.").Add(labels);
+      counters("vllm:generation_tokens_total", "New tokens delivered to this node's clients.").Add({});
   Counters& endings = counters("vllm:request_success_total", "Requests accepted here and read to their end.");
   Counters& errors = counters("moehub_api_errors_total", "Refusals and errors that the routes sent.");
   prometheus::Histogram& first_token =
@@ -85,14 +78,15 @@ struct ModelMetrics::Families {
                 {.1, .3, 1, 2.5, 5, 10, 20, 30, 60, 120, 240, 480, 960, 3600});
 };
 
-ModelMetrics::ModelMetrics(prometheus::Registry& registry, const std::string& model_name) : families_(std::make_unique<Families>(registry, model_name)) {
+ModelMetrics::ModelMetrics(const std::string& model_name)
+    : families_(std::make_unique<Families>(model_name)) {
   // increase() cannot see a counter's first step unless the zero before it was scraped.
   for (const Finish finish :
        {Finish::kStop, Finish::kLength, Finish::kCancelled, Finish::kDeadline, Finish::kDiverged}) {
-    families_->ending(finish);
+    families_->endings.Add({{"finished_reason", std::string(name_of(finish))}});
   }
   for (const char* code : {"overloaded", "stalled", "diverged", "deadline_exceeded"})
-    families_->error(code);
+    families_->errors.Add({{"code", code}});
   probe_counter("streams.ended_diverged");
 }
 
@@ -115,24 +109,28 @@ void ModelMetrics::count_tokens(size_t count, Micros gap) {
 }
 
 void ModelMetrics::count_ending(Finish finish, Micros since_request) {
-  families_->ending(finish).Increment();
+  families_->endings.Add({{"finished_reason", std::string(name_of(finish))}}).Increment();
   families_->whole_request.Observe(seconds(since_request));
 }
 
-void ModelMetrics::count_error(const std::string& code) { families_->error(code).Increment(); }
-
-ApiMetrics::ApiMetrics() : registry_(std::make_unique<prometheus::Registry>()) {}
-
-ApiMetrics::~ApiMetrics() = default;
+void ModelMetrics::count_error(const std::string& code) {
+  families_->errors.Add({{"code", code}}).Increment();
+}
 
 ModelMetrics& ApiMetrics::of(const std::string& model_name) {
   const std::lock_guard lock(mutex_);
-  return models_.try_emplace(model_name, *registry_, model_name).first->second;
+  return models_.try_emplace(model_name, model_name).first->second;
 }
 
 std::string ApiMetrics::render(std::vector<MetricSample> samples) const {
-  return prometheus::TextSerializer().Serialize(registry_->Collect()) +
-         render_node_metrics(std::move(samples));
+  std::vector<prometheus::MetricFamily> families;
+  for (const std::lock_guard lock(mutex_); const auto& [name, model] : models_) {
+    const auto earlier = std::exchange(families, model.families_->registry.Collect());
+    // Every model has the same families.
+    for (size_t i = 0; i < earlier.size(); ++i)
+      std::ranges::copy(earlier[i].metric, std::back_inserter(families[i].metric));
+  }
+  return prometheus::TextSerializer().Serialize(families) + render_node_metrics(std::move(samples));
 }
 
 std::string render_node_metrics(std::vector<MetricSample> samples) {

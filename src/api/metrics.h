@@ -13,16 +13,12 @@
 #include "base/clock.h"
 #include "base/request.h"
 
-namespace prometheus {
-class Registry;
-}
-
 namespace moehub {
 
 // What a coordinator's API lanes see of one model's clients. Thread-safe.
 class ModelMetrics {
  public:
-  ModelMetrics(prometheus::Registry& registry, const std::string& model_name);
+  explicit ModelMetrics(const std::string& model_name);
   ~ModelMetrics();
 
   void add_waiting(int requests);
@@ -35,6 +31,7 @@ class ModelMetrics {
   void count_error(const std::string& code);
 
  private:
+  friend class ApiMetrics;
   struct Families;
   std::unique_ptr<Families> families_;
 };
@@ -42,9 +39,6 @@ class ModelMetrics {
 // Those of every model. Thread-safe.
 class ApiMetrics {
  public:
-  ApiMetrics();
-  ~ApiMetrics();
-
   // They last as long as this does.
   ModelMetrics& of(const std::string& model_name);
   // For whatever has no model yet.
@@ -55,8 +49,7 @@ class ApiMetrics {
   std::string render(std::vector<MetricSample> samples) const;
 
  private:
-  const std::unique_ptr<prometheus::Registry> registry_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<std::string, ModelMetrics> models_;
   std::atomic<ModelMetrics*> default_ = nullptr;
 };

@@ -72,7 +72,7 @@ struct ApiOptions {
   GroupTable groups;  // as the cluster file lists them
   ModelConfig model;
   uint64_t model_fingerprint = 0;
-  std::string coordinator;                        // its name; empty on a gateway
+  std::string coordinator;  // its name; empty on a gateway
 };
 
 }  // namespace moehub

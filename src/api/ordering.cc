@@ -155,10 +155,7 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
     ordering->sources.add(mention, saved->request);
     const size_t bytes = encoded_bytes(saved->request) + saved->answer.size();
     offload(
-        exchange, owner, bytes,
-        [mention, earlier = std::move(*saved)] {
-          return recall(mention, earlier);
-        },
+        exchange, owner, bytes, [mention, earlier = std::move(*saved)] { return recall(mention, earlier); },
         keep);
   };
   readers_.attach({.id = mention.stream,

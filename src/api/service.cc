@@ -92,7 +92,8 @@ class Service final : public ApiService {
 
 }  // namespace
 
-Result<std::unique_ptr<ApiService>> ApiService::open(ApiOptions options, std::shared_ptr<const Catalogue> models) {
+Result<std::unique_ptr<ApiService>> ApiService::open(ApiOptions options,
+                                                     std::shared_ptr<const Catalogue> models) {
   auto keyring = Keyring::open(options.keys_file);
   if (!keyring) return tl::unexpected(keyring.error());
   auto listener = Listener::open(options.listen);

@@ -24,7 +24,8 @@ class KnownFacts;
 class ApiService {
  public:
   // Binds the port and reads the keys and the certificate.
-  static Result<std::unique_ptr<ApiService>> open(ApiOptions options, std::shared_ptr<const Catalogue> models);
+  static Result<std::unique_ptr<ApiService>> open(ApiOptions options,
+                                                  std::shared_ptr<const Catalogue> models);
   virtual ~ApiService() = default;
 
   virtual uint16_t port() const = 0;

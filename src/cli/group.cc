@@ -32,8 +32,10 @@ Result<> edit_file(const std::string& file, const std::function<Result<>(Cluster
         .and_then([&] { return parse_cluster_config(format_cluster_config(after), file); })
         .and_then([&](const ClusterConfig&) { return write_cluster_config(after, file); })
         .map([&] {
-          for (const NodeConfig& node : (after.nodes.size() > before.nodes.size() ? after : before).nodes | std::views::reverse) {
-            if (!before.find(node.name) || !after.find(node.name)) fmt::print("{} {}\n", node.link.host, node.name);
+          for (const NodeConfig& node :
+               (after.nodes.size() > before.nodes.size() ? after : before).nodes | std::views::reverse) {
+            if (!before.find(node.name) || !after.find(node.name))
+              fmt::print("{} {}\n", node.link.host, node.name);
           }
         });
   });
@@ -43,12 +45,14 @@ Result<> edit_file(const std::string& file, const std::function<Result<>(Cluster
 Result<> check_numbers(const GroupArguments& arguments, const ClusterConfig& config) {
   for (const auto* numbers : {&arguments.leaving, &arguments.coming}) {
     for (const GroupId group : *numbers) {
-      if (config.coordinators(group).empty()) return fail(fmt::format("{} has no group {}", arguments.file, group));
+      if (config.coordinators(group).empty())
+        return fail(fmt::format("{} has no group {}", arguments.file, group));
     }
   }
   for (const GroupId group : arguments.coming) {
     if (config.workers(group).empty()) return fail(fmt::format("group {} has no workers", group));
-    if (std::ranges::count(arguments.leaving, group) > 0) return fail(fmt::format("group {} is in both --from and --to", group));
+    if (std::ranges::count(arguments.leaving, group) > 0)
+      return fail(fmt::format("group {} is in both --from and --to", group));
   }
   for (const GroupId group : arguments.leaving) {
     if (arguments.coming.empty() && !config.is_standby(group))
@@ -65,13 +69,15 @@ Result<> add(GroupArguments& arguments) {
   return edit_file(arguments.file, [&](ClusterConfig& config) {
     arguments.hosts.deployment.settings = config.settings;
     arguments.hosts.deployment.settings.hub_lanes = 0;
-    return arguments.hosts.design().and_then([&](const ClusterConfig& design) { return add_standby_groups(design, config); });
+    return arguments.hosts.design().and_then(
+        [&](const ClusterConfig& design) { return add_standby_groups(design, config); });
   });
 }
 
 Result<> switch_or_remove(const GroupArguments& arguments, const ClusterClient& cluster) {
   const auto edit = [&](const std::vector<nlohmann::json>& statuses, ClusterConfig& config) {
-    if (!arguments.coming.empty()) return switch_groups(arguments.leaving, arguments.coming, statuses, config);
+    if (!arguments.coming.empty())
+      return switch_groups(arguments.leaving, arguments.coming, statuses, config);
     return remove_workers(arguments.leaving, statuses, config).map([&] {
       if (arguments.coordinators_too) remove_coordinators(arguments.leaving, config);
     });
@@ -94,10 +100,13 @@ CommandAction declare(CLI::App& app) {
   CLI::App* adding = app.add_subcommand("add", "Add a standby group on new hosts, and list its nodes");
   adding->add_option("--config", arguments->file, "The cluster file")->envname("MOEHUB_CONFIG")->required();
   arguments->hosts.add_to(*adding);
-  CLI::App* switching = app.add_subcommand("switch", "Wait until groups can serve, and give them the new streams");
+  CLI::App* switching =
+      app.add_subcommand("switch", "Wait until groups can serve, and give them the new streams");
   switching->add_option("--to", arguments->coming, "The groups that go into service")->required();
-  switching->add_option("--from", arguments->leaving, "Those that go on standby, and pass their model's names on");
-  CLI::App* removing = app.add_subcommand("remove", "Wait until no stream needs standby groups' workers, and remove and list them");
+  switching->add_option("--from", arguments->leaving,
+                        "Those that go on standby, and pass their model's names on");
+  CLI::App* removing = app.add_subcommand(
+      "remove", "Wait until no stream needs standby groups' workers, and remove and list them");
   removing->add_option("groups", arguments->leaving, "Their numbers")->required();
   removing->add_flag("--and-saved-streams", arguments->coordinators_too,
                      "Remove their coordinators too, with the streams and usage that those have saved");

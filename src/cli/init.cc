@@ -30,19 +30,19 @@ void show_deployment(const ClusterConfig& config, const std::string& dir, const 
 }
 
 Result<> initialise(InitArguments arguments) {
-  return arguments.hosts.design()
-      .and_then([&](const ClusterConfig& config) {
-        return write_deployment(config, arguments.out).map([&](const std::string& key) {
-          show_deployment(config, arguments.out, key);
-        });
-      });
+  return arguments.hosts.design().and_then([&](const ClusterConfig& config) {
+    return write_deployment(config, arguments.out).map([&](const std::string& key) {
+      show_deployment(config, arguments.out, key);
+    });
+  });
 }
 
 CommandAction declare(CLI::App& app) {
   const auto arguments = std::make_shared<InitArguments>();
   arguments->hosts.add_to(app);
   app.add_option("--out", arguments->out, "The folder to write the files in")->required();
-  app.add_option("--spares", arguments->hosts.deployment.spares, "Hosts kept for any group that loses a worker")
+  app.add_option("--spares", arguments->hosts.deployment.spares,
+                 "Hosts kept for any group that loses a worker")
       ->check(CLI::Range(0, 1024));
   return [=] { return initialise(*arguments); };
 }

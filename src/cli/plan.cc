@@ -59,14 +59,17 @@ std::vector<NodeConfig> stand_in_nodes(const ModelConfig& model, uint32_t worker
 // A cut that is changed is written whole, or the next edit of the workers could change it again.
 Result<> write_overrides(const PlanArguments& arguments, const ModelConfig& model, GroupId group) {
   const bool names_cut =
-      std::ranges::any_of(std::array{"layout", "spans", "shards_per_layer"},
-                          [&](const char* key) { return overrides_key(arguments.overrides, key) || overrides_key(arguments.overrides, fmt::format("group{}.{}", group, key)); });
+      std::ranges::any_of(std::array{"layout", "spans", "shards_per_layer"}, [&](const char* key) {
+        return overrides_key(arguments.overrides, key) ||
+               overrides_key(arguments.overrides, fmt::format("group{}.{}", group, key));
+      });
   return read_cluster_config(arguments.config, Paths::kAsWritten).and_then([&](ClusterConfig config) {
     return apply_overrides_to_settled(config, model, arguments.overrides)
-        .and_then(
-            [&]() -> Result<> { if (!names_cut) return {};
- ClusterConfig pool = pool_of(config, group);
- return settle_layout(pool, model).map([&](const Layout&) { save_pool(pool, config); }); })
+        .and_then([&]() -> Result<> {
+          if (!names_cut) return {};
+          ClusterConfig pool = pool_of(config, group);
+          return settle_layout(pool, model).map([&](const Layout&) { save_pool(pool, config); });
+        })
         .and_then([&] { return parse_cluster_config(format_cluster_config(config), arguments.config); })
         .and_then([&](const ClusterConfig&) { return write_cluster_config(config, arguments.config); });
   });
@@ -78,14 +81,16 @@ Result<> show_plan(const PlanArguments& arguments) {
   Result<ClusterConfig> config =
       arguments.config.empty() ? ClusterConfig() : read_cluster_config(arguments.config);
   if (!config) return tl::unexpected(config.error());
-  const GroupId group = arguments.config.empty() ? 0 : arguments.group.value_or(one_group_of_each_pool(*config).front());
+  const GroupId group =
+      arguments.config.empty() ? 0 : arguments.group.value_or(one_group_of_each_pool(*config).front());
   const Result<ModelConfig> model = model_for(arguments, *config, group);
   if (!model) return tl::unexpected(model.error());
   if (arguments.config.empty()) config->nodes = stand_in_nodes(*model, arguments.workers);
   return apply_overrides_to_settled(*config, *model, arguments.overrides)
       .and_then([&]() -> Result<nlohmann::ordered_json> {
- if (config->workers(group).empty()) return fail(fmt::format("group {} has no workers", group));
- return plan_report(pool_of(*config, group), *model); })
+        if (config->workers(group).empty()) return fail(fmt::format("group {} has no workers", group));
+        return plan_report(pool_of(*config, group), *model);
+      })
       .and_then([&](const nlohmann::ordered_json& report) {
         fmt::print("{}", arguments.json ? report.dump(2) + "\n" : describe_plan(report));
         return arguments.write ? write_overrides(arguments, *model, group) : Result<>();
@@ -108,7 +113,8 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--workers", arguments->workers, "In one group [15]")
       ->check(CLI::Range(1, 4096))
       ->excludes(config);
-  app.add_option("--group", arguments->group, "Plan this group's model and cut [the first with workers]")->needs(config);
+  app.add_option("--group", arguments->group, "Plan this group's model and cut [the first with workers]")
+      ->needs(config);
   add_override_options(app, arguments->overrides);
   app.add_flag("--write", arguments->write, "Save the changes in the cluster file, which loses its comments")
       ->needs(config)

@@ -18,7 +18,9 @@ CommandAction declare(CLI::App& app) {
       "no group is using cannot be seen, and counts as up.");
   return [=, address = add_cluster_options(app)] {
     return ClusterClient::connect(*address)
-        .and_then([&](const ClusterClient& client) { return try_until_it_works([&] { return client.check_up(*node); }, *wait_s * kSecond); })
+        .and_then([&](const ClusterClient& client) {
+          return try_until_it_works([&] { return client.check_up(*node); }, *wait_s * kSecond);
+        })
         .map([&] { fmt::print("{} is up\n", *node); });
   };
 }

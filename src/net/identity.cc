@@ -3,6 +3,19 @@
 #include <fmt/core.h>
 
 namespace moehub {
+namespace {
+
+// A spare may work in any group, and a gateway has no layout.
+bool may_compute_together(const Hello& hello, const Identity& self) {
+  const Identity& peer = hello.identity;
+  if (self.layout.empty() || peer.layout.empty() || (self.group && peer.group && peer.group != self.group))
+    return false;
+  const bool only_saves =
+      self.is_coordinator && peer.is_coordinator && (self.lacks_workers || peer.lacks_workers);
+  return !only_saves || (hello.from.lane() >= kFirstHubLane && hello.from.lane() < kFirstApiLane);
+}
+
+}  // namespace
 
 Bytes encode_hello(const Hello& hello) {
   Bytes body;
@@ -28,15 +41,13 @@ Result<Hello> check_hello(ByteView body, const Identity& self) {
     return fail(fmt::format("{:?} has {} {:?} and this node has {:?}", peer.name, what, theirs, ours));
   };
   if (peer.name == self.name) return fail(fmt::format("it is also called {:?}", peer.name));
+  if (self.group && peer.group == self.group && peer.coordinators != self.coordinators)
+    return differs("coordinator list", peer.coordinators, self.coordinators);
+  if (!may_compute_together(hello, self)) return hello;
   if (peer.model_fingerprint != self.model_fingerprint)
     return differs("model fingerprint", fmt::format("{:016x}", peer.model_fingerprint),
                    fmt::format("{:016x}", self.model_fingerprint));
-  if (self.group && peer.group == self.group && peer.coordinators != self.coordinators)
-    return differs("coordinator list", peer.coordinators, self.coordinators);
-  // A spare may work in any group, and a gateway has no layout.
-  const bool share_parts = (!self.group || !peer.group || peer.group == self.group) && !self.layout.empty() &&
-                           !peer.layout.empty();
-  if (share_parts && peer.layout != self.layout) return differs("layout", peer.layout, self.layout);
+  if (peer.layout != self.layout) return differs("layout", peer.layout, self.layout);
   return hello;
 }
 

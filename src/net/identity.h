@@ -15,10 +15,13 @@ struct Identity {
   std::string name;
   uint64_t model_fingerprint = 0;
   std::optional<GroupId> group;  // none for a spare worker
-  // Compared within a group, and shown when they differ.
+  // These and the model are compared within a group, and shown when they differ.
   std::string layout;
   std::string coordinators;
   uint32_t oldest_protocol_version = kOldestProtocolVersion;
+  bool is_coordinator = false;
+  // Its group had none when it started. Such coordinators can change their model and cut one by one.
+  bool lacks_workers = false;
 };
 
 // The first frame in each direction.

@@ -26,10 +26,7 @@ namespace {
 class CoordinatorRole final : public NodeRole {
  public:
   CoordinatorRole(const NodeSpec& spec, const ModelFolder& model)
-      : spec_(spec),
-        tokenizer_(model.tokenizer),
-        shelf_(spec.self().data_dir),
-        pool_(spec.self().threads) {}
+      : spec_(spec), tokenizer_(model.tokenizer), shelf_(spec.self().data_dir), pool_(spec.self().threads) {}
 
   Result<> open(const TensorSource& source, Network& network) {
     const Result<DescriptorBudget> budget = budget_descriptors(spec_.config, spec_.self());

@@ -76,11 +76,10 @@ class Gateway {
           return secret_for(options_, config_);
         })
         .and_then([this](const std::string& secret) {
-          return Network::listen(
-              {.identity = {.name = draw_name(config_)},
-               .secret = secret,
-               .delay = std::llround(config_.rtt_ms * kMillisecond / 2),
-               .gateway = true});
+          return Network::listen({.identity = {.name = draw_name(config_)},
+                                  .secret = secret,
+                                  .delay = std::llround(config_.rtt_ms * kMillisecond / 2),
+                                  .gateway = true});
         })
         .and_then([this](std::unique_ptr<Network> network) {
           network_ = std::move(network);
@@ -98,7 +97,7 @@ class Gateway {
     api_->start();
     for (const auto& [name, model] : models_->names()) {
       spdlog::info("moehub " MOEHUB_VERSION " gateway for {} ({:016x}) at {}", name,
-                 model->folder.fingerprint, options_.listen.to_string());
+                   model->folder.fingerprint, options_.listen.to_string());
     }
     for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) follow_file(signal);
     if (signal != SIGINT) {
@@ -126,16 +125,15 @@ class Gateway {
     if (budget->cut) spdlog::warn("{}", budget->summary);
     ApiOptions api = api_options(config, self, *budget);
     api.groups = gateway_table_of(config_);
-    return ApiService::open(std::move(api), models_)
-        .map([this](std::unique_ptr<ApiService> opened) {
-          api_ = std::move(opened);
-          control().add(lookout_.emplace(config_, clock_, control(), std::random_device()()));
-          control().add(*api_actors_.emplace_back(api_->make_key_watch(clock_, control())));
-          for (uint32_t index = 0; index < config_.settings.api_lanes; ++index) {
-            LaneHost& lane = network_->lane(kFirstApiLane + index);
-            lane.add(*api_actors_.emplace_back(api_->add_lane(lane.io(), clock_, lane)));
-          }
-        });
+    return ApiService::open(std::move(api), models_).map([this](std::unique_ptr<ApiService> opened) {
+      api_ = std::move(opened);
+      control().add(lookout_.emplace(config_, clock_, control(), std::random_device()()));
+      control().add(*api_actors_.emplace_back(api_->make_key_watch(clock_, control())));
+      for (uint32_t index = 0; index < config_.settings.api_lanes; ++index) {
+        LaneHost& lane = network_->lane(kFirstApiLane + index);
+        lane.add(*api_actors_.emplace_back(api_->add_lane(lane.io(), clock_, lane)));
+      }
+    });
   }
 
   LaneHost& control() { return network_->lane(kControlLane); }
@@ -153,7 +151,8 @@ class Gateway {
     const FileVersion version = file_version(options_.cluster_file);
     if (std::exchange(file_version_, version) == version && signal != SIGHUP) return;
     Result<ClusterConfig> config = read_cluster_config(options_.cluster_file);
-    const auto models = config.and_then([this](const ClusterConfig& read) { return shelf_->catalogue_for(read); });
+    const auto models =
+        config.and_then([this](const ClusterConfig& read) { return shelf_->catalogue_for(read); });
     if (!models) return spdlog::error("ignored the changed cluster file: {}", models.error().message);
     api_->set_models(models_ = *models);
     spdlog::info("read the cluster file again: {} nodes", config->nodes.size());

@@ -53,7 +53,9 @@ Identity identity_of(const NodeSpec& spec) {
           .layout = fmt::format("{} with {} spans, {} shards and {} hub lanes", layout_name(spec.layout.kind),
                                 spec.layout.spans.size(), spec.layout.shards.size(),
                                 spec.config.settings.hub_lanes),
-          .coordinators = coordinator_list(spec.config, self.group)};
+          .coordinators = coordinator_list(spec.config, self.group),
+          .is_coordinator = self.role == Role::kCoordinator,
+          .lacks_workers = spec.config.workers(self.group).empty()};
 }
 
 Directory directory_of(const ClusterConfig& config) {

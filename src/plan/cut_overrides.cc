@@ -18,7 +18,8 @@ Result<> apply_overrides_to_settled(ClusterConfig& config, const ModelConfig& mo
   return apply_overrides(config, assignments).and_then([&]() -> Result<> {
     bool reopened = reopen(before.cut, config.cut, config.settings.hub_lanes);
     for (size_t i = 0; i < before.group_tables.size(); ++i)
-      reopened |= reopen(before.group_tables[i].cut, config.group_tables[i].cut, config.group_tables[i].hub_lanes);
+      reopened |=
+          reopen(before.group_tables[i].cut, config.group_tables[i].cut, config.group_tables[i].hub_lanes);
     if (!reopened) return {};
     return apply_overrides(config, assignments);
   });

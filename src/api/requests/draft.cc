@@ -53,8 +53,9 @@ ApiResult<std::unique_ptr<Draft>> Draft::open(Opened opened, const Reading& read
   MadeWith made_with = made_with_in(request.presentation).value_or(ours);
   // A follow-up turn reads the conversation from the prompt, unless the turns are saved.
   const bool words_prompt = echoes(request.generation) || !model->tokenizer.is_from_checkpoint();
-  if (made_with.vocabulary != ours.vocabulary || (words_prompt && made_with.control_edges != ours.control_edges &&
-                     !agree_on_controls(made_with, ours, request.generation.prompt))) {
+  if (made_with.vocabulary != ours.vocabulary ||
+      (words_prompt && made_with.control_edges != ours.control_edges &&
+       !agree_on_controls(made_with, ours, request.generation.prompt))) {
     return tl::unexpected(other_tokenizer());
   }
   const TokenLimits wordable{model->tokenizer.size(), kLongestContext};
@@ -63,11 +64,12 @@ ApiResult<std::unique_ptr<Draft>> Draft::open(Opened opened, const Reading& read
   if (reading.form == Reading::Form::kSnapshot && request.retention != kNever)
     return refuse(404, "stream_not_found", "it was made with `store` false, so it can only be resumed");
   if (reading.as_response) presentation->shape = Shape::kResponse;
-  return std::make_unique<Draft>(std::move(opened), std::move(*presentation), std::move(made_with), reading, std::move(model));
+  return std::make_unique<Draft>(std::move(opened), std::move(*presentation), std::move(made_with), reading,
+                                 std::move(model));
 }
 
 Draft::Draft(Opened opened, Presentation presentation, MadeWith made_with, const Reading& reading,
- std::shared_ptr<const ServedModel> model)
+             std::shared_ptr<const ServedModel> model)
     : model_(std::move(model)),
       id_(reading.id),
       cursor_(reading.cursor.token),

@@ -17,7 +17,7 @@ class Draft {
   // Refuses a stream that this node cannot word, or that `reading` may not see.
   static ApiResult<std::unique_ptr<Draft>> open(Opened opened, const Reading& reading, const Front& front);
   Draft(Opened opened, Presentation presentation, MadeWith made_with, const Reading& reading,
- std::shared_ptr<const ServedModel> model);
+        std::shared_ptr<const ServedModel> model);
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
 

@@ -196,8 +196,7 @@ ApiResult<Order> order_of(json body, const Posted& posted, const Served& served)
   return order;
 }
 
-ApiResult<> name_as_released(Order& order, const json& body, const Posted& posted,
-                                         Served served) {
+ApiResult<> name_as_released(Order& order, const json& body, const Posted& posted, Served served) {
   const int64_t key_seconds = seconds_in_key(posted.key);
   const bool has_own_date = order.tells_date && key_seconds == 0;
   served.now_s = key_seconds;
@@ -273,12 +272,14 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   return with_body_and_model(request.body, *models_, [&](json& body, const ServedModel& model) {
     const Posted posted{shape, request.header("idempotency-key"), owner, wall, recalled, model};
     const int64_t key_seconds = seconds_in_key(posted.key);
-    const Served served{model.tokenizer, model.limits, key_seconds != 0 ? key_seconds : wall / kSecond, request.body};
+    const Served served{model.tokenizer, model.limits, key_seconds != 0 ? key_seconds : wall / kSecond,
+                        request.body};
     if (posted.key.empty()) return order_of(std::move(body), posted, served);
     return order_of(body, posted, served).and_then([&](Order order) {
       return name_as_released(order, body, posted, served).map([&] {
         note_catalogue(order.choices, body, *models_);
-        return std::move(order); });
+        return std::move(order);
+      });
     });
   });
 }
@@ -308,9 +309,8 @@ ApiResult<Order> BodyParser::input_to_count(const HttpRequest& request, Micros w
 ApiResult<std::string> BodyParser::tokenize(const std::string& text, Micros wall) const {
   const auto encode = [&](const json& body, const ServedModel& model) -> Parsed<std::vector<Token>> {
     if (find_field(body, "messages") != nullptr)
-      return parse_chat_prompt(body, {model.tokenizer, model.limits, wall / kSecond, text}).map([](ChatPrompt prompt) {
-        return std::move(prompt.tokens);
-      });
+      return parse_chat_prompt(body, {model.tokenizer, model.limits, wall / kSecond, text})
+          .map([](ChatPrompt prompt) { return std::move(prompt.tokens); });
     return require(body, "prompt").and_then([&](const json* prompt) -> Parsed<std::vector<Token>> {
       if (!prompt->is_string()) return refuse_field("prompt", "invalid_type", "must be a string");
       const auto& prompt_text = prompt->get_ref<const std::string&>();

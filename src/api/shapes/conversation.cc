@@ -97,8 +97,7 @@ ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream&
     if (mention.index >= turns.size()) return refuse_mention(404, "not_found", "names no item");
     return std::vector{turns[mention.index]};
   };
-  if (mention.part == Mention::Part::kAnswer)
-    return pick(turns_of_answer(mention.stream, earlier));
+  if (mention.part == Mention::Part::kAnswer) return pick(turns_of_answer(mention.stream, earlier));
   std::optional<std::vector<Turn>> turns = turns_of(earlier.request, *earlier.tokenizer);
   if (!turns) return refuse_mention(400, "invalid_value", "must name a response of this model");
   if (mention.part == Mention::Part::kTurn) return pick(*turns);

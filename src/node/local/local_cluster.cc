@@ -31,7 +31,8 @@ constexpr std::string_view kAdminName = "local-admin";
 // Past this many expert weights, each node computes its own part instead of reading it.
 constexpr uint64_t kLargestWrittenModel = 256 << 20;
 
-Result<fs::path> write_preset(const std::string& preset, const LocalOptions& options, const fs::path& folder) {
+Result<fs::path> write_preset(const std::string& preset, const LocalOptions& options,
+                              const fs::path& folder) {
   return find_preset(preset, 0, options.expert_bits.value_or(8))
       .and_then([&](const ModelConfig& model) {
         const uint64_t weights = model.expert_weights() * model.layers * model.experts;
@@ -52,9 +53,10 @@ void set_worker_threads(std::vector<NodeConfig>& nodes, uint32_t threads) {
   }
 }
 
-// The groups take the models in turn. The first coordinator of a group has a machine of its own, and the others share those of workers.
-Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const std::vector<ModelConfig>& models,
-                                           const fs::path& dir) {
+// The groups take the models in turn. The first coordinator of a group has a machine of its own, and the
+// others share those of workers.
+Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options,
+                                           const std::vector<ModelConfig>& models, const fs::path& dir) {
   const uint32_t groups = options.groups.value_or(models.size());
   if (groups < models.size()) return fail(fmt::format("{0} models need --groups {0} or more", models.size()));
   const uint32_t workers = options.workers.value_or(kDefaultWorkers);
@@ -112,15 +114,17 @@ void share_room_for_kept_blocks(ClusterConfig& config) {
 }
 
 Result<std::vector<std::string>> provide_models(const LocalOptions& options, const fs::path& dir) {
-  std::vector<std::string> folders;
-  for (const std::string& model : options.models) folders.push_back((fs::weakly_canonical(fs::absolute(model)) / "").parent_path());
+  std::vector<std::string> folders = options.models;
+  for (std::string& folder : folders)
+    folder = (fs::weakly_canonical(fs::absolute(folder)) / "").parent_path();
   const std::vector<std::string>& given = folders.empty() ? options.presets : folders;
   for (const std::string& one : given) {
     if (std::ranges::count(given, one) > 1) return fail(one + " is given twice");
   }
   if (!folders.empty()) return folders;
   for (const std::string& preset : given.empty() ? std::vector<std::string>{"fernhollow"} : options.presets) {
-    const Result<fs::path> folder = write_preset(preset, options, dir / (folders.empty() ? "model" : "model-" + preset));
+    const Result<fs::path> folder =
+        write_preset(preset, options, dir / (folders.empty() ? "model" : "model-" + preset));
     if (!folder) return tl::unexpected(folder.error());
     folders.push_back(*folder);
   }
@@ -161,7 +165,8 @@ Result<> share_out_models(const LocalOptions& options, LocalCluster& cluster) {
   return make_nodes(options, models, cluster.dir).map([&](std::vector<NodeConfig> nodes) {
     config.nodes = std::move(nodes);
     for (const GroupId group : config.groups()) {
-      if (const size_t turn = group % models.size(); turn != 0) config.group_table(group).model = config.models[turn].path;
+      if (const size_t turn = group % models.size(); turn != 0)
+        config.group_table(group).model = config.models[turn].path;
     }
     std::erase_if(config.models, [](const ListedModel& listed) { return listed.aliases.empty(); });
   });
@@ -192,14 +197,16 @@ Result<> check_same_cluster(const LocalOptions& options, const LocalCluster& clu
                             cluster.dir.string(), option, saved));
   };
   for (const std::string& preset : options.presets) {
-    if (std::ranges::none_of(cluster.models, [&](const auto& one) { return one.second.config.name == preset; }))
+    if (std::ranges::none_of(cluster.models,
+                             [&](const auto& one) { return one.second.config.name == preset; }))
       return differs("--preset", cluster.model.config.name);
   }
   if (options.expert_bits && *options.expert_bits != cluster.model.config.expert_bits)
     return differs("--expert-bits", cluster.model.config.expert_bits);
   for (const std::string& model : options.models) {
     std::error_code missing;
-    if (std::ranges::none_of(cluster.models, [&](const auto& one) { return fs::equivalent(model, one.first, missing); }))
+    if (std::ranges::none_of(cluster.models,
+                             [&](const auto& one) { return fs::equivalent(model, one.first, missing); }))
       return differs("--model", config.model);
   }
   const size_t groups = config.groups().size();
@@ -265,12 +272,13 @@ Result<> apply_options(const LocalOptions& options, LocalCluster& cluster) {
     });
   };
   return plan_streams(plan_streams_that_fit)
-      .and_then([&] { return apply_overrides_to_settled(cluster.config, cluster.model.config, options.overrides); })
+      .and_then(
+          [&] { return apply_overrides_to_settled(cluster.config, cluster.model.config, options.overrides); })
       .and_then([&] {
         for (GroupConfig& table : cluster.config.group_tables) {
           if (!is_new || table.model.empty() || table.cut.kind) continue;
- table.cut.kind = cluster.config.cut.kind;
- table.hub_lanes = std::max(table.hub_lanes, cluster.config.settings.hub_lanes);
+          table.cut.kind = cluster.config.cut.kind;
+          table.hub_lanes = std::max(table.hub_lanes, cluster.config.settings.hub_lanes);
         }
         return open_models(cluster);
       })
@@ -369,7 +377,8 @@ Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
 Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
   LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(given.dir))};
   const LocalOptions options = with_model_as_option(given, cluster.dir);
-  if (!options.models.empty() && options.expert_bits) return fail("--expert-bits is for a preset, not a model folder");
+  if (!options.models.empty() && options.expert_bits)
+    return fail("--expert-bits is for a preset, not a model folder");
   std::optional<uint16_t> port = options.port;
   bool as_saved = false;
   return lock_folder(cluster.dir / "logs")

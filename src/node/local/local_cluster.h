@@ -37,8 +37,8 @@ struct LocalCluster {
   std::filesystem::path dir;
   ClusterConfig config;
   std::optional<ClusterConfig> before_options;  // if they have changed an existing folder's
-  std::map<std::string, ModelFolder> models;  // by folder
-  ModelFolder model;  // the top-level one
+  std::map<std::string, ModelFolder> models;    // by folder
+  ModelFolder model;                            // the top-level one
   std::optional<std::string> api_key;
   std::optional<Endpoint> gateway;
   Descriptor lock;

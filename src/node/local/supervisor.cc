@@ -38,14 +38,15 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
                  {"cores", available_cores()},
                  {"config", cluster.cluster_file()}};
   for (const auto& [folder, model] : cluster.models)
- described["models"].push_back({{"model", folder}, {"model_id", model.config.name}});
+    described["models"].push_back({{"model", folder}, {"model_id", model.config.name}});
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<unsigned> cores = process_cores();
   // So that several clusters on one machine do not all choose the same cores.
   std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
   auto shares = share_cores(cluster.config.nodes, cores);
   // A heavy model's lanes compute nothing, and would leave their cores idle.
-  if (std::ranges::any_of(cluster.models, [](const auto& one) { return is_heavy(one.second.config); })) shares.clear();
+  if (std::ranges::any_of(cluster.models, [](const auto& one) { return is_heavy(one.second.config); }))
+    shares.clear();
   for (const NodeConfig& node : cluster.config.nodes) {
     std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
     if (!shares.empty()) argv.push_back(fmt::format("--cores={}", fmt::join(shares[node.name], ",")));
@@ -114,8 +115,8 @@ void announce(const LocalCluster& cluster) {
   const ClusterConfig& config = cluster.config;
   for (const GroupId group : one_group_of_each_pool(config)) {
     const ClusterConfig pool = pool_of(config, group);
-    fmt::print("{} is ready: {} nodes, {} layout\n", cluster.models.at(pool.model).config.name, pool.nodes.size(),
-               layout_name(pool.cut.kind));
+    fmt::print("{} is ready: {} nodes, {} layout\n", cluster.models.at(pool.model).config.name,
+               pool.nodes.size(), layout_name(pool.cut.kind));
   }
   for (const NodeConfig* node : config.coordinators(config.groups().front()))
     fmt::print("  {}  {}\n", node->name, config.url_of(*node));

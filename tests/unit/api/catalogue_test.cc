@@ -59,7 +59,8 @@ TEST_F(CatalogueTest, TheDefaultFollowsTheTopLevelName) {
 }
 
 TEST_F(CatalogueTest, AnOpenStreamKeepsItsModelWhenThatIsNoLongerListed) {
-  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hi"}, {"model", "alias"}, {"max_tokens", 2}});
+  const ClientPtr client =
+      call("POST", "/v1/completions", {{"prompt", "hi"}, {"model", "alias"}, {"max_tokens", 2}});
   const Submit submit = accept();
   offer({{tiny_}});
   finish_with(submit.reader, bytes_->tokenizer.encode("ok"), Finish::kLength);
@@ -73,11 +74,13 @@ TEST_F(CatalogueTest, AFollowUpReadsTheEarlierTurnsWithTheirOwnTokenizer) {
   const std::vector<Token> answer = tiny_->tokenizer.encode("fine");
   finish_with(submit.reader, answer, Finish::kStop);
   retire_tiny();
-  call("POST", "/v1/responses", {{"model", "tiny"}, {"input", "two"}, {"previous_response_id", first->json()["id"]}});
+  call("POST", "/v1/responses",
+       {{"model", "tiny"}, {"input", "two"}, {"previous_response_id", first->json()["id"]}});
   replay(submit, answer, Finish::kStop);
   const Request request = last<Submit>().request;
   EXPECT_EQ(request.model_fingerprint, 2);
-  EXPECT_THAT(bytes_->tokenizer.decode(request.generation.prompt), HasSubstr("user:one;assistant:fine;user:two;"));
+  EXPECT_THAT(bytes_->tokenizer.decode(request.generation.prompt),
+              HasSubstr("user:one;assistant:fine;user:two;"));
 }
 
 TEST_F(CatalogueTest, AKeysMarkFollowsTheNameThatWasSentAndNotWhereItLeads) {

@@ -110,16 +110,18 @@ class GatewayLane : public testing::Test {
   Group group_;
   std::deque<PlayedCoordinator> coordinators_;
   Lookout lookout_{config_, control_lane_, control_lane_, 1};
-  ApiServer server_{std::make_shared<Front>(
-                        ApiOptions{.groups = gateway_table_of(config_)}, Catalogue::of_one({*find_preset("tiny"), 0, Tokenizer::synthetic()}), Keyring::open({}).value()),
-                    lane_,
-                    lane_,
-                    {[](const OffloadedJob& job) {
-                       job.work();
-                       job.finish();
-                       return true;
-                     },
-                     [] { return 0U; }}};
+  ApiServer server_{
+      std::make_shared<Front>(ApiOptions{.groups = gateway_table_of(config_)},
+                              Catalogue::of_one({*find_preset("tiny"), 0, Tokenizer::synthetic()}),
+                              Keyring::open({}).value()),
+      lane_,
+      lane_,
+      {[](const OffloadedJob& job) {
+         job.work();
+         job.finish();
+         return true;
+       },
+       [] { return 0U; }}};
 };
 
 TEST_F(GatewayLane, ItsFirstRequestWaitsForTheTime) {

@@ -70,12 +70,12 @@ using ClientPtr = std::shared_ptr<FakeClient>;
 class ServerFixture : public testing::Test {
  protected:
   std::shared_ptr<const Catalogue> tiny_model() const {
- return Catalogue::of_one({*find_preset("tiny"), 0, tokenizer_}); }
+    return Catalogue::of_one({*find_preset("tiny"), 0, tokenizer_});
+  }
 
   void start(const std::filesystem::path& keys_file = {}, const HttpLimits& limits = {}) {
-    front_ = std::make_shared<Front>(
-        ApiOptions{.listen = {.limits = limits}}, tiny_model(),
-        Keyring::open(keys_file).value());
+    front_ = std::make_shared<Front>(ApiOptions{.listen = {.limits = limits}}, tiny_model(),
+                                     Keyring::open(keys_file).value());
     const auto in_place = [this](const OffloadedJob& job) {
       answers_worded_away_ += job.words_an_answer;
       job.work();
