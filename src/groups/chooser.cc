@@ -38,8 +38,10 @@ uint64_t scramble(uint64_t value) {
   return value ^ value >> 32;
 }
 
+bool serves(const GroupNews& group) { return group.fresh() && group.serving && !group.coordinators.empty(); }
+
 bool is_open(const GroupNews& group) {
-  return group.fresh() && group.serving && !group.full && group.speed > 0 && !group.coordinators.empty();
+  return serves(group) && !group.full && group.speed > 0;
 }
 
 // Machines of one kind differ, and a lost worker costs more than its share. Busy groups are therefore weighed
@@ -136,15 +138,10 @@ double Chooser::streams_of(const GroupNews& group) const {
   return streams;
 }
 
-Micros Chooser::round_trip_to(NodeId coordinator) const {
-  const auto found = std::ranges::lower_bound(table_.distances, coordinator, {}, &Distance::node);
-  return found != table_.distances.end() && found->node == coordinator ? found->round_trip_us : 0;
-}
-
 Micros Chooser::round_trip_to(const GroupNews& group) const {
   Micros nearest = 0;
   for (const CoordinatorLoad& one : group.coordinators) {
-    if (one.serving) nearest = least_known(nearest, round_trip_to(one.node));
+    if (one.serving) nearest = least_known(nearest, table_.round_trip_to(one.node));
   }
   return nearest;
 }
@@ -170,11 +167,27 @@ double Chooser::aversion_to(GroupId group) const {
   return std::sqrt(-std::log(std::ldexp(static_cast<double>(scramble(seed_ + group) >> 12) + 0.5, -52)));
 }
 
-std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& tried) const {
-  std::vector<const GroupNews*> open;
+std::vector<const GroupNews*> Chooser::groups_for(uint64_t model) const {
+  std::vector<const GroupNews*> groups;
   for (const GroupNews& group : table_.groups) {
-    if (is_open(group) && std::ranges::count(tried, group.group) == 0) open.push_back(&group);
+    if (group.model_fingerprint == model) groups.push_back(&group);
   }
+  if (std::ranges::any_of(groups, [](const GroupNews* group) { return serves(*group) && !group->standby; }))
+    std::erase_if(groups, std::mem_fn(&GroupNews::standby));
+  return groups;
+}
+
+GroupId Chooser::group_to_wait_in(uint64_t model) const {
+  const std::vector<const GroupNews*> groups = groups_for(model);
+  const auto best = std::ranges::min_element(groups, {}, [this](const GroupNews* group) {
+    return std::tuple(group->group != table_.home, !serves(*group), streams_of(*group));
+  });
+  return best != groups.end() && serves(**best) ? (*best)->group : table_.home;
+}
+
+std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& tried, uint64_t model) const {
+  std::vector<const GroupNews*> open = groups_for(model);
+  std::erase_if(open, [&](const GroupNews* group) { return !is_open(*group) || std::ranges::count(tried, group->group) > 0; });
   if (open.empty()) return std::nullopt;
   keep_nearest(open);
   double streams = 1;  // the new one, which leaves some group below its share
@@ -204,7 +217,7 @@ NodeId Chooser::coordinator_in(GroupId group, const std::vector<NodeId>& tried,
     const double streams = streams_of(one);
     return std::tuple(
         std::ranges::count(tried, one.node) > 0, doubted(one.node), row->fresh() && !one.serving,
-        row->fresh() && one.lags, is_distant(round_trip_to(one.node), nearest),
+        row->fresh() && one.lags, is_distant(table_.round_trip_to(one.node), nearest),
         table_.gateway || &one == &usual ? streams
                                          : streams * kUsualCoordinatorAllowance + kUsualCoordinatorSlack);
   };

@@ -34,8 +34,10 @@ class Chooser {
   // Home while it is about as busy as the others. Otherwise a group below its share. Each lane favours a few
   // of those: lanes with the same old news must not all pick the emptiest, and each group that a lane uses
   // costs a link. Distant groups are used only when no near one has room. Nothing if no group outside `tried`
-  // has room.
-  std::optional<GroupId> group_with_room(const std::vector<GroupId>& tried) const;
+  // has room. `model` is a fingerprint.
+  std::optional<GroupId> group_with_room(const std::vector<GroupId>& tried, uint64_t model) const;
+  // For when none has room: home, unless only others are for that model.
+  GroupId group_to_wait_in(uint64_t model) const;
   // The least busy for a gateway. Any other lane keeps to one coordinator of each group, and so to one link,
   // unless that is much busier than another. It takes one that is `doubted`, said not to serve or to lag, or
   // distant, only as a last resort. 0 if all have been tried.
@@ -45,8 +47,9 @@ class Chooser {
   void count_placed(NodeId coordinator) { ++just_placed_[coordinator]; }
 
  private:
+  // Those on standby count only if no other serves.
+  std::vector<const GroupNews*> groups_for(uint64_t model) const;
   // 0 if unknown. A group is as near as its nearest coordinator.
-  Micros round_trip_to(NodeId coordinator) const;
   Micros round_trip_to(const GroupNews& group) const;
   void keep_nearest(std::vector<const GroupNews*>& groups) const;
   double aversion_to(GroupId group) const;

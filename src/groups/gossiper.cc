@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "groups/chooser.h"
+#include "plan/offers.h"
 
 namespace moehub {
 namespace {
@@ -18,7 +19,9 @@ constexpr Micros kForgetAfter = 60 * kSecond;
 }  // namespace
 
 std::vector<GroupId> key_holders_of(const ClusterConfig& config) {
-  const auto groups = config.groups();
+  std::vector<GroupId> groups = config.groups();
+  const auto is_standby = std::bind_front(&ClusterConfig::is_standby, &config);
+  if (!std::ranges::all_of(groups, is_standby)) std::erase_if(groups, is_standby);
   return {groups.begin(), std::ranges::next(groups.begin(), config.settings.key_groups, groups.end())};
 }
 
@@ -52,8 +55,7 @@ Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& t
 void Gossiper::reconfigure(const ClusterConfig& config) {
   const bool had_strangers = !strangers_.empty();
   listed_ = table_of(config, home_);
-  // Nodes with different models have no links, so the model need not be compared.
-  const uint32_t placement = key_epoch_of(listed_.key_holders, /*model_fingerprint=*/0);
+  const uint32_t placement = key_epoch_of(listed_.key_holders, digest_of(offers_of(config)));
   if (const uint32_t former = std::exchange(key_placement_, placement); former != 0 && former != placement)
     other_placement_at_ = clock_.now();
   // A request may queue before it is saved, and other_placement_at_ may lag by a few kNewsLife.

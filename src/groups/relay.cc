@@ -31,22 +31,24 @@ Relay::Relay(GroupTable table, const Clock& clock, Transport& transport, RelayLi
       listener_(listener),
       chooser_(std::move(table), transport.self(), seed) {}
 
-StreamId Relay::place(const StreamId& drawn, bool keyed) {
+StreamId Relay::place(const StreamId& drawn, bool keyed, uint64_t model_fingerprint) {
   if (keyed) return drawn.in_group(chooser_.group_for_key(drawn));
   const GroupTable& table = chooser_.table();
   // A draining coordinator refuses, so that the client comes to one that will stay.
-  return drawn.in_group(table.draining ? table.home : group_with_room({}).value_or(table.home));
+  if (table.draining) return drawn.in_group(table.home);
+  const std::optional<GroupId> group = group_with_room({}, model_fingerprint);
+  return drawn.in_group(group ? *group : chooser_.group_to_wait_in(model_fingerprint));
 }
 
 // Gossip may say that a group serves although this lane cannot reach it.
-std::optional<GroupId> Relay::group_with_room(const std::vector<GroupId>& left) const {
+std::optional<GroupId> Relay::group_with_room(const std::vector<GroupId>& left, uint64_t model) const {
   std::vector<GroupId> avoided = left;
   for (const GroupNews& group : chooser_.table().groups) {
     const auto is_doubted = [this](const CoordinatorLoad& one) { return watch_.doubts(one.node); };
     if (std::ranges::all_of(group.coordinators, is_doubted)) avoided.push_back(group.group);
   }
-  const std::optional<GroupId> reachable = chooser_.group_with_room(avoided);
-  return reachable ? reachable : chooser_.group_with_room(left);
+  const std::optional<GroupId> reachable = chooser_.group_with_room(avoided, model);
+  return reachable ? reachable : chooser_.group_with_room(left, model);
 }
 
 void Relay::begin_round(Trip& trip) {
@@ -310,7 +312,7 @@ bool Relay::move_to_another_group(Trip& trip) {
     return false;
   std::vector<GroupId> left = trip.round_.left;
   left.push_back(trip.id().group());
-  const std::optional<GroupId> group = group_with_room(left);
+  const std::optional<GroupId> group = group_with_room(left, trip.unopened()->request.model_fingerprint);
   if (!group) return false;
   MOEHUB_PROBE("groups.moved_new_stream");
   trip.move_to(*group);

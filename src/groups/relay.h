@@ -38,7 +38,7 @@ class Relay final : public Actor {
   Relay(GroupTable table, const Clock& clock, Transport& transport, RelayListener& listener, uint64_t seed);
 
   // The id that a new stream is to have.
-  StreamId place(const StreamId& drawn, bool keyed);
+  StreamId place(const StreamId& drawn, bool keyed, uint64_t model_fingerprint);
   const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these three. The trip must stay in place while it is under way.
   void begin_round(Trip& trip);
@@ -52,7 +52,7 @@ class Relay final : public Actor {
 
  private:
   bool is_own(NodeId node) const { return node == transport_.self().node(); }
-  std::optional<GroupId> group_with_room(const std::vector<GroupId>& left) const;
+  std::optional<GroupId> group_with_room(const std::vector<GroupId>& left, uint64_t model) const;
   NodeId next_control(const Trip& trip) const;
   bool send_on(Trip& trip, NodeId failed = 0);
   void send_or_strand(Trip& trip, NodeId failed = 0);

@@ -23,6 +23,14 @@
 namespace moehub {
 namespace {
 
+std::map<uint64_t, TokenLimits> limits_by_fingerprint(const Catalogue& models) {
+  std::map<uint64_t, TokenLimits> limits;
+  for (const Catalogue::Entry& entry : models.entries()) {
+    if (entry.takes_requests) limits[entry.model->folder.fingerprint] = entry.model->folder.config;
+  }
+  return limits;
+}
+
 class CoordinatorRole final : public NodeRole {
  public:
   CoordinatorRole(const NodeSpec& spec, const ModelFolder& model)
@@ -58,6 +66,8 @@ class CoordinatorRole final : public NodeRole {
         .map([&](std::unique_ptr<ApiService> api) {
           api_ = std::move(api);
           seat_actors(network);
+          control_lane_ = &control;
+          control_->coordinator().set_models(limits_by_fingerprint(**models));
         });
   }
 
@@ -67,7 +77,9 @@ class CoordinatorRole final : public NodeRole {
   }
   void close_to_clients() override { api_->stop(); }
   Result<> open_models(const ClusterConfig& edited) override {
-    return shelf_.catalogue_for(edited).map([this](const auto& models) { api_->set_models(models); });
+    return shelf_.catalogue_for(edited).map([this](const auto& models) {
+ control_lane_->post([this, limits = limits_by_fingerprint(*models)] { control_->coordinator().set_models(limits); });
+ api_->set_models(models); });
   }
   void reconfigure(const ClusterConfig& config) override {
     control_->membership().reconfigure(config);
@@ -115,6 +127,7 @@ class CoordinatorRole final : public NodeRole {
   HubWeights weights_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<ApiService> api_;
+  LaneHost* control_lane_ = nullptr;
   std::optional<ControlActors> control_;
   std::unique_ptr<KeyHost> key_host_;
   std::optional<KeyKeeper> key_keeper_;

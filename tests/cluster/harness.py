@@ -367,13 +367,19 @@ class Cluster:
         table = {"name": name, "role": role, "link": free_port(), "data_dir": str(self.dir / name)} | keys
         with config.open("a") as file:
             file.write("[[node]]\n" + "".join(f"{key} = {json.dumps(table[key])}\n" for key in table))
-        argv = [MOEHUB, "node", "--config", str(config), "--name", name]
-        url = f"http://127.0.0.1:{keys['api']}" if "api" in keys else None
+        node = self.adopt(table)
+        if start:
+            node.restart()
+        return node
+
+    def adopt(self, table):
+        """A node of the cluster file that has not been started."""
+        argv = [MOEHUB, "node", "--config", str(self.dir / "cluster.toml"), "--name", table["name"]]
+        api = table.get("api")
+        url = api and (f"http://{api}" if ":" in str(api) else f"http://127.0.0.1:{api}")
         node = Node(self, table | {"pid": 0, "argv": argv, "url": url})
         node.expected_alive = False
         self.nodes.append(node)
-        if start:
-            node.restart()
         return node
 
     def serving(self):
@@ -407,14 +413,14 @@ class Cluster:
         ends = [(path, path.read_text(errors="replace").splitlines()[-lines:]) for path in paths]
         return "\n".join(f"--- {path}\n" + "\n".join(end) for path, end in ends)
 
-    def reference(self, bodies):
+    def reference(self, bodies, model=None):
         """The reference's token_ids, text and finish_reason for each body."""
         lines = "".join(json.dumps(body) + "\n" for body in bodies)
-        done = moehub("reference", "--model", self.model, input=lines)
+        done = moehub("reference", "--model", model or self.model, input=lines)
         return [json.loads(line) for line in done.stdout.splitlines()]
 
-    def expected(self, body):
-        return self.reference([body])[0]["token_ids"]
+    def expected(self, body, model=None):
+        return self.reference([body], model)[0]["token_ids"]
 
     def finish(self, response):
         """Reads a stream begun at index 0 to its end, resuming as a client would; returns all its tokens."""

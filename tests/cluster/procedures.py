@@ -21,11 +21,15 @@ exec 8>&1 9<&0
 """
 TIMED_OUT = 124
 SIGNALS = {"kill --signal=INT": signal.SIGINT, "stop": signal.SIGTERM, "restart": signal.SIGTERM}
+SIGNALS["disable --now"] = SIGNALS["stop"]
 
 
-def commands_of(page):
+def commands_of(page, section=None):
     """The text of each shell block."""
-    return re.findall(r"```sh\n(.*?) *```", (REPOSITORY / "docs" / page).read_text(), flags=re.S)
+    text = (REPOSITORY / "docs" / page).read_text()
+    if section:
+        text = text.split(f"\n## {section}\n")[1].partition("\n## ")[0]
+    return re.findall(r"```sh\n(.*?) *```", text, flags=re.S)
 
 
 def follow(cluster, commands, folder, succeeds=True, **variables):
@@ -40,7 +44,7 @@ def follow(cluster, commands, folder, succeeds=True, **variables):
                 node = cluster.node(order[2])
                 if order[1] in SIGNALS and node.expected_alive:
                     node.kill(SIGNALS[order[1]])
-                if order[1] in ("start", "restart") and not node.expected_alive:
+                if order[1] in ("start", "enable --now", "restart") and not node.expected_alive:
                     node.restart()
                 print(file=shell.stdin, flush=True)
     assert shell.returncode != TIMED_OUT and (shell.returncode == 0) == succeeds

@@ -1,4 +1,4 @@
-"""docs/changing-the-model.md, run as written."""
+"""The change in place of docs/changing-the-model.md, run as written."""
 
 import shutil
 
@@ -12,7 +12,7 @@ def follow_the_procedure(cluster, folder, model):
     (folder / "cluster").mkdir(exist_ok=True)
     shutil.copy(cluster.dir / "cluster.toml", folder / "cluster")
     variables = {"NEW": str(model), "HOSTS": str(cluster.dir), "MOEHUB_CONFIG": "cluster/cluster.toml"}
-    follow(cluster, PUSH + "".join(commands_of("changing-the-model.md")), folder, **variables)
+    follow(cluster, PUSH + "".join(commands_of("changing-the-model.md", "In place")), folder, **variables)
     cluster.model = model
     cluster.wait_calm()
 

@@ -29,9 +29,23 @@ TEST(Slots, AreEvenAndOneMoreTakesOnlyItsShare) {
   for (const int count : counts) EXPECT_NEAR(count, 1000, 120);
 }
 
+TEST(Chooser, KeepsToTheModelsGroupsAndUsesOneOnStandbyOnlyIfNoOtherServes) {
+  std::vector<GroupNews> groups{serving_group(0, 0), serving_group(1, 0), serving_group(2, 100)};
+  groups[1].model_fingerprint = groups[2].model_fingerprint = 7;
+  groups[1].standby = true;
+  EXPECT_EQ(chooser_of(groups).group_with_room({}, 7), 2);
+  groups[2].full = true;
+  EXPECT_EQ(chooser_of(groups).group_with_room({}, 7), std::nullopt);
+  EXPECT_EQ(chooser_of(groups).group_to_wait_in(7), 2);
+  groups[2].serving = false;
+  EXPECT_EQ(chooser_of(groups).group_with_room({}, 7), 1);
+  groups[1].serving = false;
+  EXPECT_EQ(chooser_of(groups).group_to_wait_in(7), 0);
+}
+
 TEST(Chooser, StaysHomeWhileHomeIsAboutAsBusyAsTheOthers) {
-  EXPECT_EQ(chooser_of({serving_group(0, 104), serving_group(1, 100)}).group_with_room({}), 0);
-  EXPECT_EQ(chooser_of({serving_group(0, 130), serving_group(1, 100)}).group_with_room({}), 1);
+  EXPECT_EQ(chooser_of({serving_group(0, 104), serving_group(1, 100)}).group_with_room({}, 0), 0);
+  EXPECT_EQ(chooser_of({serving_group(0, 130), serving_group(1, 100)}).group_with_room({}, 0), 1);
 }
 
 TEST(Chooser, SpreadsABurstBySpeedWithoutAnyNews) {
@@ -41,7 +55,7 @@ TEST(Chooser, SpreadsABurstBySpeedWithoutAnyNews) {
   std::map<GroupId, int> by_group;
   std::map<NodeId, int> by_coordinator;
   for (int i = 0; i < 5000; ++i) {
-    const GroupId group = chooser.group_with_room({}).value_or(0);
+    const GroupId group = chooser.group_with_room({}, 0).value_or(0);
     const NodeId node = chooser.coordinator_in(group, {}, never);
     chooser.count_placed(node);
     ++by_group[group];
@@ -56,7 +70,7 @@ TEST(Chooser, LeavesABusyGroupWhoseStreamsAreSlower) {
     std::vector groups{serving_group(0, streams_each), serving_group(1, streams_each)};
     groups[0].tokens_per_second = tokens_at_home;
     groups[1].tokens_per_second = 10'000;
-    return chooser_of(groups).group_with_room({});
+    return chooser_of(groups).group_with_room({}, 0);
   };
   EXPECT_EQ(choice(200, 9500), 0);
   EXPECT_EQ(choice(200, 7000), 1);
@@ -81,7 +95,7 @@ TEST(Chooser, ManyLanesLevelTheGroupsOverFewLinks) {
       table.home = lane / 3;
       lanes[lane].update(table);
       for (uint32_t i = 0; i < (table.home % 2 == 0 ? 3 : 1); ++i) {
-        const GroupId group = lanes[lane].group_with_room({}).value_or(0);
+        const GroupId group = lanes[lane].group_with_room({}, 0).value_or(0);
         lanes[lane].count_placed(coordinator(3 * group));
         ++news.groups[group].coordinators[0].streams;
         running.emplace_back(lane, group);
@@ -103,8 +117,8 @@ TEST(Chooser, PassesOverGroupsThatAreFullSilentBrokenOrTried) {
   groups[1].age = kNewsLife;
   groups[2].serving = false;
   Chooser chooser = chooser_of(groups);
-  EXPECT_EQ(chooser.group_with_room({3}), 4);
-  EXPECT_EQ(chooser.group_with_room({3, 4}), std::nullopt);
+  EXPECT_EQ(chooser.group_with_room({3}, 0), 4);
+  EXPECT_EQ(chooser.group_with_room({3, 4}, 0), std::nullopt);
 }
 
 TEST(Chooser, KeepsToTheNearGroupsWhileAnyHasRoom) {
@@ -114,10 +128,10 @@ TEST(Chooser, KeepsToTheNearGroupsWhileAnyHasRoom) {
     table.distances = {{coordinator(1), 300}, {coordinator(3), 2000}, {coordinator(6), 20'000}};
     std::ranges::sort(table.distances, {}, &Distance::node);
     const Address self = Address::of(coordinator(0), kFirstApiLane);
-    EXPECT_EQ(Chooser(table, self, 1).group_with_room({}), 1);
+    EXPECT_EQ(Chooser(table, self, 1).group_with_room({}, 0), 1);
     table.groups[1].full = true;
-    EXPECT_EQ(Chooser(table, self, 1).group_with_room({}), 0);
-    EXPECT_EQ(Chooser(table, self, 1).group_with_room({0}), 2);
+    EXPECT_EQ(Chooser(table, self, 1).group_with_room({}, 0), 0);
+    EXPECT_EQ(Chooser(table, self, 1).group_with_room({0}, 0), 2);
   }
 }
 

@@ -114,8 +114,8 @@ class RelayTest : public testing::Test, public RelayListener {
 };
 
 TEST_F(RelayTest, AKeyGoesToItsSlotAndAnythingElseStaysHome) {
-  EXPECT_EQ(relay_.place(kAtHome, true), kAway);
-  EXPECT_EQ(relay_.place(kAway, false), kAtHome);
+  EXPECT_EQ(relay_.place(kAtHome, true, 0), kAway);
+  EXPECT_EQ(relay_.place(kAway, false, 0), kAtHome);
 }
 
 TEST_F(RelayTest, ARetryJoinsTheStreamThatAnotherEpochLeftInAnotherGroup) {
@@ -222,11 +222,11 @@ TEST_F(RelayTest, NewStreamsAvoidAGroupThatThisLaneCannotReach) {
   table.groups = {serving_group(0, 1000), serving_group(1), serving_group(2, 500)};
   network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
   settle();
-  ASSERT_EQ(relay_.place(kAtHome, false).group(), 1);
+  ASSERT_EQ(relay_.place(kAtHome, false, 0).group(), 1);
   crash_group_one();
   begin(Attach{kReader, kAway});
   network_.run_for(kSecond);
-  EXPECT_EQ(relay_.place(kAtHome, false).group(), 2);
+  EXPECT_EQ(relay_.place(kAtHome, false, 0).group(), 2);
 }
 
 TEST_F(RelayTest, ANewStreamIsNotLeftInDoubtOnALinkThatHasLongBeenSilent) {
@@ -241,7 +241,7 @@ TEST_F(RelayTest, ANewStreamIsNotLeftInDoubtOnALinkThatHasLongBeenSilent) {
   table.groups = {serving_group(0, 1000), serving_group(1), serving_group(2, 500)};
   network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
   network_.run_for(60 * kSecond);
-  EXPECT_EQ(relay_.place(kAtHome, false).group(), 2);
+  EXPECT_EQ(relay_.place(kAtHome, false, 0).group(), 2);
 }
 
 TEST_F(RelayTest, AGroupWhoseKeysAreUnknownIsSearchedAfterThoseThatAreUp) {
