@@ -113,7 +113,8 @@ std::string describe_status(const json& status) {
       status.at("coverage").value("min_copies", 0), status.value("running_streams", 0),
       status.value("waiting_streams", 0), status.value("queued_requests", 0));
   if (status.value("guest_streams", 0) + status.value("streams_away", 0) > 0) {
-    text += fmt::format("Guests: {} computed here for other groups, {} computed by them\n", status.value("guest_streams", 0), status.value("streams_away", 0));
+    text += fmt::format("Guests: {} computed here for other groups, {} computed by them\n",
+                        status.value("guest_streams", 0), status.value("streams_away", 0));
   }
   text += budget_line(status.value("budget", json()));
   const json counters = status.value("counters", json::object());

@@ -22,7 +22,9 @@ class Readers final : public Actor, private RelayListener {
   Readers(Front& front, const Clock& clock, Transport& transport, Offload offload);
 
   // The id to submit it under, which names its group.
-  StreamId place(const Submission& submission) { return relay_.place(submission.id, submission.idempotent, submission.request.model_fingerprint); }
+  StreamId place(const Submission& submission) {
+    return relay_.place(submission.id, submission.idempotent, submission.request.model_fingerprint);
+  }
   // There is a reading for each of the order's choices, all with the client's exchange.
   void submit(Shape shape, std::vector<Reading> readings, Order order);
   void attach(Reading reading);

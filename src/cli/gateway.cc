@@ -20,7 +20,8 @@ CommandAction declare(CLI::App& app) {
   app.add_option(
       "--secret-file", options->secret_file,
       "The gateways' secret [gateway-secret beside the cluster's, or derived from that if it is newer]");
-  app.add_option("--model", options->model, "The top-level model's folder, which needs no weights [the cluster file's]");
+  app.add_option("--model", options->model,
+                 "The top-level model's folder, which needs no weights [the cluster file's]");
   auto* certificate =
       app.add_option("--tls-certificate", options->tls_certificate, "For this host [the cluster file's]");
   auto* key = app.add_option("--tls-key", options->tls_key, "That certificate's key")->needs(certificate);

@@ -40,9 +40,7 @@ uint64_t scramble(uint64_t value) {
 
 bool serves(const GroupNews& group) { return group.fresh() && group.serving && !group.coordinators.empty(); }
 
-bool is_open(const GroupNews& group) {
-  return serves(group) && !group.full && group.speed > 0;
-}
+bool is_open(const GroupNews& group) { return serves(group) && !group.full && group.speed > 0; }
 
 // Machines of one kind differ, and a lost worker costs more than its share. Busy groups are therefore weighed
 // by the tokens that they make, which leads to the same pace for every stream.
@@ -187,7 +185,9 @@ GroupId Chooser::group_to_wait_in(uint64_t model) const {
 
 std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& tried, uint64_t model) const {
   std::vector<const GroupNews*> open = groups_for(model);
-  std::erase_if(open, [&](const GroupNews* group) { return !is_open(*group) || std::ranges::count(tried, group->group) > 0; });
+  std::erase_if(open, [&](const GroupNews* group) {
+    return !is_open(*group) || std::ranges::count(tried, group->group) > 0;
+  });
   if (open.empty()) return std::nullopt;
   keep_nearest(open);
   double streams = 1;  // the new one, which leaves some group below its share

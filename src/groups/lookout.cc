@@ -46,6 +46,7 @@ Lookout::Lookout(const ClusterConfig& config, const Clock& clock, Transport& tra
 void Lookout::reconfigure(const ClusterConfig& config) {
   config_ = config;
   choose_informants();
+  next_round_ = 0;
 }
 
 void Lookout::choose_informants() {

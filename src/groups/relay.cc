@@ -61,8 +61,11 @@ void Relay::begin_round(Trip& trip) {
 NodeId Relay::next_control(const Trip& trip) const {
   const GroupTable& table = chooser_.table();
   const std::vector<NodeId>& tried = trip.round_.tried;
-  // An id of no known group is looked up at home, like any other unknown id.
-  const GroupId group = chooser_.find(trip.group()) ? trip.group() : table.home;
+  // An id of no known group is looked up at home, like any other unknown id. So is a key, instead of in a
+  // group that has left the cluster file since its search began.
+  const GroupNews* row = chooser_.find(trip.group());
+  const bool has_left = row && row->coordinators.empty() && trip.group() != trip.id().group();
+  const GroupId group = row && !has_left ? trip.group() : table.home;
   const NodeId self = transport_.self().node();
   const bool needs_tokens = trip.has<Submit>() || trip.has<Attach>();
   if (group == table.home && !table.gateway && !(own_node_lags_ && needs_tokens))

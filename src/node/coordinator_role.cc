@@ -78,8 +78,10 @@ class CoordinatorRole final : public NodeRole {
   void close_to_clients() override { api_->stop(); }
   Result<> open_models(const ClusterConfig& edited) override {
     return shelf_.catalogue_for(edited).map([this](const auto& models) {
- control_lane_->post([this, limits = limits_by_fingerprint(*models)] { control_->coordinator().set_models(limits); });
- api_->set_models(models); });
+      control_lane_->post(
+          [this, limits = limits_by_fingerprint(*models)] { control_->coordinator().set_models(limits); });
+      api_->set_models(models);
+    });
   }
   void reconfigure(const ClusterConfig& config) override {
     control_->membership().reconfigure(config);

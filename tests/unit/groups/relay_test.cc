@@ -166,6 +166,19 @@ TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedJoinsThatOnesStream) {
   expect_asked(Attach::kKind, kAway.in_group(2));
 }
 
+TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasLeftTheFile) {
+  share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
+  for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
+  submit_keyed();
+  GroupTable edited = relay_.table();
+  edited.groups[2].coordinators.clear();
+  lane_.send(lane_.self(), edited);
+  network_.run_for(kMillisecond);
+  answer(KeyedFound{});
+  answer(KeyedFound{});
+  expect_asked(Submit::kKind, kAway);
+}
+
 TEST_F(RelayTest, AKeyIsNotSavedWhileAGroupThatMayHoldItIsAway) {
   share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
   for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
