@@ -173,7 +173,7 @@ SimApiLane::SimApiLane(SimCluster& cluster, SimLane& lane, ApiOptions options, A
         });
         return true;
       }) {
-  lane.add(*this);
+  lane.add(own_group_only_);
 }
 
 void SimApiLane::post(Micros delay, std::function<void()> work) {

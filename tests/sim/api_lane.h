@@ -8,6 +8,7 @@
 #include "api/deletion.h"
 #include "api/readers.h"
 #include "sim/cluster.h"
+#include "sim/own_group_only.h"
 
 namespace moehub {
 
@@ -65,6 +66,7 @@ class SimApiLane final : public Actor {
   SimLane& lane_;
   ApiClient& client_;
   Front front_;
+  OwnGroupOnly own_group_only_{*this};
   std::map<OwnerId, std::shared_ptr<Caller>> callers_;
   std::map<ReaderId, std::weak_ptr<Socket>> sockets_;
   std::vector<std::weak_ptr<void>> slots_;

@@ -27,10 +27,10 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   };
   open_front(kRemoteFrontNode);
   api_gateways_control_.add(api_gateways_lookout_);
-  open_api_lane(kApiGatewayNode, cluster.scenario.config);
+  open_api_lane(kApiGatewayNode, kHomeGroup, cluster.scenario.config.settings);
   cluster.on_coordinator_start = [this, open_front](SimNode& node) {
     open_front(node.id);
-    open_api_lane(node.id, node.process->spec.config);
+    open_api_lane(node.id, node.group, node.process->spec.config.settings);
     gatekeepers_.try_emplace(node.id, cluster_.network.lane(Address::of(node.id)),
                              node.process->control->actors());
   };
@@ -69,13 +69,14 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
 }
 
-Clients::User& Clients::make_user() {
-  const StreamId id = StreamId{dice_.bits(), dice_.bits()}.in_group(0);
+Clients::User& Clients::make_user(GroupId group) {
+  const StreamId id = StreamId{dice_.bits(), dice_.bits()}.in_group(group);
   return users_[id] = {.id = id, .sample = dice_.between(0, Workload::kFirstLongSample - 1), .owner = 2};
 }
 
 void Clients::add_user(bool of_leaving_owner) {
-  User& user = make_user();
+  const bool is_at_home = of_leaving_owner || cluster_.neighbours.empty() || !dice_.one_in(4);
+  User& user = make_user(is_at_home ? kHomeGroup : dice_.pick(cluster_.neighbours)->group);
   const std::vector<Workload::Sample>& samples = cluster_.workload.samples();
   if (dice_.one_in(cluster_.scenario.long_prompt_one_in))
     user.sample = dice_.between(Workload::kFirstLongSample, samples.size() - 1);
@@ -93,7 +94,9 @@ void Clients::add_user(bool of_leaving_owner) {
                            : dice_.duration(dice_.pick({Micros{10}, span / 10}), span);
   };
 
-  if (!of_leaving_owner && dice_.one_in(cluster_.scenario.erase_one_in)) {
+  if (!is_at_home) {
+    MOEHUB_PROBE("sim.neighbours_user");
+  } else if (!of_leaving_owner && dice_.one_in(cluster_.scenario.erase_one_in)) {
     plan_erasure(user, soon());
   } else if (of_leaving_owner || (cut_off_given_ && !user.large && dice_.one_in(2))) {
     give_to_leaving_owner(user);
@@ -182,17 +185,19 @@ void Clients::later(Micros delay, const Task& task) {
 
 void Clients::connect(Task task) {
   User& user = *task.user;
-  SimNode& coordinator = task.coordinator != nullptr ? *task.coordinator : *dice_.pick(cluster_.coordinators);
+  SimNode& coordinator =
+      task.coordinator != nullptr ? *task.coordinator : cluster_.any_coordinator_of(user.id.group());
+  const bool may_use_gateway = task.coordinator == nullptr && user.id.group() == kHomeGroup;
   if (task.verb == Verb::kSubmit && cluster_.scenario.short_retention &&
       cluster_.network.now() - user.began > kLongestRetrying) {
     task.verb = Verb::kResume;
   }
   if (dice_.one_in(cluster_.scenario.api_call_one_in)) {
-    SimApiLane* api = api_lane_near(coordinator, task.coordinator == nullptr);
+    SimApiLane* api = api_lane_near(coordinator, may_use_gateway);
     return api == nullptr ? retry(task)
                           : call_api(*api, open_connection(task, coordinator, api->lane(), api));
   }
-  const bool by_gateway = task.coordinator == nullptr && dice_.one_in(3);
+  const bool by_gateway = may_use_gateway && dice_.one_in(3);
   const bool remote = by_gateway || dice_.one_in(6);
   if (!coordinator.process && !remote) return retry(task);
 
@@ -288,12 +293,14 @@ Micros Clients::longest_silence() const {
   return std::max(cluster_.scenario.config.settings.stall_timeout, 9 * kSecond) + kSecond;
 }
 
-// Getting further into a prompt or a replay is progress too, for the readers on that coordinator.
+// Getting further into a prompt or a replay is progress too, for the readers on that coordinator, or on a
+// guest's keeper.
 void Clients::note_rows(NodeId coordinator, const RowsComputed& rows) {
+  const bool is_guest = cluster_.node(coordinator).group != rows.id.group();
   for (auto& [reader, connection] : connections_) {
     const Task& task = connection.task;
-    if (connection.coordinator->id != coordinator || task.user->id != rows.id || task.verb == Verb::kCancel ||
-        rows.end <= connection.rows_computed) {
+    if ((connection.coordinator->id != coordinator && !is_guest) || task.user->id != rows.id ||
+        task.verb == Verb::kCancel || rows.end <= connection.rows_computed) {
       continue;
     }
     connection.rows_computed = rows.end;
@@ -554,6 +561,7 @@ void Clients::maybe_drill(uint32_t one_in) {
   std::map<StreamId, Told> owed;
   for (auto [id, told] : told_) {
     const User& user = users_.at(id);
+    if (id.group() != kHomeGroup) continue;
     if (user.may_end_twice) told = {};
     // The drill wipes disks.
     told.erased = must_be_erased(user);

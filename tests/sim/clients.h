@@ -134,7 +134,7 @@ class Clients final : public ApiClient {
 
   static constexpr OwnerId kStranger = 99;
 
-  User& make_user();
+  User& make_user(GroupId group = kHomeGroup);
   void later(Micros delay, const Task& task);
   void connect(Task task);
   ReaderId open_connection(const Task& task, SimNode& coordinator, SimLane& lane, SimApiLane* api);
@@ -164,7 +164,7 @@ class Clients final : public ApiClient {
   void insist(User& user, Verb verb, SimNode* coordinator);
 
   // In api_calls.cc.
-  void open_api_lane(NodeId node, const ClusterConfig& config);
+  void open_api_lane(NodeId node, GroupId group, const Settings& settings);
   SimApiLane* api_lane_near(const SimNode& coordinator, bool may_be_gateway);
   Submission submission_of(User& user, ReaderId reader, bool streamed);
   void call_api(SimApiLane& api, ReaderId reader);
@@ -208,8 +208,8 @@ class Clients final : public ApiClient {
   Dice& dice_;
   SimGateway gateway_{cluster_, [this](const Envelope& envelope) { on_message(envelope); }};
   SimLane& api_gateways_control_ = cluster_.network.lane(Address::of(kApiGatewayNode));
-  Lookout api_gateways_lookout_{cluster_.scenario.config, api_gateways_control_, api_gateways_control_,
-                                dice_.bits()};
+  Lookout api_gateways_lookout_{cluster_.scenario.config_of(kHomeGroup), api_gateways_control_,
+                                api_gateways_control_, dice_.bits()};
   std::map<Address, Front> fronts_;
   std::map<NodeId, std::unique_ptr<SimApiLane>> api_lanes_;
   std::map<NodeId, SimGatekeeper> gatekeepers_;

@@ -37,7 +37,7 @@ void Faults::restart_beside_a_waking_peer() {
 }
 
 void Faults::suspend_for(SimNode& node, Micros time) {
-  if (node.is_coordinator && !count_as_far_off(node)) return pause();
+  if (node.is_neighbour() || (node.is_coordinator && !count_as_far_off(node))) return pause();
   MOEHUB_PROBE("fault.suspension");
   cluster_.suspend(node);
   busy_until_ = std::max(busy_until_, network_.now() + time + 5 * kSecond);
@@ -74,7 +74,7 @@ void Faults::jump_clock() { jump_for_a_while(any_node(), dice_.duration(kSecond 
 
 void Faults::jump_for_a_while(SimNode& node, Micros by) {
   if (node.is_coordinator) {
-    if (!count_as_far_off(node)) return;
+    if (node.is_neighbour() || !count_as_far_off(node)) return;
     std::erase(far_off_, &node);
     jumped_.insert(node.id);
     cluster_.unnoticed_shifts += std::min(by, kSecond);

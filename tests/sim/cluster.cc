@@ -15,6 +15,11 @@ bool has_every_body(const std::map<std::string, Bytes>& disk) {
   });
 }
 
+std::vector<SimNode*> those_of(GroupId group, std::vector<SimNode*> nodes) {
+  std::erase_if(nodes, [group](const SimNode* node) { return node->group != group; });
+  return nodes;
+}
+
 }  // namespace
 
 void SimLoader::begin(PartId part) {
@@ -35,10 +40,10 @@ void TamperedLane::send_bytes(Address to, MessageKind kind, ByteView body) {
   lane_.send(to, made);
 }
 
-SimCluster::SimCluster(Workload& shared, uint64_t seed, bool verbose)
+SimCluster::SimCluster(Workload& shared, uint64_t seed, uint32_t groups, bool verbose)
     : workload(shared),
       dice(seed),
-      scenario(Scenario::draw(dice, shared.model())),
+      scenario(Scenario::draw(dice, shared.model(), groups)),
       network(dice.bits()),
       verbose_(verbose) {
   network.set_delay(scenario.delay);
@@ -52,11 +57,13 @@ SimCluster::SimCluster(Workload& shared, uint64_t seed, bool verbose)
 }
 
 SimNode& SimCluster::add_node(const NodeConfig& config) {
-  SimNode& node = nodes.emplace_back(
-      SimNode{.name = config.name, .id = config.id(), .is_coordinator = config.role == Role::kCoordinator});
+  SimNode& node = nodes.emplace_back(SimNode{.name = config.name,
+                                             .id = config.id(),
+                                             .group = config.group,
+                                             .is_coordinator = config.role == Role::kCoordinator});
   node.disk.min_latency = scenario.disk_latency / 4;
   node.disk.max_latency = scenario.disk_latency * dice.pick({1, 1, 3});
-  (node.is_coordinator ? coordinators : workers).push_back(&node);
+  (node.is_neighbour() ? neighbours : node.is_coordinator ? coordinators : workers).push_back(&node);
   return node;
 }
 
@@ -166,6 +173,13 @@ void SimCluster::add_worker() {
   start(add_node(config));
 }
 
+SimNode& SimCluster::any_coordinator_of(GroupId group) {
+  const std::vector<SimNode*> members = those_of(group, group == kHomeGroup ? coordinators : neighbours);
+  return *dice.pick(members);
+}
+
+std::vector<SimNode*> SimCluster::workers_of(GroupId group) const { return those_of(group, workers); }
+
 void SimCluster::refresh_disk_states() {
   for (SimNode* node : coordinators) {
     if (!node->process) continue;
@@ -216,7 +230,8 @@ void SimCluster::violation(std::string what) {
 void SimCluster::track_outage(Outage::Kind kind, bool out) {
   const auto open =
       std::ranges::find_if(outages, [&](const Outage& one) { return one.kind == kind && one.end == kNever; });
-  if (out && open == outages.end()) outages.push_back({kind, network.now(), kNever});
+  const auto group = kind == Outage::Kind::kNoMajority ? std::optional(kHomeGroup) : std::nullopt;
+  if (out && open == outages.end()) outages.push_back({kind, network.now(), kNever, kNever, group});
   if (!out && open != outages.end()) open->end = network.now();
 }
 

@@ -64,6 +64,7 @@ struct SimProcess {
 struct SimNode {
   std::string name;
   NodeId id = 0;
+  GroupId group = kHomeGroup;
   bool is_coordinator = false;
   MemoryDisk disk;
   MemoryCheckpointDisk checkpoints;
@@ -85,12 +86,15 @@ struct SimNode {
   Micros suspended_at = kNever;
   bool ever_suspended = false;
   Micros resumed_at = 0;
+
+  bool is_home_coordinator() const { return is_coordinator && group == kHomeGroup; }
+  bool is_neighbour() const { return is_coordinator && group != kHomeGroup; }
 };
 
 // The product's own actors, as node/assembly.h builds them, on simulated links, clocks and disks.
 class SimCluster {
  public:
-  SimCluster(Workload& workload, uint64_t seed, bool verbose);
+  SimCluster(Workload& workload, uint64_t seed, uint32_t groups, bool verbose);
 
   // Each does nothing to a node that is in that state already.
   void start(SimNode& node);
@@ -99,6 +103,10 @@ class SimCluster {
   void suspend(SimNode& node);
   void resume(SimNode& node);
   void add_worker();
+
+  SimNode& node(NodeId id) { return *std::ranges::find(nodes, id, &SimNode::id); }
+  SimNode& any_coordinator_of(GroupId group);
+  std::vector<SimNode*> workers_of(GroupId group) const;
 
   // Notes which have been made good, and checks what their coordinators say of them.
   void refresh_disk_states();
@@ -124,8 +132,9 @@ class SimCluster {
   Scenario scenario;
   SimNetwork network;
   std::deque<SimNode> nodes;
-  std::vector<SimNode*> coordinators;
-  std::vector<SimNode*> workers;
+  std::vector<SimNode*> coordinators;  // of the home group
+  std::vector<SimNode*> neighbours;    // the other groups' coordinators
+  std::vector<SimNode*> workers;       // of all groups
   std::function<void(SimNode&)> on_coordinator_start;
   std::function<void(SimNode&)> on_coordinator_crash;
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine

@@ -26,7 +26,7 @@ void Clients::miscompute(TokenMade& made) {
 // A disk whose damage went unnoticed may have forgotten the tokens or the ending of any older stream that it
 // speaks for.
 void Clients::note_reports(const Envelope& envelope) {
-  const SimNode& node = **std::ranges::find(cluster_.coordinators, envelope.from.node(), &SimNode::id);
+  const SimNode& node = cluster_.node(envelope.from.node());
   if (node.damaged_unseen_at == 0) return;
   const ReplicaHealth health = node.process->control->coordinator().streams().replica().health();
   const auto is_in_reach = [&](NodeId peer) { return std::ranges::count(health.absent, peer) == 0; };
@@ -80,7 +80,7 @@ bool Clients::excuse_second_stream(User& user) {
 }
 
 void Clients::note_attempt(NodeId coordinator, const Submit& submit) {
-  const SimNode& node = **std::ranges::find(cluster_.coordinators, coordinator, &SimNode::id);
+  const SimNode& node = cluster_.node(coordinator);
   const Settings& settings =
       node.process ? node.process->spec.config.settings : cluster_.scenario.config.settings;
   const int64_t attempt = Presentation::decode(submit.request.presentation).value().created;

@@ -41,6 +41,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                             &Faults::slow_link,
                             &Faults::lag_node,
                             &Faults::move_site_away,
+                            &Faults::lose_site,
                             &Faults::damage_disk,
                             &Faults::damage_disk,
                             &Faults::fill_disk,
@@ -70,6 +71,10 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                           &Faults::jump_clock, &Faults::leave_wrong_clocks_alone}) {
     if (long_faults && dice_.one_in(short_lives ? 3 : 8)) kinds_.push_back(kind);
   }
+  for (const auto kind :
+       {&Faults::lose_workers_of_a_group, &Faults::cut_between_groups, &Faults::strike_a_visit}) {
+    if (!cluster.neighbours.empty()) kinds_.insert(kinds_.end(), dice_.between(0, 4), kind);
+  }
   if (declares_) kinds_.insert(kinds_.end(), {&Faults::declare_lost, &Faults::let_a_declaration_lapse});
 }
 
@@ -89,6 +94,7 @@ void Faults::lay_ambush() {
 }
 
 void Faults::on_send(Address to, const Envelope& envelope) {
+  note_host(envelope);
   const auto [ambush, first_seen] = ambushes_.try_emplace(envelope.kind);
   if (first_seen) kinds_seen_.push_back(envelope.kind);
   if (ambush->second == 0) return;
@@ -121,7 +127,7 @@ void Faults::heal() {
     cluster_.resume(node);
     network_.set_wall_error(node.id, 0);
     let_the_scan_finish(node);
-    if (node.is_coordinator && may_stay_down > 0 && (!node.process || dice_.one_in(4))) {
+    if (node.is_home_coordinator() && may_stay_down > 0 && (!node.process || dice_.one_in(4))) {
       MOEHUB_PROBE("sim.coordinator_stayed_down");
       --may_stay_down;
       cluster_.crash(node);
@@ -135,12 +141,14 @@ void Faults::heal() {
 
 SimNode& Faults::any_node() {
   if (victim_ != nullptr) return *std::exchange(victim_, nullptr);
+  if (!cluster_.neighbours.empty() && dice_.one_in(5)) return *dice_.pick(cluster_.neighbours);
   return *dice_.pick(dice_.between(1, 100) <= coordinator_percent_ ? cluster_.coordinators
                                                                    : cluster_.workers);
 }
 
 SimNode& Faults::any_coordinator() {
-  return victim_ != nullptr && victim_->is_coordinator ? any_node() : *dice_.pick(cluster_.coordinators);
+  return victim_ != nullptr && victim_->is_home_coordinator() ? any_node()
+                                                              : *dice_.pick(cluster_.coordinators);
 }
 
 void Faults::after(Micros delay, std::function<void()> action) {
@@ -261,7 +269,7 @@ void Faults::slow_link() {
   MOEHUB_PROBE("fault.slow_link");
   const SimNode& from = any_node();
   const SimNode& to = any_node();
-  if (&from == &to && from.is_coordinator) return slow_down_for_good(from);
+  if (&from == &to && from.is_home_coordinator()) return slow_down_for_good(from);
   const Micros delay = dice_.duration(kMillisecond, kSecond / 2);
   cluster_.note("delay {} -> {} by {} us", from.name, to.name, delay);
   network_.set_delay(from.id, to.id, {delay, delay});
@@ -496,9 +504,9 @@ void Faults::drain() {
   MOEHUB_PROBE("fault.drain");
   const SimNode& node = any_node();
   cluster_.note("drain {}", node.name);
-  clients_.send_admin_command(*dice_.pick(cluster_.coordinators), AdminAction::kDrain, node);
+  clients_.send_admin_command(cluster_.any_coordinator_of(node.group), AdminAction::kDrain, node);
   undo_later([this, &node] {
-    clients_.send_admin_command(*dice_.pick(cluster_.coordinators), AdminAction::kUndrain, node);
+    clients_.send_admin_command(cluster_.any_coordinator_of(node.group), AdminAction::kUndrain, node);
   });
 }
 

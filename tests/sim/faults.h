@@ -33,6 +33,9 @@ class Faults {
   // After heal(): a cut between workers or a worker's hung disk, which streams must get round by themselves.
   void hinder_workers();
   void stop_hindering_workers();
+  // After heal(): the home group loses its workers for good, or the groups lose each other.
+  void hinder_groups();
+  void cut_groups_apart(uint32_t one_link_in);
   // After heal(): one coordinator's links to its peers stay slow, and coordinators start again.
   void restart_beside_a_slow_peer();
 
@@ -74,11 +77,18 @@ class Faults {
   void hang_checkpoint_disk();
   void restart_onto_a_hung_disk();
   void split_workers();
+  void lose_workers_of_a_group();
+  void cut_between_groups();
+  void strike_a_visit();
+  void lose_site();
 
   void on_send(Address to, const Envelope& envelope);
   void thaw_gateway();
   SimNode& any_node();
   SimNode& any_coordinator();
+  GroupId any_group();
+  void note_host(const Envelope& envelope);
+  void stir_visits();
   void crash_for_a_while(SimNode& node);
   // Sets another right first, if that is needed to keep a majority right.
   void set_clock(SimNode& node, Micros skew);
@@ -122,7 +132,8 @@ class Faults {
   // files.
   bool declares_;
   SimNode* victim_ = nullptr;
-  uint32_t faults_left_ = 100;  // faults beget faults, and could do so for ever
+  SimNode* latest_host_ = nullptr;  // of a guest
+  uint32_t faults_left_ = 100;      // faults beget faults, and could do so for ever
   Micros busy_until_ = 0;
   bool healed_ = false;
 };

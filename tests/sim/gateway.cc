@@ -9,11 +9,12 @@ SimGateway::SimGateway(SimCluster& cluster, std::function<void(const Envelope&)>
     : cluster_(cluster),
       deliver_(std::move(deliver)),
       lane_(cluster.network.lane(Address::of(kGatewayNode, kFirstApiLane))),
-      lookout_(cluster.scenario.config, lane_, cluster.network.lane(Address::of(kGatewayNode)),
+      lookout_(cluster.scenario.config_of(kHomeGroup), lane_, cluster.network.lane(Address::of(kGatewayNode)),
                cluster.dice.bits()),
-      relay_(gateway_table_of(cluster.scenario.config), lane_, lane_, *this, cluster.dice.bits()) {
+      relay_(gateway_table_of(cluster.scenario.config_of(kHomeGroup)), lane_, lane_, *this,
+             cluster.dice.bits()) {
   cluster.network.lane(Address::of(kGatewayNode)).add(lookout_);
-  lane_.add(relay_);
+  lane_.add(own_group_only_);
   cluster.observers.emplace_back([&cluster](Address to, const Envelope& envelope) {
     const NodeId from = envelope.from.node();
     const bool allowed =

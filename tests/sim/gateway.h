@@ -5,6 +5,7 @@
 #include "groups/lookout.h"
 #include "groups/relay.h"
 #include "sim/cluster.h"
+#include "sim/own_group_only.h"
 
 namespace moehub {
 
@@ -36,6 +37,7 @@ class SimGateway final : private RelayListener {
   SimLane& lane_;
   Lookout lookout_;
   Relay relay_;
+  OwnGroupOnly own_group_only_{relay_};
   std::map<ReaderId, Trip> trips_;
   std::map<ReaderId, uint32_t> lengths_;  // of the readers that are open
 };

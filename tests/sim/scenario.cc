@@ -17,6 +17,18 @@ void add_nodes(ClusterConfig& config, Role role, char prefix, uint32_t count) {
   }
 }
 
+// Each has workers like the home group's, so that one cut suits all.
+void add_neighbour(ClusterConfig& config, GroupId group, uint32_t coordinators) {
+  ClusterConfig own;
+  add_nodes(own, Role::kCoordinator, 'c', coordinators);
+  add_nodes(own, Role::kWorker, 'w', config.workers(kHomeGroup).size());
+  for (NodeConfig& node : own.nodes) {
+    node.name = node.machine = fmt::format("g{}{}", group, node.name);
+    node.group = group;
+    config.nodes.push_back(node);
+  }
+}
+
 // The least that the planner accepts.
 void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
   const auto give = [&](uint64_t bytes) {
@@ -44,7 +56,7 @@ void split_head(Scenario& scenario, const ModelConfig& model) {
 
 }  // namespace
 
-Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
+Scenario Scenario::draw(Dice& dice, const ModelConfig& model, uint32_t groups) {
   Scenario scenario;
   scenario.delay.least = dice.duration(20, 15 * kMillisecond);
   scenario.delay.jitter = scenario.delay.least * dice.pick({0, 1, 1, 4});
@@ -69,6 +81,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   add_nodes(config, Role::kCoordinator, 'c', dice.pick({1, 3, 3, 3, 3, 3, 3, 3, 5, 5}));
   add_nodes(config, Role::kWorker, 'w', dice.between(2, 5));
   add_nodes(config, Role::kWorker, 's', dice.one_in(6) ? 1 : 0);
+  if (groups == 0) groups = dice.one_in(4) ? dice.pick({2, 2, 3}) : 1;
+  for (uint32_t group = 1; group < groups; ++group) add_neighbour(config, group, dice.pick({1, 3}));
   config.cut.kind =
       dice.pick({LayoutKind::kSpans, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed});
   config.cut.spans = dice.between(1, model.layers);
@@ -105,6 +119,12 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   return scenario;
 }
 
+ClusterConfig Scenario::config_of(GroupId group) const {
+  ClusterConfig alone = config;
+  std::erase_if(alone.nodes, [group](const NodeConfig& node) { return node.group != group; });
+  return alone;
+}
+
 Micros Scenario::answer_time() const {
   const Micros hops = (layout.kind == LayoutKind::kSpans ? 3 : 8) + (layout.splits_head ? 6 : 0);
   return 30 * hops * (delay.least + delay.jitter / 2) + 4 * disk_latency;
@@ -112,12 +132,12 @@ Micros Scenario::answer_time() const {
 
 std::string Scenario::describe() const {
   return fmt::format(
-      "{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}{}{}",
-      config.coordinators(0).size(), config.workers(0).size(), layout_name(layout.kind), layout.spans.size(),
-      delay.least, disk_latency, tight_memory ? ", tight memory" : "",
-      short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "",
-      changing_settings ? ", changing settings" : "", large_requests ? ", large requests" : "",
-      broken_machines > 0 ? ", broken machines" : "",
+      "{} groups, {} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}{}{}",
+      config.groups().size(), config.coordinators(0).size(), config.workers(0).size(),
+      layout_name(layout.kind), layout.spans.size(), delay.least, disk_latency,
+      tight_memory ? ", tight memory" : "", short_deadline ? ", short deadline" : "",
+      short_retention ? ", short retention" : "", changing_settings ? ", changing settings" : "",
+      large_requests ? ", large requests" : "", broken_machines > 0 ? ", broken machines" : "",
       config.settings.cache_copies == 2 ? ", no spare copies" : "");
 }
 

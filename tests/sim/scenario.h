@@ -13,6 +13,10 @@ constexpr Micros kShortRetention = 5 * kSecond;
 // The most that a start adds to either.
 constexpr Micros kMostSettingsChange = 15 * kSecond;
 
+// The gateways know only this group, and only its coordinators' disks and clocks are harmed. Any others are
+// its *neighbours*.
+constexpr GroupId kHomeGroup = 0;
+
 // The cluster that one seed runs.
 struct Scenario {
   ClusterConfig config;
@@ -36,7 +40,9 @@ struct Scenario {
   uint32_t broken_machines = 0;  // this many coordinators' hubs now and then make a wrong token
   uint32_t wrong_token_one_in = 0;
 
-  static Scenario draw(Dice& dice, const ModelConfig& model);
+  // `groups` is 0 for any number.
+  static Scenario draw(Dice& dice, const ModelConfig& model, uint32_t groups);
+  ClusterConfig config_of(GroupId group) const;
   // Roughly the time that a short answer takes. Faults and races are aimed within it.
   Micros answer_time() const;
   std::string describe() const;

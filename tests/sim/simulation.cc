@@ -19,12 +19,15 @@ class Simulation {
  public:
   Simulation(Workload& workload, uint64_t seed, SimOptions options)
       : long_faults_(options.long_faults),
-        cluster_(workload, seed, options.verbose),
+        cluster_(workload, seed, options.groups, options.verbose),
         clients_(cluster_),
         faults_(cluster_, clients_, long_faults_) {}
 
   Verdict run() {
-    for (SimNode& node : cluster_.nodes) cluster_.start(node);
+    const bool begins_with_guests = !cluster_.neighbours.empty() && dice_.one_in(3);
+    for (SimNode& node : cluster_.nodes) {
+      if (!begins_with_guests || node.is_coordinator || node.group != kHomeGroup) cluster_.start(node);
+    }
     network_.run_for(dice_.one_in(8) ? dice_.duration(1, kSecond) : kSecond);
     for (uint32_t bursts = dice_.between(2, 6); bursts > 0; --bursts) run_burst();
     if (dice_.one_in(3)) network_.run_for(dice_.duration(kSecond, 12 * kSecond));
@@ -34,6 +37,7 @@ class Simulation {
       network_.run_for(std::max<Micros>(0, faults_.busy_until() - network_.now()));
     faults_.heal();
     if (dice_.one_in(4)) faults_.hinder_workers();
+    if (dice_.one_in(2)) faults_.hinder_groups();
     clients_.audit();
     demand_progress();
     faults_.stop_hindering_workers();
@@ -116,7 +120,7 @@ class Simulation {
     while (network_.now() - std::max(began, clients_.last_news_at()) < kRecoveryLimit) {
       for (const SimNode& node : cluster_.nodes) {
         if ((action == AdminAction::kUndrain) != !!node.process) continue;
-        clients_.send_admin_command(*dice_.pick(cluster_.coordinators), action, node);
+        clients_.send_admin_command(cluster_.any_coordinator_of(node.group), action, node);
       }
       if (network_.run_until([&] { return clients_.audits_done(); }, kSecond)) return true;
     }
@@ -156,24 +160,31 @@ class Simulation {
     MOEHUB_PROBE("sim.waited_for_leftover_checkpoints");
     // Rows may stay while their streams do. They must go once those are erased, or nobody can vouch for them.
     if (dice_.one_in(2)) {
-      const SimNode& node = *dice_.pick(cluster_.coordinators);
-      const Micros wall = node.process->control->coordinator().streams().replica().wall();
       clients_.end_drills();
-      // A clock that jumped may have dated a stream ahead.
-      constexpr Micros kAfterEveryStream = kNever / 2;
-      for (const OwnerId owner : {OwnerId{1}, OwnerId{2}, kLeavingOwner}) {
-        network_.lane(Address::of(node.id))
-            .send(Address::of(node.id),
-                  Erase{.owner = owner, .all = true, .cut_off_wall = kAfterEveryStream, .sent_wall = wall});
-      }
+      if (dice_.one_in(2)) faults_.cut_groups_apart(1);
+      for (const GroupId group : cluster_.scenario.config.groups())
+        erase_all_streams(cluster_.any_coordinator_of(group));
     } else {
-      for (const SimNode* node : cluster_.coordinators) {
-        for (const SimNode* worker : cluster_.workers) network_.cut(node->id, worker->id);
+      for (const SimNode& node : cluster_.nodes) {
+        for (const SimNode* worker : cluster_.workers) {
+          if (node.is_coordinator) network_.cut(node.id, worker->id);
+        }
       }
     }
     if (!network_.run_until(are_gone, kLeftoverLimit))
       cluster_.violation("leak: a worker still keeps a checkpoint");
     network_.heal();
+  }
+
+  void erase_all_streams(const SimNode& coordinator) {
+    const Address control = Address::of(coordinator.id);
+    const Micros wall = coordinator.process->control->coordinator().streams().replica().wall();
+    // A clock that jumped may have dated a stream ahead.
+    constexpr Micros kAfterEveryStream = kNever / 2;
+    for (const OwnerId owner : {OwnerId{1}, OwnerId{2}, kLeavingOwner}) {
+      network_.lane(control).send(
+          control, Erase{.owner = owner, .all = true, .cut_off_wall = kAfterEveryStream, .sent_wall = wall});
+    }
   }
 
   std::string first_busy_node() const {

@@ -56,6 +56,7 @@ void Clients::demand_exact_usage() {
   Usages least;
   Usages most;
   for (const auto& [id, user] : users_) {
+    if (id.group() != kHomeGroup) continue;
     const auto [its_least, its_most] = least_and_most_usage_of(user);
     cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, its_least, its_most,
                   id.to_string());
