@@ -17,7 +17,8 @@ struct HostCandidate {
   uint32_t streams = 0;  // these two are as in GroupNews
   uint32_t speed = 0;
   Micros round_trip_us = 0;
-  uint32_t blocks = 0;  // of the stream, that its runners have
+  bool is_full = false;  // the stream would wait in its queue
+  uint32_t blocks = 0;   // of the stream, that its runners have
 };
 
 // A visit to another group must save at least this many.

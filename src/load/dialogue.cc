@@ -7,6 +7,8 @@
 
 #include "load/draws.h"
 
+#include <fmt/format.h>
+
 namespace moehub {
 
 // docs/bench.md lists these for users.
@@ -137,6 +139,8 @@ std::vector<ClientJob> Dialogue::fan_out() {
 
 ClientJob Dialogue::give_up_once(ClientJob job) {
   retries_ = {job};
+  // With the same key it would only read the first stream again.
+  if (!job.idempotency_key.empty()) job.idempotency_key += "-given-up";
   job.mishap = Mishap::kAbandon;
   job.mishap_index = random_() % 2;
   return job;
@@ -145,7 +149,11 @@ ClientJob Dialogue::give_up_once(ClientJob job) {
 ClientJob Dialogue::ask(std::vector<Token> prompt) {
   const uint32_t length =
       std::min<size_t>(uneven(habits_.answer * traffic_.max_tokens, random_), traffic_.max_tokens);
-  return {.body = draw_body(traffic_, prompt, length, random_), .prompt = std::move(prompt), .key = user_};
+  ClientJob job{
+      .body = draw_body(traffic_, prompt, length, random_), .prompt = std::move(prompt), .key = user_};
+  if (traffic_.idempotent_share > 0)
+    job.idempotency_key = fmt::format("{:x}-{}-{}", traffic_.seed, user_, ++requests_);
+  return job;
 }
 
 void Dialogue::append(std::vector<Token>& prompt, double median_share, std::mt19937_64& random) const {

@@ -41,6 +41,7 @@ class Dialogue {
   const TrafficMix& traffic_;
   const DialogueHabits& habits_;
   uint64_t user_;
+  uint64_t requests_ = 0;
   std::mt19937_64 random_;
   std::vector<Token> context_;
   struct Question {

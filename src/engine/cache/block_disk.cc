@@ -155,6 +155,12 @@ void BlockDisk::collect_freed_slots() {
   store_.freed_slots().clear();
 }
 
+// A sixteenth is for the file system's own blocks at the edges of holes.
+uint64_t BlockDisk::room() const {
+  const uint32_t runners = context_.layout.kind == LayoutKind::kPerLayer ? context_.settings.hub_lanes : 1;
+  return (uint64_t{context_.settings.checkpoint_disk_mib} << 20) / runners / 16 * 15;
+}
+
 bool BlockDisk::evict_oldest() {
   BlockHalf* oldest = store_.oldest_on_disk();
   if (!oldest) return false;

@@ -78,8 +78,7 @@ class BlockDisk {
   void take_up_span(PartId span, std::span<const std::map<uint32_t, SlotLabel>> labels);
   void give_back(size_t shelf, uint32_t slot);
   void collect_freed_slots();
-  // The rest is for the file system's own blocks at the edges of holes.
-  uint64_t room() const { return (uint64_t{context_.settings.checkpoint_disk_mib} << 20) / 16 * 15; }
+  uint64_t room() const;
   bool evict_oldest();
   void evict_to(uint64_t bytes);
   bool must_wipe_before_using(size_t shelf) const;

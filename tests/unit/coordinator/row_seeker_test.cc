@@ -130,6 +130,15 @@ TEST_P(RowSeeking, ABusyGroupKeepsItsConversationsButNotACommonPrefix) {
   EXPECT_EQ(host_of(blocks_of(2, 12, 10), other_than(busy)), other_than(busy));
 }
 
+TEST_P(RowSeeking, AFullGroupGetsOnlyWhatItSavesMuchOn) {
+  const NodeId full = compute(blocks_of(1, 200, 16), 1);
+  candidates_[full - 1].is_full = true;
+  EXPECT_EQ(host_of(blocks_of(1, 210, 16), other_than(full)), full);
+  EXPECT_NE(host_of(blocks_of(2, 20, 16), other_than(full)), full);
+  for (uint64_t document = 3; document < 20; ++document)
+    EXPECT_NE(host_of(blocks_of(document, 500), other_than(full)), full);
+}
+
 TEST_P(RowSeeking, NothingNewGoesToADistantGroup) {
   for (HostCandidate& it : candidates_) it.round_trip_us = it.host == 1 ? 0 : 20 * kMillisecond;
   for (uint64_t document = 1; document < 20; ++document) EXPECT_EQ(host_of(blocks_of(document, 500), 1), 1);
