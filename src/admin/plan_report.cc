@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/text_table.h"
+#include "kernels/isa.h"
 #include "plan/cost_model.h"
 #include "plan/planner.h"
 
@@ -14,12 +15,26 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// Multiply-adds and bytes a microsecond, for a virtual machine's thread while all are at work.
+constexpr std::pair<uint32_t, uint32_t> kZen3Core{56'000, 3900};
+constexpr std::pair<uint32_t, uint32_t> kZen5Core{180'000, 8000};
+
+// The default rates choose the layout, which every machine must work out alike. But few cores are that quick
+// with large experts, so until preflight's rates are set, speeds are for the usual core of this instruction set.
+ClusterConfig with_likely_cores(ClusterConfig config, const ModelConfig& model) {
+  const Settings defaults;
+  auto rates = std::tie(config.settings.core_multiply_adds_per_us, config.settings.core_bytes_per_us);
+  if (has_large_experts(model) && rates == std::tie(defaults.core_multiply_adds_per_us, defaults.core_bytes_per_us))
+    rates = active_isa() >= Isa::kAvx512 ? kZen5Core : kZen3Core;
+  return config;
+}
+
 // `config` is settled. The prediction is for its first group.
 Json speed_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
   const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
   Json loads = Json::array();
   for (const uint32_t streams : std::set<uint32_t>{1, 32, config.settings.planned_streams}) {
-    const Prediction prediction = predict(config, model, layout, seats, streams);
+    const Prediction prediction = predict(with_likely_cores(config, model), model, layout, seats, streams);
     loads.push_back({{"streams", streams},
                      {"tokens_per_second", kSecond / prediction.token_us},
                      {"wire_us", prediction.wire_us},
@@ -81,6 +96,9 @@ Result<Json> plan_report(const ClusterConfig& config, const ModelConfig& model) 
   return settle_layout(chosen, model).map([&](const Layout& layout) {
     Json report{{"model", model.name}};
     report.update(speed_of(chosen, model, layout));
+    const Settings cores = with_likely_cores(config, model).settings;
+    report["core_multiply_adds_per_us"] = cores.core_multiply_adds_per_us;
+    report["core_bytes_per_us"] = cores.core_bytes_per_us;
     report["coordinator_bytes"] = coordinator_bytes(layout, model, config.settings);
     report["workers"] = placement_of(chosen, model, layout);
     for (const LayoutKind kind : {LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}) {
@@ -114,10 +132,11 @@ std::string describe_plan(const Json& report) {
   for (const Json& option : report["alternatives"]) add_speed_rows(option, "", speeds);
   return fmt::format(
       "Model {}, {} layout: {} spans, {} shards a layer. Each coordinator holds {}.\n\n{}\n"
-      "Predicted for one group, with a core for every thread:\n{}",
+      "Predicted for one group, with a core for every thread:\n{}"
+      "That is with core_multiply_adds_per_us={} and core_bytes_per_us={}. `moehub preflight` measures yours.\n",
       report.value("model", ""), report.value("layout", ""), report.value("spans", 0),
       report.value("shards_per_layer", 0), format_bytes(report["coordinator_bytes"]), format_table(workers),
-      format_table(speeds));
+      format_table(speeds), report.value("core_multiply_adds_per_us", 0), report.value("core_bytes_per_us", 0));
 }
 
 }  // namespace moehub
