@@ -26,6 +26,7 @@ class Gathering {
   // Streams of an earlier pass are on their way back.
   bool expects_streams() const { return !expected_hubs_.empty(); }
   bool awaits_streams(Micros now) const { return expects_streams() && now < awaited_until_; }
+  Micros usual_return_us() const { return come_round_.mean(); }
 
   // How long after its last pass the team's next round should wait for this runner.
   Micros place_kept_until() const;

@@ -72,7 +72,8 @@ Micros PromptSharing::poll(const Work& work, const Slicing& slicing, Micros now)
 
   if (!work.computes_own_pieces && !led_) gather_crew(slicing, now);
   gathering_since_ = work.is_in_a_pass ? kNever : std::min(gathering_since_, now);
-  if (awaits_aides(now)) return std::min(next, gathered_at());
+  gathered_at_ = work.is_in_a_pass ? kNever : gathering_since_ + time_to_gather(slicing);
+  if (awaits_aides(now)) return std::min(next, gathered_at_);
   plan(slicing, now);
   return next;
 }
@@ -106,12 +107,15 @@ void PromptSharing::gather_crew(const Slicing& slicing, Micros now) {
   gathering_since_ = kNever;
 }
 
-Micros PromptSharing::gathered_at() const {
-  return gathering_since_ == kNever ? kNever : gathering_since_ + dispatcher_.lockstep().patience();
+// Aides that are being sent rows should not miss the slice, or they would lack those too. But a plan has to
+// be there before the streams are back.
+Micros PromptSharing::time_to_gather(const Slicing& slicing) const {
+  const Micros patience = dispatcher_.lockstep().patience();
+  return slicing.team.streams == 0 ? 4 * patience : std::max(patience, work_.between_rounds_us * 3 / 4);
 }
 
 bool PromptSharing::awaits_aides(Micros now) const {
-  return crew_.is_asking() && crew_.aides() > 0 && now < gathered_at() &&
+  return crew_.is_asking() && crew_.aides() > 0 && now < gathered_at_ &&
          (work_.is_in_a_pass || crew_.ready_aides() < crew_.aides());
 }
 

@@ -19,6 +19,7 @@ class PromptSharing {
     bool computes_own_pieces = false;
     bool can_begin = false;  // a pass with a slice
     bool is_leaving = false;
+    Micros between_rounds_us = 0;  // usually
   };
 
   PromptSharing(const EngineContext& context, CacheDesk& caches, StepQueue& queue, Dispatcher& dispatcher);
@@ -50,7 +51,7 @@ class PromptSharing {
   bool refuses() const { return work_.is_leaving || queue_.has_pieces(); }
   void drop_waiting_slice(Micros now);
   const QueuedStep* piece_to_share(Micros now) const;
-  Micros gathered_at() const;
+  Micros time_to_gather(const Slicing& slicing) const;
   void gather_crew(const Slicing& slicing, Micros now);
   void keep_led_rows(const QueuedStep& step, ByteView rows, Micros now);
 
@@ -65,6 +66,7 @@ class PromptSharing {
   Stage stage_ = Stage::kPlanned;
   Work work_;                        // at the last poll
   Micros gathering_since_ = kNever;  // the later of the last pass's end and the last ask; never in a pass
+  Micros gathered_at_ = kNever;  // at the latest
   // After a slice has been given up, the runner leads none for a while.
   Micros rest_us_ = 0;
   Micros rests_until_ = 0;

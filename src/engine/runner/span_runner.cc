@@ -137,7 +137,7 @@ class SpanRunner final : public Actor {
     return sharing_.poll({.is_in_a_pass = !passes_.empty(),
                           .computes_own_pieces = std::ranges::any_of(passes_, &SpanPass::has_own_pieces),
                           .can_begin = holds_span && may_begin(false),
-                          .is_leaving = holdings_.draining},
+                          .is_leaving = holdings_.draining, .between_rounds_us = gathering_.usual_return_us()},
                          slicing(0, now), now);
   }
 
