@@ -20,11 +20,13 @@ constexpr std::pair<uint32_t, uint32_t> kZen3Core{56'000, 3900};
 constexpr std::pair<uint32_t, uint32_t> kZen5Core{180'000, 8000};
 
 // The default rates choose the layout, which every machine must work out alike. But few cores are that quick
-// with large experts, so until preflight's rates are set, speeds are for the usual core of this instruction set.
+// with large experts, so until preflight's rates are set, speeds are for the usual core of this instruction
+// set.
 ClusterConfig with_likely_cores(ClusterConfig config, const ModelConfig& model) {
   const Settings defaults;
   auto rates = std::tie(config.settings.core_multiply_adds_per_us, config.settings.core_bytes_per_us);
-  if (has_large_experts(model) && rates == std::tie(defaults.core_multiply_adds_per_us, defaults.core_bytes_per_us))
+  if (has_large_experts(model) &&
+      rates == std::tie(defaults.core_multiply_adds_per_us, defaults.core_bytes_per_us))
     rates = active_isa() >= Isa::kAvx512 ? kZen5Core : kZen3Core;
   return config;
 }
@@ -133,10 +135,12 @@ std::string describe_plan(const Json& report) {
   return fmt::format(
       "Model {}, {} layout: {} spans, {} shards a layer. Each coordinator holds {}.\n\n{}\n"
       "Predicted for one group, with a core for every thread:\n{}"
-      "That is with core_multiply_adds_per_us={} and core_bytes_per_us={}. `moehub preflight` measures yours.\n",
+      "That is with core_multiply_adds_per_us={} and core_bytes_per_us={}. `moehub preflight` measures "
+      "yours.\n",
       report.value("model", ""), report.value("layout", ""), report.value("spans", 0),
       report.value("shards_per_layer", 0), format_bytes(report["coordinator_bytes"]), format_table(workers),
-      format_table(speeds), report.value("core_multiply_adds_per_us", 0), report.value("core_bytes_per_us", 0));
+      format_table(speeds), report.value("core_multiply_adds_per_us", 0),
+      report.value("core_bytes_per_us", 0));
 }
 
 }  // namespace moehub

@@ -15,7 +15,8 @@ constexpr double kReachedShare = 0.9;
 constexpr double kStraggling = 0.08;
 // Groups of streams reach a team out of time and uneven, and wait for its round. Fitted on 16 machines.
 constexpr double kWaitBetweenStages = 0.3;
-// A layer has about 21 rounds of the thread pool, and each ends this much later for each doubling of the threads.
+// A layer has about 21 rounds of the thread pool, and each ends this much later for each doubling of the
+// threads.
 constexpr double kRoundsUs = 21 * 1.2;
 // For one thread to encrypt and write a message, or to read and decrypt one.
 constexpr double kMessageUs = 12;
@@ -92,13 +93,15 @@ class Stages {
   double dense_us(double rows, double cores) const {
     return (LayerWeights::bytes_for(model_) / costs_.memory_bytes_per_us +
             rows * dense_row_us(costs_, model_, {0, model_.layers}) / model_.layers) /
-           cores + kRoundsUs * std::log2(std::max(cores, 1.0));
+               cores +
+           kRoundsUs * std::log2(std::max(cores, 1.0));
   }
 
   // The next weights are fetched during the arithmetic, so the shorter of the two is half hidden.
   double experts_us(double experts, double visits) const {
     const double reading = experts * expert_read_bytes(model_) / costs_.memory_bytes_per_us;
-    const double arithmetic = visits * model_.expert_weights() / costs_.large_multiply_adds_per_us / (model_.expert_bits == 4 ? kFourBitRate : 1);
+    const double arithmetic = visits * model_.expert_weights() / costs_.large_multiply_adds_per_us /
+                              (model_.expert_bits == 4 ? kFourBitRate : 1);
     return (std::max(reading, arithmetic) + std::min(reading, arithmetic) / 2) / worker_cores_;
   }
 

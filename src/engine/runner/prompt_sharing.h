@@ -66,7 +66,7 @@ class PromptSharing {
   Stage stage_ = Stage::kPlanned;
   Work work_;                        // at the last poll
   Micros gathering_since_ = kNever;  // the later of the last pass's end and the last ask; never in a pass
-  Micros gathered_at_ = kNever;  // at the latest
+  Micros gathered_at_ = kNever;      // at the latest
   // After a slice has been given up, the runner leads none for a while.
   Micros rest_us_ = 0;
   Micros rests_until_ = 0;

@@ -61,10 +61,11 @@ uint32_t Slicing::runners_wanted() const {
 }
 
 uint32_t Slicing::rows(uint32_t runners) const {
+  const double usual = runners == 1 ? kRowsAlone : runners * kRowsOfAPart * kStretch;
+  const double rows = std::min(usual / row_cost(*this), kRowsOfACrew);
   // Where few runners have many streams each, more prompts come to each too.
-  const double alone = std::max<double>(kRowsAlone, load.decoding.ready_rows) / row_cost(*this);
-  const double together = std::min(runners * kRowsOfAPart * kStretch / row_cost(*this), kRowsOfACrew);
-  return slice_of(*this, std::max(alone, together), std::max(kLeastRows, runners * kLeastRows / 2));
+  return slice_of(*this, std::max(rows, own_streams / row_cost(*this)),
+                  std::max(kLeastRows, runners * kLeastRows / 2));
 }
 
 }  // namespace moehub

@@ -16,6 +16,7 @@ struct Slicing {
   RoundLoad team;      // with this runner
   uint32_t planned_streams = 0;
   Micros round_trip_us = 0;
+  uint32_t own_streams = 0;
 
   uint32_t runners_wanted() const;
   // Between so many runners. More than the piece has left if further pieces may go too.

@@ -122,14 +122,16 @@ class SpanRunner final : public Actor {
     if (!context_.layout.in_step) return {context_.config, load_};
     RoundLoad team = dispatcher_.lockstep().others_load(span, now);
     const bool are_away = load_.decoding.passes > 0 || gathering_.awaits_streams(now);
-    team.streams += std::max<uint32_t>(queue_.ready_steps(true).size(), are_away ? streams_ : 0);
+    const auto streams = std::max<uint32_t>(queue_.ready_steps(true).size(), are_away ? streams_ : 0);
+    team.streams += streams;
     ++team.prompts;
     return {context_.config,
             load_,
             queue_.prompt_share(),
             team,
             context_.settings.planned_streams,
-            dispatcher_.lockstep().wire_us()};
+            dispatcher_.lockstep().wire_us(),
+            streams};
   }
 
   Micros share_prompts(Micros now) {
@@ -137,7 +139,8 @@ class SpanRunner final : public Actor {
     return sharing_.poll({.is_in_a_pass = !passes_.empty(),
                           .computes_own_pieces = std::ranges::any_of(passes_, &SpanPass::has_own_pieces),
                           .can_begin = holds_span && may_begin(false),
-                          .is_leaving = holdings_.draining, .between_rounds_us = gathering_.usual_return_us()},
+                          .is_leaving = holdings_.draining,
+                          .between_rounds_us = gathering_.usual_return_us()},
                          slicing(0, now), now);
   }
 
