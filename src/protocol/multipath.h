@@ -83,8 +83,10 @@ class Multipath {
 
   // These two return the peers to which the last way has just been lost.
   std::vector<Address> on_link_down(Address hop) {
-    for (const Address other : std::exchange(relayed_between_[hop], {}))
+    for (const Address other : std::exchange(relayed_between_[hop], {})) {
       transport_.send(other, RelayLost{hop});
+      relayed_between_[other].erase(hop);
+    }
     relayed_between_.erase(hop);
     std::vector<Address> lost;
     for (auto& [address, peer] : peers_) {

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import signal
 import threading
@@ -75,7 +76,7 @@ class StockClients:
     def assert_each_was_saved_and_charged_once(self):
         for request in list(self._streams):
             self._ask(*request)
-        (usage,) = self._cluster.gateway.get("/usage").json()["keys"].values()
+        (usage,) = json.loads(moehub("usage", "--dir", self._cluster.dir, "--json").stdout)["keys"].values()
         count = sum(self._answers)
         assert (usage["requests"], usage["completion_tokens"]) == (count, count * LENGTH)
 
