@@ -34,7 +34,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   void bar() { unless_followed(Step::kBarFollowUps, &Deletion::erase_while_barred); }
   void erase_while_barred() { erase_stream(&Deletion::bar_again); }
   // The first bar may have lapsed, and a follow-up that was acknowledged then must not be erased unasked.
-  void bar_again() { unless_followed(Step::kBarFollowUps, &Deletion::erase_follow_ups); }
+  void bar_again() { unless_followed(Step::kBarAgain, &Deletion::erase_follow_ups); }
   void find_all_to_erase() { find(&Deletion::erase_follow_ups); }
 
   void unless_followed(Step step, Next next) {

@@ -11,7 +11,9 @@ void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transpo
     transport.send(from,
                    Refused{reader, Refusal::kUnavailable, "no majority of coordinators answered in time"});
   };
-  replica.find_follow_ups({erase.owner, erase.sources, erase.step == Step::kBarFollowUps}, answer);
+  replica.find_follow_ups(
+      {erase.owner, erase.sources, erase.step != Step::kFindFollowUps, erase.step == Step::kBarAgain},
+      answer);
 }
 
 }  // namespace
@@ -19,7 +21,7 @@ void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transpo
 void carry_out(const Erase& erase, Address from, Replica& replica, Transport& transport) {
   if (erase.step != Step::kErase && erase.sources.empty())
     return transport.send(from, EraseAnswer{erase.reader});
-  if (erase.step == Step::kFindFollowUps || erase.step == Step::kBarFollowUps)
+  if (erase.step != Step::kErase && erase.step != Step::kEraseFollowUps)
     return find_follow_ups(erase, from, replica, transport);
   const auto answer = [erase, from, &transport](EraseOutcome outcome) {
     if (!outcome.saved) {

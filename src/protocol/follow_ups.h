@@ -13,6 +13,9 @@ struct FollowUpQuery {
   OwnerId owner = 0;
   std::vector<StreamId> sources;
   bool bars = false;  // a member that holds none takes no new one for a few seconds
+  // So an untouched copy is one that the bar has kept from a majority, and is not listed. Otherwise the
+  // search would wait for a member that has died, and comes back without its bar.
+  bool were_barred = false;
 };
 
 struct AskForFollowUps {

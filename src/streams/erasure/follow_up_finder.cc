@@ -10,14 +10,15 @@ constexpr size_t kMostListed = 4096;
 }  // namespace
 
 FollowUpFinder::FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
-    : group_(group),
-      table_(table),
-
-      searches_(clock, kAskForFollowUpsAgain, timeout) {}
+    : group_(group), table_(table), searches_(clock, kAskForFollowUpsAgain, timeout) {}
 
 FollowUpFinder::Listed FollowUpFinder::list(const FollowUpQuery& query) {
   if (!table_.ready() || !group_.remembers_every_stream()) return std::nullopt;
   std::vector<StreamId> ids = table_.follow_ups_of(query.owner, query.sources);
+  std::erase_if(ids, [&](const StreamId& id) {
+    const Record* record = query.were_barred ? table_.find(id) : nullptr;
+    return record != nullptr && !may_have_been_shown(record->progress);
+  });
   if (ids.size() > kMostListed) ids.resize(kMostListed);
   if (query.bars && ids.empty()) table_.pledges().bar_follow_ups(query.owner, query.sources);
   return ids;

@@ -26,9 +26,10 @@ class FollowUps : public GroupFixture {
     ASSERT_TRUE(network_.run_until([&] { return member.replica().view(id).has_value(); }));
   }
 
-  std::optional<Ids> find(SimMember& member, const StreamId& source = kSource, bool bars = false) {
+  std::optional<Ids> find(SimMember& member, const StreamId& source = kSource, bool bars = false,
+                          bool were_barred = false) {
     std::optional<std::optional<Ids>> found;
-    member->find_follow_ups({0, {source}, bars},
+    member->find_follow_ups({0, {source}, bars, were_barred},
                             [&](std::optional<Ids> ids) { found.emplace(std::move(ids)); });
     EXPECT_TRUE(network_.run_until([&] { return found.has_value(); }));
     return found.value_or(std::nullopt);
@@ -196,6 +197,29 @@ TEST_F(FollowUps, ThatRaceWithABarAreEitherListedOrNeverAcknowledged) {
     outcomes.insert(listed);
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(FollowUps, ThatABarHasKeptOutAreErasedThoughAMemberWithTheBarDies) {
+  for (const SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
+  submit(a_, kId, {kSource});
+  ASSERT_TRUE(network_.run_until([&] { return a_.replica().holds(kId); }));
+  EXPECT_THAT(find(c_, kSource, /*bars=*/true), Optional(IsEmpty()));
+  b_.crash();
+  a_.muted.clear();
+  ASSERT_THAT(find(c_, kSource, /*bars=*/true, /*were_barred=*/true), Optional(IsEmpty()));
+  erase_follow_ups(c_);
+  b_.start();
+  expect_on_no_disk(kId);
+  EXPECT_TRUE(a_.failures.contains(kId));
+}
+
+TEST_F(FollowUps, ThatBeganAfterABarLapsedAreListed) {
+  EXPECT_THAT(find(c_, kSource, /*bars=*/true), Optional(IsEmpty()));
+  wait(3 * ReplicaOptions{}.open_timeout);
+  follow(a_, kId, {kSource});
+  a_->claim(kId, 0);
+  wait(20 * kMillisecond);
+  EXPECT_THAT(find(c_, kSource, /*bars=*/true, /*were_barred=*/true), Optional(ElementsAre(kId)));
 }
 
 TEST_F(FollowUps, TheirErasuresDoNotCountAsUnknownIds) {
