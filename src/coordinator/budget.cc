@@ -19,13 +19,20 @@ constexpr float kFlexStretch = 0.125;
 // More flex streams than this may only double a step, and so a first token's time, or take it to a third of
 // the target, which nearly fills the workers.
 constexpr float kFlexPerPerson = 2;
-// Above the target, so that streams are kept out only once nothing else is left to give way.
-constexpr float kAdmissionMargin = 1.1;
+// A stream cannot be sent away again, so those past the plan are kept out while prompts and the clock can
+// still give way.
+constexpr float kAdmissionOfTarget = 0.95;
+constexpr float kClearMiss = 1.1;
+
+// How far the p99 gap is from the mean depends on the hosts, so the beat is cut until only so many are late.
+constexpr float kLatePart = 0.01;
+constexpr float kMostHaste = 0.4;
 
 // The part of an error that is corrected in each period. Its effect shows about three periods later.
 constexpr float kRowsGain = 0.4;
 constexpr float kClockGain = 0.15;
 constexpr float kFlexGain = 0.1;
+constexpr float kHasteGain = 0.1;
 
 // A piece is away for longer than a step, and an answer is often twice as long as its prompt.
 constexpr float kRowsPerFlexStream = 2;
@@ -57,13 +64,23 @@ uint32_t whole(float count) { return count >= 1 ? static_cast<uint32_t>(std::min
 
 float beat_us(const Settings& settings) { return static_cast<float>(kSecond) / settings.kept_tokens_per_s; }
 
-// A step that is mostly wire says nothing about how full the workers are.
-float target_us(const Settings& settings, const HubLoad& load, float period_us) {
-  return std::max(
-      {kUnclockedTargetOfBeat * beat_us(settings), kTargetOfPeriod * period_us, 1.5F * load.wire_us});
+float aimed_beat_us(const Policy& policy, const Budget& budget) {
+  return (1 - budget.haste) * beat_us(policy.settings);
 }
 
-float longest_period_us(const Settings& settings) { return kClockOfBeat * beat_us(settings); }
+// A step that is mostly wire says nothing about how full the workers are.
+float target_us(const Policy& policy, const Budget& budget, const HubLoad& load, float period_us) {
+  return std::max({kUnclockedTargetOfBeat * aimed_beat_us(policy, budget), kTargetOfPeriod * period_us,
+                   1.5F * load.wire_us});
+}
+
+float longest_period_us(const Policy& policy, const Budget& budget) {
+  return kClockOfBeat * aimed_beat_us(policy, budget);
+}
+
+float longest_target_us(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  return target_us(policy, budget, load, longest_period_us(policy, budget));
+}
 
 // 1 up to `planned_streams`, which are owed their prompts at any pace, and 0 from a quarter more.
 float owed_part(const Settings& settings, const HubLoad& load) {
@@ -72,7 +89,7 @@ float owed_part(const Settings& settings, const HubLoad& load) {
 
 // Above 0 while steps have time to spare.
 float slack_of(const Policy& policy, const Budget& budget, const HubLoad& load, float stretch) {
-  const float target = std::max(target_us(policy.settings, load, budget.period_us),
+  const float target = std::max(target_us(policy, budget, load, budget.period_us),
                                 budget.bare.step_us * (1 + stretch) * owed_part(policy.settings, load));
   return std::max(1 - load.step_us / target, -1.0F);
 }
@@ -83,9 +100,8 @@ uint32_t peoples_prompts(const HubLoad& load) {
 
 // Where steps alone about miss the target, many prompts get up to half of the time.
 float slack_for_prompts(const Policy& policy, const Budget& budget, const HubLoad& load) {
-  const float missed = std::clamp(
-      4 * budget.bare.step_us / target_us(policy.settings, load, longest_period_us(policy.settings)) - 3,
-      0.0F, 1.0F);
+  const float missed =
+      std::clamp(4 * budget.bare.step_us / longest_target_us(policy, budget, load) - 3, 0.0F, 1.0F);
   const float prompts = peoples_prompts(load);
   return slack_of(policy, budget, load,
                   std::min(kPromptsStretch + 2 * missed * prompts / load.decoding, 1.0F));
@@ -107,6 +123,13 @@ uint32_t people_at_work(const HubLoad& load) {
   return std::max<uint32_t>(load.decoding + peoples_prompts(load), peoples_rows(load) > 0);
 }
 
+float next_haste(const Budget& budget, const HubLoad& load) {
+  if (load.decoding == 0) return 0;
+  // No haste would have hidden a stall of all streams.
+  const float excess = std::min((load.late_gaps - kLatePart * load.gaps) / load.decoding, 0.1F);
+  return std::clamp(budget.haste + kHasteGain * excess, 0.0F, kMostHaste);
+}
+
 BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoad& load) {
   if (load.decoding == 0) return {};
   BareStep bare = budget.bare;
@@ -125,7 +148,7 @@ BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoa
   const bool is_outdated = bare.decoding == 0 || bare.age_us > (load_differs ? 1 : 8) * longest_rest;
   const bool sets_target =
       (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
-      budget.usual_step_us > kAdmissionMargin * target_us(policy.settings, load, budget.period_us);
+      budget.usual_step_us > kClearMiss * target_us(policy, budget, load, budget.period_us);
   const bool matters = sets_target || load.flex_decoding > 2 * kFlexPerPerson * load.decoding;
   if (bare.resting_us > 0 || (is_outdated && matters)) bare.resting_us += kPeriodUs;
   return bare;
@@ -135,7 +158,7 @@ float next_flex_streams(const Policy& policy, const Budget& budget, const Member
   const HubLoad& load = group.hubs;
   float slack = slack_of(policy, budget, load, kFlexStretch);
   if (budget.bare.step_us > 0 && load.flex_decoding > kFlexPerPerson * load.decoding) {
-    const float most_us = std::max(2 * budget.bare.step_us, target_us(policy.settings, load, 0) / 3);
+    const float most_us = std::max(2 * budget.bare.step_us, target_us(policy, budget, load, 0) / 3);
     slack = std::clamp(1 - load.step_us / most_us, -1.0F, slack);
   }
   // Time that a clock takes from people is not spare.
@@ -165,25 +188,26 @@ float next_prompt_rows(const Policy& policy, const Budget& budget, const HubLoad
 // Streams that run as fast as they can fill the workers, whatever their number. So they run to a clock once
 // others need that time, though not for a long prompt's sake.
 float next_period_us(const Policy& policy, const Budget& budget, const HubLoad& load) {
-  const float beat = beat_us(policy.settings);
-  if (load.decoding == 0 || budget.usual_step_us > 2 * beat) return 0;
+  if (load.decoding == 0 || budget.usual_step_us > 2 * beat_us(policy.settings)) return 0;
   const float slack = slack_for_prompts(policy, budget, load);
   const bool prompts_wait = load.prompts[kShortPrompts].is_held;
   const bool is_crowd =
       load.decoding > policy.settings.planned_streams && !load.prompts[kLongPrompts].is_held;
   if (slack < 0 && load.flex_decoding == 0 && (prompts_wait || is_crowd))
-    return std::min(longest_period_us(policy.settings),
+    return std::min(longest_period_us(policy, budget),
                     std::max<float>(budget.period_us, load.step_us) * (1 - kClockGain * slack));
   if (prompts_wait) return budget.period_us;
   const float period = budget.period_us * (1 - kClockGain * std::max(slack, is_crowd ? 0.0F : 0.1F));
-  return period < std::min(budget.usual_step_us, kUnclockedTargetOfBeat * beat) ? 0 : period;
+  return period < std::min(budget.usual_step_us, kUnclockedTargetOfBeat * aimed_beat_us(policy, budget))
+             ? 0
+             : period;
 }
 
 uint32_t next_streams(const Policy& policy, const Budget& budget, const HubLoad& load) {
   if (load.step_us == 0) return 0;
-  const float at_pace = (load.decoding + load.flex_decoding) * kAdmissionMargin *
-                        target_us(policy.settings, load, longest_period_us(policy.settings)) /
-                        budget.usual_step_us;
+  const float at_pace = (load.decoding + load.flex_decoding) * kAdmissionOfTarget *
+                        longest_target_us(policy, budget, load) /
+                        std::max(budget.usual_step_us, budget.period_us);
   const float newcomers = kLeastNewcomers + std::min(budget.prompts_done, 32 + load.decoding / 32.0F);
   // Long prompts would keep the newcomers' places for long, and short ones out.
   return whole(std::min(at_pace, load.decoding + newcomers)) +
@@ -275,6 +299,8 @@ HubLoad sum_of(std::span<const HubLoad> hubs) {
     const float streams = hub.decoding + hub.flex_decoding;
     if (streams == 0 || hub.step_us == 0) continue;
     sum.wire_us = timed == 0 ? hub.wire_us : std::min(sum.wire_us, hub.wire_us);
+    sum.gaps += hub.gaps;
+    sum.late_gaps += hub.late_gaps;
     timed += streams;
     steps_per_us += streams / hub.step_us;
   }
@@ -291,6 +317,7 @@ Budget next_budget(const Policy& policy, Budget budget, std::span<const MemberLo
   const float step = is_first ? load.step_us : std::min<float>(load.step_us, 2 * budget.usual_step_us);
   budget.usual_step_us = std::lerp(budget.usual_step_us, step, is_first ? 1 : news_in(load) / 6);
   budget.prompts_done = budget.prompts_done * 0.9F + load.prompts_done;
+  budget.haste = next_haste(budget, load);
   budget.bare = next_bare_step(policy, budget, load);
   budget.flex_streams = next_flex_streams(policy, budget, group);
   // Steps are quick during a rest, but not because there is time to spare.

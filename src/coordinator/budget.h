@@ -1,8 +1,9 @@
 #pragma once
 
-// The scheduling policy, as pure functions. Its one measure is the time of a decoding step. As that passes
-// its target, flex work gives way, then prompts, while streams slow down to `kept_tokens_per_s`. Last, no
-// more than `planned_streams` are let in. journal/one-budget.md has the reasons for each number.
+// The scheduling policy, as pure functions. As the time of a decoding step reaches its target, flex work
+// gives way and no more than `planned_streams` are let in. Then prompts give way, while streams slow down to
+// `kept_tokens_per_s`. The target falls while too many gaps are late. journal/one-budget.md has the reasons
+// for each number.
 
 #include <span>
 #include <vector>

@@ -14,6 +14,7 @@ inline nlohmann::ordered_json budget_json(const SchedulingState& state) {
   const HubLoad& hubs = state.group.hubs;
   const Budget& budget = state.budget;
   return {{"step_us", std::lround(budget.usual_step_us)},
+          {"haste_percent", std::lround(100 * budget.haste)},
           {"clock_us", std::lround(budget.period_us)},
           {"max_streams", state.most_streams},
           {"max_prompt_rows",

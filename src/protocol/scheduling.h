@@ -14,6 +14,8 @@ namespace moehub {
 constexpr Micros kSchedulingPeriod = 40 * kMillisecond;
 // A prompt with more rows to compute is a long one.
 constexpr uint32_t kShortPromptRows = 2048;
+// A gap is late if it is longer than this many tokens' time at `kept_tokens_per_s`.
+constexpr float kLateBeats = 1.25;
 constexpr float kUnlimitedRows = 1e9;
 constexpr uint8_t kUsualPromptShare = 33;
 
@@ -42,6 +44,8 @@ struct HubLoad {
   uint32_t prompts_done = 0;
   uint32_t step_us = 0;  // of the latest decoding steps, from sending to landing
   uint32_t wire_us = 0;  // the least of that which they spend between nodes
+  uint32_t gaps = 0;     // between two steps of a stream
+  uint32_t late_gaps = 0;
   std::array<PromptLoad, kPromptKinds> prompts;
   PromptSizes sizes;
 };
@@ -85,6 +89,7 @@ struct Budget {
   float period_us = 0;
   float prompt_rows = kUnlimitedRows;
   float flex_streams = 0;
+  float haste = 0;  // the part of the beat that is given up, so that few gaps are late
   float usual_step_us = 0;
   float prompts_done = 0;  // lately
   BareStep bare;

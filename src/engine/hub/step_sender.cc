@@ -69,12 +69,20 @@ void StepSender::send_decoding(const Route& route, std::span<const Ticket> ticke
     for (; !tickets.empty() && flight.rows * row_bytes_ < kMostBatchBytes; tickets = tickets.subspan(1)) {
       HubStream* stream = streams_.find(tickets.front());
       if (!stream) continue;
+      count_gap(*stream);
       report_.paced_us += now_ - stream->progress_at;
       add_step(flight, *stream, stream->tokens.size() - stream->sent);
     }
     departures_.note_sent(route, flight.streams.size());
     if (flight.rows > 0) send(std::move(flight));
   }
+}
+
+void StepSender::count_gap(const HubStream& stream) {
+  if (stream.precedence.flex || stream.made() < 2) return;
+  ++load_.gaps;
+  load_.late_gaps +=
+      1.0F * context_.settings.kept_tokens_per_s * (now_ - stream.sent_at) > kLateBeats * kSecond;
 }
 
 void StepSender::add_step(Flight& flight, HubStream& stream, uint32_t count) {
@@ -132,6 +140,7 @@ Micros StepSender::report_load() {
   // The last report stands until the next stream comes.
   if (streams_.size() == 0) load_ = {.wire_us = load_.wire_us, .sizes = load_.sizes};
   context_.transport.send(Address::of(context_.transport.self().node()), load_);
+  load_.gaps = load_.late_gaps = 0;
   excuse_held_streams();
   return report_at_ = streams_.size() == 0 ? kNever : now_ + kSchedulingPeriod;
 }

@@ -36,6 +36,7 @@ class StepSender {
  private:
   void send_pieces();
   void send_decoding(const Route& route, std::span<const Ticket> tickets);
+  void count_gap(const HubStream& stream);
   void add_step(Flight& flight, HubStream& stream, uint32_t count);
   void send(Flight flight);
   Micros report_load();

@@ -42,7 +42,9 @@ class Group {
   Settings settings;
   Tier people;
   Tier flex;
-  float long_rows = 0;  // left of eight long prompts
+  float long_rows = 0;     // left of eight long prompts
+  float unevenness = 0.1;  // the standard deviation of a gap's logarithm
+  float late_part = 0;
   float gap_us = 0;
   float longest_gap_us = 0;
 
@@ -85,6 +87,10 @@ class Group {
     advance(people, share.streams, rows(kShortPrompts), load.decoding * kSchedulingPeriod / gap_us);
     advance(flex, share.flex_streams, rows(kFlexPrompts), load.flex_decoding * kSchedulingPeriod / gap_us);
     if (decoding_us > 0) load.step_us = step_us * (90 + random_() % 21) / 100;
+    const float late = std::erfc(std::log(kLateBeats * kBeatUs / gap_us) / unevenness / std::sqrt(2)) / 2;
+    late_part = std::lerp(late_part, late, 0.01F);
+    load.gaps = load.decoding * kSchedulingPeriod / gap_us;
+    load.late_gaps = std::lround(late * load.gaps);
     heard_.push_back({load, people.demand(), flex.demand()});
   }
 
@@ -116,6 +122,18 @@ TEST_F(QuickGroup, ACrowdGetsTheCapacityAndNobodyLosesThePace) {
   run_for(120 * kSecond);
   EXPECT_LT(longest_gap_us, kBeatUs);
   EXPECT_GT(people.tokens_per_s, 0.85 * 50'000 / 1.5) << "a token comes with half a row of a prompt";
+}
+
+TEST_F(QuickGroup, UnevenHostsGetFewerStreamsUntilTheyAreEvenAgain) {
+  people.users = 15000;
+  unevenness = 0.4;
+  run_for(120 * kSecond);
+  EXPECT_LT(late_part, 0.015);
+  EXPECT_GT(people.tokens_per_s, 0.8 * 50'000 / 1.5);
+  const float streams = people.answers;
+  unevenness = 0.1;
+  run_for(60 * kSecond);
+  EXPECT_GT(people.answers, 1.2 * streams);
 }
 
 TEST_F(QuickGroup, ACrowdWithNoPromptsToBrakeIsKeptOut) {
