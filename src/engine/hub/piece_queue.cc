@@ -14,7 +14,8 @@ constexpr uint64_t kHandicapPerRow = 8;
 constexpr uint64_t kHandicapIfUnread = 200'000;
 // An allowance holds on average over about this long.
 constexpr float kAveragingUs = 100 * kMillisecond;
-constexpr uint8_t kFirstFlexRank = 32;
+constexpr uint8_t kFirstPromptRank = 32;
+constexpr uint8_t kFirstFlexRank = 64;
 
 uint32_t rows_left(const HubStream& stream) { return stream.tokens.size() - stream.sent; }
 
@@ -38,7 +39,7 @@ void PieceQueue::add(const HubStream& stream) {
 
 uint8_t PieceQueue::rank_of(const HubStream& stream) const {
   const uint8_t size = 1 + std::bit_width((stream.tokens.size() - stream.start) / tuning_.pass_prompt_rows);
-  return stream.precedence.flex ? kFirstFlexRank + size : stream.made() > 0 ? 0 : size;
+  return size + (stream.precedence.flex ? kFirstFlexRank : stream.made() > 0 ? 0 : kFirstPromptRank);
 }
 
 void PieceQueue::advance(Micros now) {
