@@ -7,15 +7,18 @@ import subprocess
 import time
 from pathlib import Path
 
+from lagging import status
 from local_cluster import local_cluster
 
 
 def ask_now_and_then(given: argparse.Namespace, folder: Path) -> str:
-    options = "--users 1 --requests 1 --prompt-tokens 40 --max-tokens 80 --check 0 --quiet --json".split()
+    options = "--users 1 --requests 1 --prompt-tokens 40 --max-tokens 80 --check 0 --quiet --json"
     answers = []
     for _ in range(given.questions):
         time.sleep(given.pause)
-        report = json.loads(subprocess.check_output([given.moehub, "bench", "--dir", folder, *options]))
+        report = json.loads(
+            subprocess.check_output([given.moehub, "bench", "--dir", folder, *options.split()])
+        )
         answers.append(
             f"\n  gap {report['gap_ms']['p50']:.1f} ms, pause {report['longest_pause_ms']:.0f} ms,"
             f" first token {report['first_token_ms']['p50']:.0f} ms"
@@ -45,6 +48,7 @@ def main() -> None:
         with subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as batch:
             try:
                 print("beside the batch:", ask_now_and_then(given, folder))
+                print(status(url)["counters"]["tokens"], "tokens were made in all.")
                 if batch.poll() is not None:
                     raise SystemExit("The batch ended first.")
             finally:

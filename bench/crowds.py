@@ -34,6 +34,8 @@ class Load:
 @dataclass
 class Trial:
     arguments: argparse.Namespace
+    usual: Report | None = None
+    peak: float | None = None
 
     def cluster(self, *settings: str) -> contextlib.AbstractContextManager[Path]:
         given = self.arguments
@@ -85,6 +87,7 @@ def usual(trial: Trial) -> str:
         report = trial.timed(
             folder, f"--users {given.people or given.users}", time.time() + SETTLING_S
         ).report()
+    trial.usual = report
     given.capacity = given.capacity or round(report["tokens_per_second"] / PROMISED_PACE)
     return describe(report)
 
@@ -98,7 +101,10 @@ def overload(trial: Trial, times: int, *settings: str) -> str:
         options = f"--users {crowd} --workload {requests} --ramp 2"
         people, others = trial.beside_people(folder, options, trial.arguments.warmup)
     total = people["tokens_per_second"] + others["tokens_per_second"]
-    return f"{total:.0f}/s in all\n  people: {describe(people)}\n  {crowd} more: {describe(others)}"
+    share = f", {total / trial.peak:.0%} of the peak" if trial.peak else ""
+    if times == 1:
+        trial.peak = total
+    return f"{total:.0f}/s in all{share}\n  people: {describe(people)}\n  {crowd} more: {describe(others)}"
 
 
 def long_prompts(trial: Trial) -> str:
@@ -131,7 +137,12 @@ def flex(trial: Trial) -> str:
         )
         options = f"--users {flood} --workload {requests} --ramp 2"
         people, others = trial.beside_people(folder, options, trial.arguments.warmup)
-    return f"\n  people: {describe(people)}\n  {flood} flex: {describe(others)}"
+    ratios = []
+    if usual := trial.usual:
+        ratios.append(f"first tokens {people['first_token_ms']['p50'] / usual['first_token_ms']['p50']:.1f}x")
+        if trial.peak:
+            ratios.append(f"{trial.peak - usual['tokens_per_second']:.0f}/s were idle")
+    return f"{', '.join(ratios)}\n  people: {describe(people)}\n  {flood} flex: {describe(others)}"
 
 
 CASES: dict[str, Callable[[Trial], str]] = {
@@ -157,7 +168,7 @@ def main() -> None:
     )
     parser.add_argument("--long-tokens", type=int, default=30000)
     parser.add_argument(
-        "--warmup", type=float, default=10, help="seconds from a crowd's arrival until measuring"
+        "--warmup", type=float, default=30, help="seconds from a crowd's arrival until measuring"
     )
     parser.add_argument("--seconds", type=float, default=12, help="to measure")
     parser.add_argument(

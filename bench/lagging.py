@@ -14,6 +14,7 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -85,7 +86,8 @@ def gaps_between(report: Any, start: float, end: float) -> tuple[float, float]:
 def measure(arguments: argparse.Namespace, layout: str, case: str) -> str:
     moehub, names, seconds = str(arguments.moehub), CASES[case], arguments.seconds
     lags = [15 if case == "coordinator" else 5, 50, 500]
-    phases = [None, *lags, None]
+    # Drained before and after each lag, since long prompts come and go.
+    phases = [None, *(phase for lag in lags for phase in (lag, None))]
     period = TIME_TO_ADAPT + seconds + TIME_TO_RECOVER
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="moehub-", dir=SCRATCH))) / "up"
@@ -109,16 +111,16 @@ def measure(arguments: argparse.Namespace, layout: str, case: str) -> str:
         bench.wait()
         report = json.loads((folder / "report.json").read_text())
     starts = range(0, period * len(phases), period)
-    before, *lagging, after = (
-        gaps_between(report, at + TIME_TO_ADAPT, at + TIME_TO_ADAPT + seconds)[0] for at in starts
-    )
+    p99s = [gaps_between(report, at + TIME_TO_ADAPT, at + TIME_TO_ADAPT + seconds)[0] for at in starts]
     results = [
         f"{lag} ms: {p99:.1f} ({2 * p99 / (before + after):.2f}x),"
         f" pause {gaps_between(report, at, at + period)[1]:.0f}"
-        for lag, p99, at in zip(lags, lagging, starts[1:-1], strict=True)
+        for lag, p99, at, (before, after) in zip(
+            lags, p99s[1::2], starts[1::2], pairwise(p99s[::2]), strict=True
+        )
     ]
     return (
-        f"p99 drained {before:.1f}, {after:.1f}; {'; '.join(results)};"
+        f"p99 drained {', '.join(f'{it:.1f}' for it in p99s[::2])}; {'; '.join(results)};"
         f" {report['streams']:.0f} streams, {report['failed']} failed, {report['violations']} wrong"
     )
 
@@ -130,7 +132,7 @@ def main() -> None:
     parser.add_argument("--layouts", nargs="+", choices=LAYOUTS, default=list(LAYOUTS))
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--seconds", type=int, default=5, help="to measure in each phase")
-    parser.add_argument("--warmup", type=int, default=15, help="seconds before the first phase")
+    parser.add_argument("--warmup", type=int, default=25, help="seconds before the first phase")
     parser.add_argument("--direct", action="store_true", help="call the coordinators, not the gateway")
     parser.add_argument("--up", default="", help="further options for `moehub up`")
     parser.add_argument("--load", default="--traffic heavy-tail --check 4", help="options for `moehub bench`")
