@@ -43,6 +43,22 @@ def test_a_flood_of_flex_waits_and_people_pass_it(start_cluster):
     assert [answer.result().tokens for answer in flood] == expected
 
 
+def test_the_status_and_the_metrics_count_flex_requests_wherever_they_wait(start_cluster):
+    limits = [NEVER_SPARE, "planned_streams=7", "max_running_streams=1", "max_queued_streams=2"]
+    cluster = start_cluster(coordinators=1, rtt_ms=50, set=[*limits, "api_lanes=1"])
+    node = cluster.coordinators[0]
+    person = node.stream(completion(1, max_tokens=2000)).read(1)
+    flood = [node.send_only(completion(seed, max_tokens=1, service_tier="flex")) for seed in range(100)]
+    wait_until(lambda: node.status()["budget"]["flex_queued"] == len(flood), "the status to count them")
+    metric = r"moehub_group_flex_queued_requests\S* 100\n"
+    wait_until(lambda: re.search(metric, node.get("/metrics").text()), "the metrics to count them")
+    budget = node.status()["budget"]
+    assert (budget["streams"], budget["flex_decoding"]) == (1, 0)
+    assert budget["max_streams"] >= 7
+    assert budget["step_us"] >= 50_000
+    node.cancel(person.stream_id)
+
+
 def test_a_flex_stream_pauses_for_a_person_past_its_stall_timeout_and_keeps_its_rows(start_cluster):
     cluster = start_cluster(
         coordinators=1, rtt_ms=5, set=["kept_tokens_per_s=0", "planned_streams=1", "stall_timeout_s=1"]
