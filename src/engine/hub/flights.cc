@@ -18,6 +18,9 @@ Flights::Flights(const EngineContext& context, RouteTable& routes, RunnerWatch& 
 uint64_t Flights::add(Flight flight) {
   routes_.watch_delays(flight.sent_at);
   flight.seen_at = flight.sent_at;
+  flight.needs_laggard = std::ranges::any_of(flight.route, [this](const Hop& hop) {
+    return routes_.standing(hop.primary) == RouteTable::Standing::kLagging;
+  });
   next_look_ = std::min(next_look_, late_at(flight));
   flights_.emplace_hint(flights_.end(), ++next_serial_, std::move(flight));
   return next_serial_;
@@ -73,9 +76,11 @@ bool Flights::must_leave_its_route(const Flight& flight, Micros now) {
       return routes_.is_fit(mirror, span) &&
              now - flight.sent_at >= 2 * context_.delays.read(mirror).at_worst();
     };
-    if (routes_.is_dead_end(hop.primary, span) ||
-        (routes_.standing(hop.primary) == RouteTable::Standing::kSilent &&
-         std::ranges::any_of(hop.mirrors, takes_over))) {
+    // With remote experts, a step at a laggard pays its delay in every layer.
+    const RouteTable::Standing standing = routes_.standing(hop.primary);
+    const bool is_slow = standing == RouteTable::Standing::kSilent ||
+                         (standing == RouteTable::Standing::kLagging && !flight.needs_laggard);
+    if (routes_.is_dead_end(hop.primary, span) || (is_slow && std::ranges::any_of(hop.mirrors, takes_over))) {
       MOEHUB_PROBE("engine.step_hedged");
       routes_.note_hedged(hop.primary, flight.decoding ? flight.streams.size() : 0);
       return true;

@@ -19,12 +19,13 @@ struct Flight {
   uint32_t rows = 0;
   uint32_t losses = 0;  // the most in a row of any of its streams
   Micros sent_at = 0;
-  Micros seen_at = 0;  // when a runner last said that it had it
+  Micros seen_at = 0;          // when a runner last said that it had it
+  bool needs_laggard = false;  // it was sent to one knowingly, for its rows or its room
 };
 
 // The batches on their way. A late one has its runners checked. It is given up if one of them is gone, or
-// a dead end, or silent with a mirror to take over, or if all answer and none has it. One that is only queued
-// never is: sending it again would add work to an overloaded cluster until nothing finishes.
+// a dead end, or silent or lagging with a mirror to take over, or if all answer and none has it. One that is
+// only queued never is: sending it again would add work to an overloaded cluster until nothing finishes.
 class Flights {
  public:
   using OnGivenUp = std::function<void(const Flight&, bool is_lost)>;

@@ -115,6 +115,23 @@ INSTANTIATE_TEST_SUITE_P(Engine, LaggingLinks,
                          testing::Values(EngineCluster::spans_layout(), EngineCluster::per_layer_layout(),
                                          EngineCluster::mixed_layout(), in_step_layout()));
 
+// It answers checks too quickly to count as silent, but each layer of a step there takes a slow round trip.
+TEST(Engine, AStepThatIsUnderWayLeavesARunnerThatBeginsToLagALittle) {
+  ModelConfig model = *find_preset("tiny");
+  model.layers = 48;
+  EngineCluster cluster({LayoutKind::kMixed, {{0, 48}}, {{0, 48, 0, 16}}}, 4, 2, 1, model);
+  cluster.network.set_delay(kUsual);
+  cluster.start_many(6, 10, 30);
+  ASSERT_TRUE(cluster.run_to_token(15));
+  for (NodeId other = EngineCluster::kHub; other < kFirst + 4; ++other) {
+    if (other == kFirst) continue;
+    cluster.network.set_delay(kFirst, other, {15 * kMillisecond});
+    cluster.network.set_delay(other, kFirst, {15 * kMillisecond});
+  }
+  cluster.expect_reference_answers();
+  EXPECT_LT(cluster.control().longest_pause, 400 * kMillisecond);
+}
+
 using OneSlowLink = LaggingLinks;
 
 TEST_P(OneSlowLink, BetweenRunnersIsGoneRound) {
@@ -142,6 +159,30 @@ TEST_P(FarExperts, CostTheirRunnerEvenItsLastTrackUntilTheyAreNearAgain) {
     steps += to.node() == kFirst + 2 && sent.kind == StepBatch::kKind;
   };
   EXPECT_TRUE(network_.run_until([&] { return steps > 100; }, 5 * kSecond));
+}
+
+TEST_P(FarExperts, AreTriedWithMadeUpStepsThatEndAtTheHubAndLeaveNoCache) {
+  for (const NodeId from : {kFirst + 4, kFirst + 5}) network_.set_delay(from, kFirst, {30 * kMillisecond});
+  cluster_.start_many(6, 10, 2000);
+  const uint64_t before = count_of("engine.runner_tried");
+  const auto run_to_trial = [&](uint64_t count) {
+    return network_.run_until([&] { return count_of("engine.runner_tried") >= before + count; },
+                              20 * kSecond);
+  };
+  ASSERT_TRUE(run_to_trial(2));
+  const auto caches = cluster_.holdings(kFirst).parts[0].streams;
+  network_.on_send = [&](Address to, const Envelope& sent) {
+    sent.handle<StepBatch>([&](const StepBatch& batch) {
+      const bool is_users = cluster_.control().made.contains(batch.steps[0].id);
+      work_ += is_users && to.node() == kFirst;
+      EXPECT_TRUE(is_users || to.node() == kFirst || to == batch.hub);
+    });
+  };
+  ASSERT_TRUE(run_to_trial(5));
+  EXPECT_EQ(work_, 0);
+  EXPECT_LE(cluster_.holdings(kFirst).parts[0].streams, caches);
+  network_.set_delay(kUsual);
+  EXPECT_TRUE(network_.run_until([&] { return work_ > 0; }, 5 * kSecond));
 }
 
 INSTANTIATE_TEST_SUITE_P(Engine, FarExperts, testing::Values(EngineCluster::mixed_layout()));
