@@ -4,66 +4,29 @@
 #include <cstring>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "base/wiping.h"
 #include "model/hidden.h"
+#include "model/slabs.h"
 
 namespace moehub {
 namespace {
 
-// Cuts slabs of the pool into pages. All pages of a model have one size, so any free one serves.
-class Slabs {
- public:
-  void take(size_t bytes, std::span<uint8_t*> pages) {
-    const std::lock_guard lock(mutex_);
-    std::set<uint8_t*>& with_room = with_room_[bytes];
-    for (uint8_t*& page : pages) {
-      if (with_room.empty()) with_room.insert(add_slab(bytes));
-      // Always the same one, so that the others can empty.
-      std::vector<uint8_t*>& free = slabs_.at(*with_room.begin()).free;
-      page = free.back();
-      free.pop_back();
-      if (free.empty()) with_room.erase(with_room.begin());
-    }
-  }
-
-  void give_back(size_t bytes, std::span<uint8_t* const> pages) {
-    const std::lock_guard lock(mutex_);
-    std::set<uint8_t*>& with_room = with_room_[bytes];
-    for (uint8_t* page : pages) {
-      const auto slab = std::prev(slabs_.upper_bound(page));
-      slab->second.free.push_back(page);
-      with_room.insert(slab->first);
-      if (slab->second.free.size() < pages_in_a_slab(bytes) || with_room.size() == 1) continue;
-      with_room.erase(slab->first);
-      slabs_.erase(slab);
-    }
-  }
-
- private:
-  struct Slab {
-    Pages memory;
-    std::vector<uint8_t*> free;
-  };
-
-  static size_t pages_in_a_slab(size_t bytes) { return std::max<size_t>(1, kHugePage / 2 / bytes); }
-
-  uint8_t* add_slab(size_t bytes) {
-    const Pages memory = cache_pool().take(pages_in_a_slab(bytes) * bytes);
-    Slab& slab = slabs_[memory.get()] = {memory};
-    for (size_t page = pages_in_a_slab(bytes); page-- > 0;) slab.free.push_back(memory.get() + page * bytes);
-    return memory.get();
-  }
-
-  std::mutex mutex_;
-  std::map<uint8_t*, Slab> slabs_;
-  std::map<size_t, std::set<uint8_t*>> with_room_;  // by the size of their pages
+struct AllSlabs {
+  std::mutex mutex;
+  std::map<size_t, Slabs> by_page_size;
 };
 
-Slabs& slabs() {
-  static Slabs& all = *new Slabs;  // never destroyed, like the pool
+AllSlabs& all_slabs() {
+  static AllSlabs& all = *new AllSlabs;  // never destroyed, like the pool
   return all;
+}
+
+std::vector<uint8_t*> take_pages(size_t bytes, size_t count) {
+  std::vector<uint8_t*> pages(count);
+  const std::lock_guard lock(all_slabs().mutex);
+  all_slabs().by_page_size.try_emplace(bytes, cache_pool(), bytes).first->second.take(pages);
+  return pages;
 }
 
 }  // namespace
@@ -99,9 +62,22 @@ size_t SpanShape::bytes_for(uint32_t positions) const {
          unplaced_bytes;
 }
 
+std::vector<PageSetPtr> PageSet::make_run(const SpanShape& shape, LayerKind kind, size_t blocks) {
+  const std::vector<uint8_t*> all = take_pages(shape.page_bytes(), blocks * shape.layers[kind]);
+  std::vector<PageSetPtr> run(blocks);
+  for (size_t block = 0; block < blocks; ++block) {
+    std::vector<uint8_t*> own(shape.layers[kind]);
+    for (size_t layer = 0; layer < own.size(); ++layer) own[layer] = all[layer * blocks + block];
+    run[block] = PageSetPtr(new PageSet(shape, std::move(own)));
+  }
+  return run;
+}
+
 PageSet::PageSet(const SpanShape& shape, LayerKind kind)
-    : page_bytes_(shape.page_bytes()), pages_(shape.layers[kind]) {
-  slabs().take(page_bytes_, pages_);
+    : PageSet(shape, take_pages(shape.page_bytes(), shape.layers[kind])) {}
+
+PageSet::PageSet(const SpanShape& shape, std::vector<uint8_t*> pages)
+    : page_bytes_(shape.page_bytes()), pages_(std::move(pages)) {
   // Attention gives unwritten slots no weight, but still shifts by their exponents.
   for (uint8_t* const& page : pages_) {
     for (uint16_t kv_head = 0; kv_head < shape.kv_heads; ++kv_head) {
@@ -111,14 +87,14 @@ PageSet::PageSet(const SpanShape& shape, LayerKind kind)
   }
 }
 
-PageSet::PageSet(const PageSet& other) : page_bytes_(other.page_bytes_), pages_(other.pages_.size()) {
-  slabs().take(page_bytes_, pages_);
+PageSet::PageSet(const PageSet& other) : page_bytes_(other.page_bytes_), pages_(take_pages(page_bytes_, other.pages_.size())) {
   for (size_t i = 0; i < pages_.size(); ++i) std::memcpy(pages_[i], other.pages_[i], page_bytes_);
 }
 
 PageSet::~PageSet() {
   for (size_t i = 0; i < pages_.size() && is_wiping(); ++i) std::memset(pages_[i], 0, page_bytes_);
-  slabs().give_back(page_bytes_, pages_);
+  const std::lock_guard lock(all_slabs().mutex);
+  all_slabs().by_page_size.find(page_bytes_)->second.give_back(pages_);
 }
 
 void PageSet::copy_to(uint8_t* out) const {

@@ -65,6 +65,8 @@ class PageSet {
   PageSet(const PageSet& other);
   PageSet& operator=(const PageSet&) = delete;
   ~PageSet();
+  // Those of consecutive blocks, so that each layer's pages can lie in order.
+  static std::vector<std::shared_ptr<PageSet>> make_run(const SpanShape& shape, LayerKind kind, size_t blocks);
 
   std::span<uint8_t* const> pages() const { return pages_; }
   size_t bytes() const { return pages_.size() * page_bytes_; }
@@ -73,6 +75,8 @@ class PageSet {
   void copy_from(const uint8_t* in);
 
  private:
+  PageSet(const SpanShape& shape, std::vector<uint8_t*> pages);
+
   size_t page_bytes_;
   std::vector<uint8_t*> pages_;
 };

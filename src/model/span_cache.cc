@@ -14,9 +14,10 @@ SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t l
     const LayerKind kind = config.attends_to_all(layer) ? kFullLayers : kWindowLayers;
     columns_.push_back({kind, counts[kind]++});
   }
+  const std::vector<PageSetPtr> full_pages = PageSet::make_run(shape_, kFullLayers, blocks_for(capacity));
   const uint32_t ring = blocks_for(shape_.window + slack());
   for (uint32_t block = 0; block < blocks_for(capacity); ++block) {
-    put_pages(kFullLayers, block, std::make_shared<PageSet>(shape_, kFullLayers));
+    put_pages(kFullLayers, block, full_pages[block]);
     put_pages(
         kWindowLayers, block,
         block < ring ? std::make_shared<PageSet>(shape_, kWindowLayers) : pages(kWindowLayers, block - ring));
