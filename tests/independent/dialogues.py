@@ -54,7 +54,7 @@ class Dialogues:
 
     async def _answer(self, user: Users, prompt: list[int], **fields) -> list[int]:
         readings = await user.complete(self._request(prompt, **fields))
-        return prompt + [token.ids[0] for reading in readings for token in reading.tokens]
+        return prompt + self.prompts.quoted([token for reading in readings for token in reading.tokens])
 
     def _cut(self, length: int) -> int:
         """Most often at the edge of a block."""
@@ -106,7 +106,7 @@ class Dialogues:
         exchange = (await user.ask("POST", COMPLETIONS, tokens=request.limit, body=request.body)).exchange
         for first in read_choices(exchange) if exchange.status == 200 else []:
             rest = await user.follow(Stream(first.stream, request), len(first.tokens))
-            texts.append(prompt + [token.ids[0] for reading in [first, *rest] for token in reading.tokens])
+            texts.append(prompt + self.prompts.quoted([token for r in [first, *rest] for token in r.tokens]))
         return texts
 
     async def _abandon(self, user: Users, text: list[int], salt: str | None) -> list[list[int]]:

@@ -5,7 +5,7 @@ import time
 import uuid
 from dataclasses import dataclass
 
-from .reading import PROMPT_PATHS
+from .reading import PROMPT_PATHS, Token
 
 COMPLETIONS, CHAT, RESPONSES = PROMPT_PATHS
 WORDS = ["revenue", "fell", "in", "the", "third", "quarter", "naïve", "東京", "🙂", "\n", '"', "data:", "12%"]
@@ -54,6 +54,10 @@ class Prompts:
 
     def ids(self, count: int) -> list[int]:
         return [self.rng.randrange(3, 4096) for _ in range(count)]
+
+    def quoted(self, tokens: list[Token]) -> list[int]:
+        """For the next turn, which may go to a model with a smaller vocabulary."""
+        return [token.ids[0] % 4096 if self.models else token.ids[0] for token in tokens]
 
     def text(self, words: int) -> str:
         return " ".join(self.rng.choices(WORDS, k=words))

@@ -240,7 +240,7 @@ class Users:
             elif request.path == RESPONSES:
                 request.body |= {"previous_response_id": f"resp_{readings[0].stream}", "input": "And?"}
             elif isinstance(earlier["prompt"], list):
-                request.body["prompt"] = earlier["prompt"] + [t.ids[0] for t in tokens] + self.prompts.ids(5)
+                request.body["prompt"] = earlier["prompt"] + self.prompts.quoted(tokens) + self.prompts.ids(5)
 
     async def leaving(self) -> None:
         """Walks away from a stream, which a stranger then tries to read, cancel and erase."""
