@@ -97,6 +97,7 @@ void Coordinator::assess() {
   state.disk_fault = records.store_error.empty() ? records.damage : records.store_error;
   state.disk_damaged = !records.damage.empty();
   state.damaged_wall = records.damaged_wall;
+  state.store_format = records.format;
   membership_.set_state(state);
   membership_.set_scheduling(streams_.scheduling());
 

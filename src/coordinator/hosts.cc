@@ -12,7 +12,7 @@ namespace {
 constexpr Micros kLeastWaitForRoom = kSecond;
 // So that a large stream stays in one line long enough to reach its head.
 constexpr uint32_t kMostDoublings = 5;
-// From workers that are only draining. Each stream then waits for little more than its own replay.
+// From hosts that still compute, as while their workers drain. Each stream then waits for little more than its own replay.
 constexpr size_t kMostInFlightAtLeisure = 4;
 
 }  // namespace
@@ -38,8 +38,8 @@ void Hosts::update(GroupTable groups, Coverage coverage) {
     one.hosts = one.node == self_ && coverage == Coverage::kWhole;
 
   const bool was_whole = std::exchange(coverage_, coverage) == Coverage::kWhole;
-  if (coverage != Coverage::kWhole) leave_failing_workers();
   if (coverage == Coverage::kWhole && !was_whole) return_to_own_workers();
+  leave_closed_hosts();
   std::ranges::copy(homeless_, std::back_inserter(due_));
 
   const Micros now = clock_.now();
@@ -64,12 +64,20 @@ void Hosts::update(GroupTable groups, Coverage coverage) {
   sessions_.keep([&](NodeId host) { return in_use.contains(host); });
 }
 
-void Hosts::leave_failing_workers() {
-  if (candidates({.model_fingerprint = options_.model_fingerprint}).empty()) return;
+void Hosts::leave_closed_hosts() {
+  std::set<NodeId> closed;
+  for (const GroupNews& group : groups_.groups) {
+    for (const CoordinatorLoad& one : group.coordinators) {
+      if (!one.hosts) closed.insert(one.node);
+    }
+  }
   size_t in_flight = std::ranges::count_if(stays_, [](const auto& it) { return it.second.is_in_flight; });
   for (auto& [id, stay] : stays_) {
-    if (stay.host != self_) continue;
-    if (coverage_ == Coverage::kLeaving && in_flight++ >= kMostInFlightAtLeisure) return;
+    const bool is_stuck = stay.host == self_ && coverage_ == Coverage::kLacking;
+    if (!closed.contains(stay.host) || (!is_stuck && in_flight >= kMostInFlightAtLeisure) ||
+        candidates({id, stay.model_fingerprint}).empty())
+      continue;
+    ++in_flight;
     MOEHUB_PROBE("guests.left_failing_workers");
     stay.is_in_flight = true;
     displace(id, stay);
@@ -79,7 +87,7 @@ void Hosts::leave_failing_workers() {
 // Workers that were only out of reach still have the rows that another group is computing again.
 void Hosts::return_to_own_workers() {
   for (auto& [id, stay] : stays_) {
-    if (!std::exchange(stay.is_in_flight, false)) continue;
+    if (stay.model_fingerprint != options_.model_fingerprint || !std::exchange(stay.is_in_flight, false)) continue;
     MOEHUB_PROBE("guests.turned_back");
     stay.rows_at = groups_.home;
     displace(id, stay);
@@ -244,8 +252,8 @@ void Hosts::start(const StartStream& order) {
 
 void Hosts::note_saved(const StreamId& id, uint32_t count) {
   Stay& stay = stays_.at(id);
+  if (stay.ordered == stay.host) stay.is_in_flight = false;
   if (stay.ordered == self_) return own_hubs_.note_saved({id, count});
-  stay.is_in_flight = false;
   if (stay.ordered != 0) untold_[stay.ordered].streams.push_back({id, count});
 }
 

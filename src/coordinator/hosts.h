@@ -72,7 +72,7 @@ class Hosts {
     std::optional<GroupId> rows_at;
     Micros room_until = 0;  // kNever while it is sought
     bool wants_tokens = false;
-    bool is_in_flight = false;  // from this group's failing workers, and has not got going yet
+    bool is_in_flight = false;  // from failing workers, and has not got going yet
     uint32_t moves_for_room = 0;
     Micros moved_at = 0;
   };
@@ -90,7 +90,7 @@ class Hosts {
   void forget_if_over(StreamId id);
   void displace(const StreamId& id, Stay& stay);
   void on_session_ended(NodeId host);
-  void leave_failing_workers();
+  void leave_closed_hosts();
   void return_to_own_workers();
 
   const StreamOptions& options_;

@@ -228,8 +228,7 @@ void StreamService::set_condition(const Condition& condition) {
   if (condition.draining != condition_.draining) draining_since_ = condition.draining ? clock_.now() : kNever;
   if (condition.health != condition_.health) next_tick_ = 0;
   condition_ = condition;
-  guests_.set_open(hosts_.coverage() == Coverage::kWhole && condition.health.serving &&
-                   !condition.hands_over());
+  guests_.set_open(hosts_.coverage() != Coverage::kLacking && !condition.hands_over());
 }
 
 void StreamService::set_workers(GroupTable groups, Coverage coverage) {
@@ -246,7 +245,8 @@ CoordinatorState StreamService::state() const {
   state.streams = streams_.size();
   state.keys = replica_.keys_held();
   state.hindrance = condition_.hindrance;
-  state.hosting = {options_.model_fingerprint, guests_.is_open(), admissions_.people.spare(),
+  const bool takes_guests = guests_.is_open() && hosts_.coverage() == Coverage::kWhole && condition_.health.serving;
+  state.hosting = {options_.model_fingerprint, takes_guests, admissions_.people.spare(),
                    static_cast<uint32_t>(guests_.size()), hosts_.streams_away()};
   if (unfinished_) {
     std::vector<UnfinishedStreams>& counts = state.unfinished.emplace();

@@ -42,6 +42,7 @@ struct GroupNews {
   std::optional<KeysHeld> keys;  // in a table, the last that was heard, for as long as a stream can last
   uint64_t model_fingerprint = 0;
   bool standby = false;  // it is given a new stream only if no other group computes its model
+  uint32_t store_format = 0;
 
   bool computes() const { return std::ranges::any_of(coordinators, &CoordinatorLoad::hosts); }
   bool fresh() const { return age < kNewsLife; }

@@ -57,7 +57,7 @@ enum class Coverage : uint8_t {
 // A coordinator's dealings with other groups' streams and workers.
 struct Hosting {
   uint64_t model_fingerprint = 0;
-  bool is_open = false;
+  bool takes_guests = false;
   uint32_t spare_streams = 0;  // that it would admit at once
   uint32_t guests = 0;
   uint32_t streams_away = 0;
@@ -83,6 +83,7 @@ struct CoordinatorState {
   std::optional<KeysHeld> keys;  // absent while it may lack some
   Hosting hosting;
   std::optional<std::vector<UnfinishedStreams>> unfinished;  // parked ones too; absent if it may lack some
+  uint32_t store_format = 0;
 };
 
 // What a coordinator's links add to each exchange with workers.

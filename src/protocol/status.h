@@ -30,7 +30,7 @@ struct StatusQuery {
 // {"version": 1, "coordinator": "c0", "group": 0, "model": "fernhollow", "proposer": "c0" | null,
 //  "model_fingerprint": "16 digits", "settings": {"retention_s": 3600} (all, as in force here),
 //  "health": {"serving": true, "lagging": false, "reason": ""},
-//  "caught_up": true (it has merged every peer's records),
+//  "caught_up": true (it has merged every peer's records), "store_format": 5 (also in each of "groups"),
 //  "layout": {"kind": "spans", "layers": 48, "experts": 128, "spans": 5, "shards": 0},
 //  "round_trips_per_token": 3.0, "round_trip_us": 380 (the median over live workers),
 //  "running_streams": 400, "waiting_streams": 0, "queued_requests": 0 (for admission, here alone),

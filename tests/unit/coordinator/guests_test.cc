@@ -36,7 +36,7 @@ struct GuestsTest : testing::Test {
         table.groups.push_back(
             {.group = group_of(node), .age = 0, .model_fingerprint = hosting.model_fingerprint});
       table.groups.back().coordinators.push_back(
-          {.node = node, .hosts = hosting.is_open, .spare_streams = hosting.spare_streams});
+          {.node = node, .hosts = hosting.takes_guests, .spare_streams = hosting.spare_streams});
     }
     for (NodeId node = 1; node <= all.size(); ++node) {
       table.home = group_of(node);
@@ -126,6 +126,16 @@ TEST_F(GuestsTest, ADrainingHostSendsItsGuestsToAPeer) {
   EXPECT_TRUE(network.run_until([&] { return host() != leaving; }, 60 * kMillisecond));
   EXPECT_EQ(at(leaving).hub.running.size(), 1) << "it must not free the caches yet";
   expect_a_clean_end();
+}
+
+TEST_F(GuestsTest, AGuestLeavesDrainingWorkersOnlyIfOthersHaveItsModel) {
+  begin_as_a_guest();
+  submit_for_other_model(2, {3, 4});
+  ASSERT_TRUE(comes_to(2, kSecond, {3, 4}));
+  coverage = {Coverage::kWhole, Coverage::kLeaving, Coverage::kLeaving};
+  EXPECT_TRUE(comes_to(0, 300 * kMillisecond));
+  ASSERT_TRUE(network.run_until([&] { return at(1).mail.count<Ended>() == 2; }, 11 * kSecond));
+  expect_nothing_left();
 }
 
 TEST_F(GuestsTest, NoLostMessageStallsAGuest) {

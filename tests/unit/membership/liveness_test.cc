@@ -70,7 +70,7 @@ TEST_F(Liveness, ACoordinatorThatIsCutOffWithItsSiteTakesTheOthersToServe) {
   EXPECT_FALSE(membership("c1").peers_seem_to_serve());
 }
 
-TEST(Sites, ACutOffSiteWithEveryWorkerIsNotTakenForTwoDeadCoordinators) {
+TEST(Sites, ACutOffSiteWithMostWorkersIsNotTakenForTwoDeadCoordinators) {
   ClusterConfig config = fernhollow_cluster();
   for (NodeConfig& node : config.nodes)
     node.site = node.name == "c1" || node.name == "w0" ? "south" : node.name == "c2" ? "east" : "north";
