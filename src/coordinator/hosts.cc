@@ -197,7 +197,8 @@ bool Hosts::move_for_room(const StreamId& id, const Request& request, size_t sav
   // All its rows may be here, so it waits for as long as they would take to compute.
   const auto replay = static_cast<Micros>((request.generation.prompt.size() + saved) * kSecond /
                                           options_.positions_per_second);
-  const Micros patience = (kLeastWaitForRoom + replay) << std::min(before.moves_for_room, kMostDoublings);
+  Micros patience = (kLeastWaitForRoom + replay) << std::min(before.moves_for_room, kMostDoublings);
+  if (!before.wants_tokens) patience = std::min(patience, options_.settings.queue_timeout / 2);
   if (request.precedence.flex || before.host == 0 ||
       clock_.now() - std::max(since, before.moved_at) < patience)
     return false;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/tuning.h"
 #include "engine/waits.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -19,6 +20,8 @@ constexpr uint32_t kMostBackOffs = 4;
 constexpr uint32_t kLongReplay = 512;
 // For a runner that may have the prefix which a new stream's clients were told of.
 constexpr Micros kPatienceForPrefix = 200 * kMillisecond;
+// For a silent runner that may save a light model a replay. The roster takes over twice as long to drop it.
+constexpr Micros kPatienceForLightRows = 500 * kMillisecond;
 
 bool has_same_primaries(const Route& route, const Route& other) {
   return std::ranges::equal(route, other, {}, &Hop::primary, &Hop::primary);
@@ -143,7 +146,7 @@ void Recovery::on_located(Address from, const Located& located, Micros now) {
     if (context_.layout.is_span(offer.span))
       stream->search.offers.push_back({.runner = from, .offer = offer, .is_occupied = is_occupied});
   }
-  if (!awaits_answers(*stream, false, now)) decide(*stream, now);
+  if (!awaits_answers(*stream, 0, now)) decide(*stream, now);
 }
 
 // It is long enough to be worth the quickest holders, rather than those of its track.
@@ -152,14 +155,16 @@ bool Recovery::is_lone_prompt(const HubStream& stream) const {
          stream.wanted_row() > prompt_rows_in_a_pass(context_.config);
 }
 
-// At first for every sound runner, then only for those that it wants. If it might do better, for all.
-bool Recovery::awaits_answers(const HubStream& stream, bool might_do_better, Micros now) const {
+// At first for every sound runner, then only for those that it wants. A stream that might do better
+// gives `wait_for_any`, and waits for all the sound ones and that long for the others.
+bool Recovery::awaits_answers(const HubStream& stream, Micros wait_for_any, Micros now) const {
   const Micros waited = now - stream.search.since;
   if (routes_.runners().empty() || waited >= waits::kLocateLimit + routes_.reach_us()) return false;
   const Micros wait_for_all = is_lone_prompt(stream) ? waits::kPacesHeard : waits::kLocateRepeat;
   return std::ranges::any_of(stream.search.unanswered, [&](Address runner) {
-    if (might_do_better) return routes_.is_in_roster(runner);
-    return routes_.standing(runner) == Standing::kSound &&
+    const bool is_sound = routes_.standing(runner) == Standing::kSound;
+    if (wait_for_any > 0) return routes_.is_in_roster(runner) && (is_sound || waited < wait_for_any);
+    return is_sound &&
            (waited < wait_for_all || is_on(routes_.wanted(stream.track), runner) ||
             stream.search.reserved_at.contains(runner));
   });
@@ -189,10 +194,11 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const bool is_far_back = !start || latest - start->position > piece;
   const bool lacks_its_prefix =
       !search.may_have_rows && start && start->position < limit && limit == search.longest_prefix;
-  if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;
+  const Micros worth_of_rows = is_heavy(context_.config) ? kNever : kPatienceForLightRows;
+  if (awaits_answers(stream, !start ? kNever : is_far_back && search.may_have_rows ? worth_of_rows : 0, now)) return;
   if (!start) return wait(stream, now);
   if (follows_another(stream, start->position, limit, now)) return;
-  if (lacks_its_prefix && now - search.since < kPatienceForPrefix && awaits_answers(stream, true, now))
+  if (lacks_its_prefix && now - search.since < kPatienceForPrefix && awaits_answers(stream, kPatienceForPrefix, now))
     return;
 
   if (search.may_have_rows && latest - start->position > kLongReplay &&
@@ -326,7 +332,7 @@ void Recovery::poll(Micros now) {
     for (const auto& [due, id] : std::vector(due_.begin(), due_.end())) {
       HubStream* stream = streams_.find(id);
       if (stream && stream->phase == Phase::kLocating && !stream->search.unanswered.empty() &&
-          !awaits_answers(*stream, false, now)) {
+          !awaits_answers(*stream, 0, now)) {
         decide(*stream, now);
       }
     }
@@ -345,7 +351,7 @@ void Recovery::poll(Micros now) {
     } else if (stream->search.unanswered.empty()) {
       ask_everyone(*stream, now);
     } else {
-      if (!awaits_answers(*stream, false, now)) decide(*stream, now);
+      if (!awaits_answers(*stream, 0, now)) decide(*stream, now);
       if (stream->search.due != due) continue;
       for (const Address runner : stream->search.unanswered) watch_.doubt(runner, waits::kLocateRepeat, now);
       ask_unanswered(*stream, now);

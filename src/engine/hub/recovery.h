@@ -45,7 +45,7 @@ class Recovery {
   void ask_everyone(HubStream& stream, Micros now);
   void ask_unanswered(HubStream& stream, Micros now);
   bool is_lone_prompt(const HubStream& stream) const;
-  bool awaits_answers(const HubStream& stream, bool might_do_better, Micros now) const;
+  bool awaits_answers(const HubStream& stream, Micros wait_for_any, Micros now) const;
   void decide(HubStream& stream, Micros now);
   void run_from(HubStream& stream, StartPoint start, Micros now);
   void wait(HubStream& stream, Micros now);

@@ -285,7 +285,7 @@ TEST(HostCandidates, ShareStreamsBySpeedAndPutStandbyFullAndDistantGroupsLast) {
     at_the_quick_one += groups[0] == 2;
   }
   EXPECT_NEAR(at_the_quick_one, 750, 50);
-  EXPECT_THAT(groups_for({}), testing::UnorderedElementsAre(1, 2, 3));
+  EXPECT_THAT(groups_for({}), testing::UnorderedElementsAre(1, 2, 3, 4));
   EXPECT_EQ(groups_for({.is_saved = true, .rows_at = 5})[0], 5);
 }
 
