@@ -64,7 +64,8 @@ std::vector<HostCandidate> host_candidates(const GroupTable& table, const HostWa
   std::vector<HostCandidate> candidates;
   for (const auto& [group, host, round_trip_us] : offers) {
     if (candidates.empty() || wanted.is_saved || !group->standby)
-      candidates.push_back({host->node, group->group, group->streams(), group->speed, round_trip_us, !wanted.is_saved && host->spare_streams == 0});
+      candidates.push_back({host->node, group->group, group->streams(), group->speed, round_trip_us,
+                            !wanted.is_saved && host->spare_streams == 0});
   }
   return candidates;
 }

@@ -12,7 +12,8 @@ namespace {
 constexpr Micros kLeastWaitForRoom = kSecond;
 // So that a large stream stays in one line long enough to reach its head.
 constexpr uint32_t kMostDoublings = 5;
-// From hosts that still compute, as while their workers drain. Each stream then waits for little more than its own replay.
+// From hosts that still compute, as while their workers drain. Each stream then waits for little more than
+// its own replay.
 constexpr size_t kMostInFlightAtLeisure = 4;
 
 }  // namespace
@@ -87,7 +88,8 @@ void Hosts::leave_closed_hosts() {
 // Workers that were only out of reach still have the rows that another group is computing again.
 void Hosts::return_to_own_workers() {
   for (auto& [id, stay] : stays_) {
-    if (stay.model_fingerprint != options_.model_fingerprint || !std::exchange(stay.is_in_flight, false)) continue;
+    if (stay.model_fingerprint != options_.model_fingerprint || !std::exchange(stay.is_in_flight, false))
+      continue;
     MOEHUB_PROBE("guests.turned_back");
     stay.rows_at = groups_.home;
     displace(id, stay);

@@ -81,8 +81,9 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<ListBegan>([&](const ListBegan& began) {
     settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader});
   });
-  envelope.handle<Detach>(
-      [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
+  envelope.handle<Detach>([&](const Detach& detach) {
+    readers_.detach({from, detach.reader}, detach.with_grace);
+  });
 }
 
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
@@ -245,12 +246,13 @@ CoordinatorState StreamService::state() const {
   state.streams = streams_.size();
   state.keys = replica_.keys_held();
   state.hindrance = condition_.hindrance;
-  const bool takes_guests = guests_.is_open() && hosts_.coverage() == Coverage::kWhole && condition_.health.serving;
+  const bool takes_guests =
+      guests_.is_open() && hosts_.coverage() == Coverage::kWhole && condition_.health.serving;
   state.hosting = {options_.model_fingerprint, takes_guests, admissions_.people.spare(),
                    static_cast<uint32_t>(guests_.size()), hosts_.streams_away()};
   if (unfinished_) {
-    std::vector<UnfinishedStreams>& counts = state.unfinished.emplace();
-    for (const auto& [model, count] : *unfinished_) counts.push_back({model, count});
+    state.knows_unfinished = true;
+    for (const auto& [model, count] : *unfinished_) state.unfinished.push_back({model, count});
   }
   if (!condition_.draining) return state;
   // Nobody needs to wait for unread streams that cannot go on here, or have had their time.

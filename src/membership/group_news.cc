@@ -14,7 +14,7 @@ GroupNews news_of(const GroupView& view, uint32_t tokens_per_second) {
                  .keys = view.self().report.coordinator.keys,
                  .model_fingerprint = view.self().report.coordinator.hosting.model_fingerprint,
                  .standby = view.config().is_standby(view.group()),
- .store_format = view.self().report.coordinator.store_format};
+                 .store_format = view.self().report.coordinator.store_format};
   uint64_t admitted_at_most = 0;
   uint32_t waiting = 0;
   for (const Member& member : view.members()) {
@@ -34,7 +34,8 @@ GroupNews news_of(const GroupView& view, uint32_t tokens_per_second) {
          .serving = serving,
          .streams = member.live ? streams - std::min(streams, hosting.streams_away) : 0,
          .lags = report.lags,
-         .hosts = member.staying() && hosting.takes_guests && hosting.model_fingerprint == news.model_fingerprint,
+         .hosts =
+             member.staying() && hosting.takes_guests && hosting.model_fingerprint == news.model_fingerprint,
          .spare_streams = hosting.spare_streams});
     if (serving) admitted_at_most += view.config().settings.max_running_streams;
     if (member.live) waiting += report.hubs.waiting_streams;

@@ -131,7 +131,7 @@ Json groups_json(const ClusterConfig& config, const GroupTable& table) {
                       {"state", state_of(row)},
                       {"model_fingerprint", row.fresh() ? Json(fingerprint_of(news)) : Json()},
                       {"computes", news.computes()},
-{"store_format", news.store_format},
+                      {"store_format", news.store_format},
                       {"standby", config.is_standby(row.group)},
                       {"nodes", news.nodes},
                       {"nodes_up", news.nodes_up},
@@ -186,9 +186,9 @@ Json token_time_json(const Ledger& ledger) {
 }
 
 Json unfinished_json(const CoordinatorState& state) {
-  if (!state.unfinished) return {};
+  if (!state.knows_unfinished) return {};
   Json counts = Json::object();
-  for (const UnfinishedStreams& one : *state.unfinished) counts[fingerprint_of(one)] = one.count;
+  for (const UnfinishedStreams& one : state.unfinished) counts[fingerprint_of(one)] = one.count;
   return counts;
 }
 

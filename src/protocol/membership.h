@@ -82,7 +82,8 @@ struct CoordinatorState {
   uint64_t save_us = 0;          // from a token being made until a majority has it, over timed_saves
   std::optional<KeysHeld> keys;  // absent while it may lack some
   Hosting hosting;
-  std::optional<std::vector<UnfinishedStreams>> unfinished;  // parked ones too; absent if it may lack some
+  bool knows_unfinished = false;
+  std::vector<UnfinishedStreams> unfinished;  // parked ones too
   uint32_t store_format = 0;
 };
 

@@ -164,9 +164,8 @@ bool Recovery::awaits_answers(const HubStream& stream, Micros wait_for_any, Micr
   return std::ranges::any_of(stream.search.unanswered, [&](Address runner) {
     const bool is_sound = routes_.standing(runner) == Standing::kSound;
     if (wait_for_any > 0) return routes_.is_in_roster(runner) && (is_sound || waited < wait_for_any);
-    return is_sound &&
-           (waited < wait_for_all || is_on(routes_.wanted(stream.track), runner) ||
-            stream.search.reserved_at.contains(runner));
+    return is_sound && (waited < wait_for_all || is_on(routes_.wanted(stream.track), runner) ||
+                        stream.search.reserved_at.contains(runner));
   });
 }
 
@@ -195,10 +194,12 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const bool lacks_its_prefix =
       !search.may_have_rows && start && start->position < limit && limit == search.longest_prefix;
   const Micros worth_of_rows = is_heavy(context_.config) ? kNever : kPatienceForLightRows;
-  if (awaits_answers(stream, !start ? kNever : is_far_back && search.may_have_rows ? worth_of_rows : 0, now)) return;
+  if (awaits_answers(stream, !start ? kNever : is_far_back && search.may_have_rows ? worth_of_rows : 0, now))
+    return;
   if (!start) return wait(stream, now);
   if (follows_another(stream, start->position, limit, now)) return;
-  if (lacks_its_prefix && now - search.since < kPatienceForPrefix && awaits_answers(stream, kPatienceForPrefix, now))
+  if (lacks_its_prefix && now - search.since < kPatienceForPrefix &&
+      awaits_answers(stream, kPatienceForPrefix, now))
     return;
 
   if (search.may_have_rows && latest - start->position > kLongReplay &&
