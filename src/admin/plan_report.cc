@@ -16,8 +16,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // Multiply-adds and bytes a microsecond, for a virtual machine's thread while all are at work.
-constexpr std::pair<uint32_t, uint32_t> kZen3Core{56'000, 3900};
-constexpr std::pair<uint32_t, uint32_t> kZen5Core{180'000, 8000};
+constexpr std::pair<uint32_t, uint32_t> kZen3Core{64'000, 4000};
+constexpr std::pair<uint32_t, uint32_t> kZen5Core{250'000, 10'000};
 
 // The default rates choose the layout, which every machine must work out alike. But few cores are that quick
 // with large experts, so until preflight's rates are set, speeds are for the usual core of this instruction

@@ -23,13 +23,18 @@ constexpr uint32_t kMostHeavyRows = 256;
 // Of runners that share a prompt. Each sends every other a message in each layer.
 constexpr uint32_t kLargestCrew = 16;
 
-// A decoding row's attention and projections, over those of one without a context.
+// A row's multiply-adds in attention, over those of its projections. Every layer waits for both.
+inline double attention_at(const ModelConfig& model, uint32_t position) {
+  const double queries = 2.0 * model.query_heads * model.head_size;
+  const double matrices = model.hidden * (queries + 2.0 * model.kv_heads * model.head_size + model.experts);
+  return queries * position / model.full_attention_period / matrices;
+}
+
+// A decoding row's time for both, over that of one without a context.
 inline double dense_work_at(const ModelConfig& model, uint32_t position) {
   // One row's attention makes multiply-adds at about this part of a batch's rate.
   constexpr double kAttentionRate = 0.4;
-  const double queries = 2.0 * model.query_heads * model.head_size;
-  const double matrices = model.hidden * (queries + 2.0 * model.kv_heads * model.head_size + model.experts);
-  return 1 + queries * position / model.full_attention_period / kAttentionRate / matrices;
+  return 1 + attention_at(model, position) / kAttentionRate;
 }
 
 // Runners then measure their pace, and hubs share streams by it.
@@ -62,11 +67,13 @@ struct Tuning {
     return heavy && !large_experts && position >= kVeryLongContext ? pass_prompt_rows / 2 : pass_prompt_rows;
   }
 
-  // Of a prompt that has `left` positions to go. In step a round takes from only one piece of a prompt, so
-  // the last two are equal: a short tail would need a round of its own.
+  // In step a round takes from only one piece of a prompt, so a short tail would need a round of its own. It
+  // goes with the piece before, which the runner slices anyway.
+  uint32_t longest_piece() const { return pass_prompt_rows + (has_crews ? pass_prompt_rows / 2 : 0); }
+  // Of a prompt that has `left` positions to go.
   uint32_t next_piece(uint32_t position, uint32_t left) const {
+    if (has_crews && left <= longest_piece()) return left;
     const uint32_t most = piece_rows(position);
-    if (has_crews && left < most + most / 2) return left <= most ? left : (left + 1) / 2;
     return std::min(most - position % most, left);
   }
 

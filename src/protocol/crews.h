@@ -17,8 +17,9 @@ struct AskForAid {
   static constexpr MessageKind kKind = 0x01a0;
   Step step;  // from the slice's first position, with the whole outline
   Hop hop;
-  uint32_t seat = 0;     // a crew fills its lowest seats first
-  bool insists = false;  // the receiver is to leave a higher seat in another crew
+  uint32_t most_rows_to_send = 0;  // one that lacks more of the earlier rows refuses, unless it is a mirror
+  uint32_t seat = 0;               // a crew fills its lowest seats first
+  bool insists = false;            // the receiver is to leave a higher seat in another crew
 };
 
 enum class Aid : uint8_t { kRefused, kNotYet, kReady };

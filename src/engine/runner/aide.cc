@@ -7,6 +7,17 @@
 #include "engine/waits.h"
 
 namespace moehub {
+namespace {
+
+// But for the windows, which cost little to send.
+uint32_t rows_at_hand(const StreamCache& cache) {
+  const std::span<Block* const> blocks = cache.rows().lease().blocks();
+  const auto lacks_pages = [](const Block* it) { return !it->halves[kFullLayers].pages; };
+  return std::max<uint32_t>(cache.rows().length(),
+                            (std::ranges::find_if(blocks, lacks_pages) - blocks.begin()) * kBlockRows);
+}
+
+}  // namespace
 
 void Aide::on_ask(Address lead, const AskForAid& ask, Micros now) {
   const Step& step = ask.step;
@@ -21,6 +32,11 @@ void Aide::on_ask(Address lead, const AskForAid& ask, Micros now) {
   const Rank rank = mirror == ask.hop.mirrors.begin() ? Rank::kMirror : Rank::kSpare;
   const CachePtr cache = caches_.open(step, 0, rank);
   if (!cache || step.stamp < cache->newest()) return refuse();
+  if (mirror == ask.hop.mirrors.end() &&
+      uint64_t{rows_at_hand(*cache)} + ask.most_rows_to_send < step.position) {
+    context_.transport.send(context_.transport.self(), Release{step.name(), step.stamp});
+    return refuse();
+  }
   if (has_other_seat) {
     MOEHUB_PROBE("engine.aide_changed_crews");
     resign();

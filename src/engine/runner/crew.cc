@@ -6,6 +6,13 @@
 #include "base/probe.h"
 
 namespace moehub {
+namespace {
+
+// For each position that is left. A large crew's copies then add a quarter to the bytes that the prompt's
+// experts need.
+constexpr uint32_t kMostRowsSentForOne = 8;
+
+}  // namespace
 
 Crew::Crew(const EngineContext& context)
     : context_(context), next_slice_(std::mt19937_64(context.seed)() >> 1) {}
@@ -23,6 +30,7 @@ void Crew::ask(const QueuedStep& piece, std::vector<Address> runners, uint32_t w
   ask_.step.position = piece.position;
   ask_.step.count = piece.rows();
   ask_.step.outline = piece.cache->whole_outline();
+  ask_.most_rows_to_send = kMostRowsSentForOne * (piece.rows() + piece.rows_of_prompt_after());
 
   // Mirrors need the rows anyway. The others go in a fixed order, so that they may have kept a prefix.
   const Address self = context_.transport.self();

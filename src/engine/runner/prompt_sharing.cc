@@ -7,17 +7,8 @@
 namespace moehub {
 namespace {
 
-// A runner that is no mirror must be sent the earlier rows. Up to this many for each position that is left,
-// a large crew's copies add a quarter to the bytes that the prompt's experts need.
-constexpr uint32_t kMostRowsSentForOne = 8;
 // And two round trips. With large experts the streams usually take longer than that to come back.
 constexpr Micros kWaitForAPlan = 2 * kMillisecond;
-
-// As far as its runner knows, which is to within a block.
-uint32_t rows_after(const QueuedStep& step) {
-  const uint32_t named = step.cache->rows().lease().blocks().size() * kBlockRows;
-  return std::max(named, step.end + step.later_rows() + step.open->batch.is_inside_prompt) - step.end;
-}
 
 }  // namespace
 
@@ -97,13 +88,7 @@ void PromptSharing::gather_crew(const Slicing& slicing, Micros now) {
   const QueuedStep* piece = piece_to_share(now);
   if (!piece) return crew_.dismiss();
   if (crew_.has_asked_about(*piece)) return;
-  std::vector<Address> runners = dispatcher_.holders().sound_runners(0, now);
-  if (piece->position > kMostRowsSentForOne * (piece->rows() + rows_after(*piece))) {
-    const Hop& hop = piece->open->batch.route.front();
-    std::erase_if(runners,
-                  [&](Address it) { return !crew_.has(it) && !std::ranges::count(hop.mirrors, it); });
-  }
-  crew_.ask(*piece, std::move(runners), slicing.runners_wanted() - 1);
+  crew_.ask(*piece, dispatcher_.holders().sound_runners(0, now), slicing.runners_wanted() - 1);
   gathering_since_ = kNever;
 }
 
@@ -136,7 +121,7 @@ void PromptSharing::plan(const Slicing& slicing, Micros now) {
   led_.emplace(context_, crew_.deal(step), step.cache);
   stage_ = Stage::kPlanned;
   // They can join another crew during this round.
-  if (rows_after(step) == 0) crew_.dismiss();
+  if (step.rows_of_prompt_after() == 0) crew_.dismiss();
 }
 
 SharedSlice* PromptSharing::take_slice(std::vector<QueuedStep>& steps) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/weights.h"
 #include "protocol/scheduling.h"
 
 namespace moehub {
@@ -12,9 +11,9 @@ namespace {
 // At a short context. Fewer would delay the first token too much, even if one runner has to take them all.
 constexpr double kRowsAlone = 88;
 // What one runner can add to a round while the others' shared experts hide its lateness.
-constexpr double kRowsOfAPart = 24;
+constexpr double kRowsOfAPart = 18;
 // A crew that is short of aides takes more each, rather than another round.
-constexpr double kStretch = 1.5;
+constexpr double kStretch = 2;
 // All streams also wait for these rows' experts, so a crew takes no more.
 constexpr double kRowsOfACrew = 144;
 // Prompts that come together share a round of this many rows for each stream, so that the gaps stay even.
@@ -27,9 +26,7 @@ constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + p
 
 // Over an early row's. Late in a long prompt, attention is most of it.
 double row_cost(const Slicing& it) {
-  const ModelConfig& model = it.model;
-  return std::max(1.0, 0.75 + 2.0 * model.query_heads * model.head_size * it.load.piece_position /
-                                  model.full_attention_period / LayerWeights::bytes_for(model));
+  return std::max(1.0, 0.75 + attention_at(it.model, it.load.piece_position));
 }
 
 double fair_rows(const Slicing& it) {
@@ -40,10 +37,12 @@ double fair_rows(const Slicing& it) {
 // Equal slices take no more rounds.
 uint32_t slice_of(const Slicing& it, double usual_rows, double least_rows) {
   const uint32_t piece = prompt_rows_in_a_pass(it.model);
-  if (it.team.streams == 0) return piece;
   const double backlog = std::max(1.0, it.load.pieces.ready_rows / (2.0 * piece));
   const double rows = std::min(usual_rows * backlog, std::max(fair_rows(it), kRowsInACrowd * backlog));
-  const uint32_t most = std::min<double>(std::max(rows * it.share / kUsualPromptShare, least_rows), piece);
+  const uint32_t most =
+      it.team.streams == 0
+          ? piece
+          : std::min<double>(std::max(rows * it.share / kUsualPromptShare, least_rows), piece);
   const uint32_t left = it.load.piece_rows;
   return left <= most ? most : divide_up(left, divide_up(left, most));
 }
@@ -55,8 +54,8 @@ uint32_t Slicing::runners_wanted() const {
   const uint32_t parts = std::ceil(most / std::max(kRowsOfAPart / row_cost(*this), kLeastRows / 2));
   const uint32_t runners = std::clamp(parts, 1U, kLargestCrew);
   if (!load.layer_row_us) return runners;
-  // Each layer may have to wait for the keys and values.
-  const double saved_us = most * (1 - 1.0 / runners) * row_cost(*this) * *load.layer_row_us;
+  // Each layer may have to wait for the keys and values, but for what its decoding rows hide.
+  const double saved_us = (most * (1 - 1.0 / runners) * row_cost(*this) + own_streams) * *load.layer_row_us;
   return saved_us > round_trip_us / 2.0 ? runners : 1;
 }
 

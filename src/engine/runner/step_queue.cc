@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/probe.h"
+#include "engine/tuning.h"
 
 namespace moehub {
 namespace {
@@ -29,12 +30,16 @@ void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_row
 }  // namespace
 
 StepQueue::StepQueue(const EngineContext& context, CacheDesk& caches)
-    : context_(context), caches_(caches), row_bytes_(hidden_bytes(context.config)) {}
+    : context_(context),
+      caches_(caches),
+      row_bytes_(hidden_bytes(context.config)),
+      longest_piece_(Tuning(context.config, context.layout).longest_piece()) {}
 
 bool StepQueue::is_well_formed(const StepBatch& batch) const {
   uint64_t rows = 0;
   for (const Step& step : batch.steps) {
-    if (step.count == 0 || step.count > prompt_rows_in_a_pass(context_.config) ||
+    if (step.count == 0 ||
+        step.count > (batch.decoding ? prompt_rows_in_a_pass(context_.config) : longest_piece_) ||
         uint64_t{step.position} + step.count > step.capacity) {
       return false;
     }

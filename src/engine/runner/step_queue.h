@@ -36,6 +36,11 @@ struct QueuedStep {
   uint32_t rows() const { return end - position; }
   // Those that are left for a later pass.
   uint32_t later_rows() const { return step().position + step().count - end; }
+  // As far as the runner knows, which is to within a block.
+  uint32_t rows_of_prompt_after() const {
+    const uint32_t named = cache->rows().lease().blocks().size() * kBlockRows;
+    return std::max(named, end + later_rows() + open->batch.is_inside_prompt) - end;
+  }
   // Of the last span: a token may be drawn from its last row.
   bool needs_output() const { return !open->batch.is_inside_prompt && later_rows() == 0; }
 };
@@ -87,6 +92,7 @@ class StepQueue {
   EngineContext context_;
   CacheDesk& caches_;
   size_t row_bytes_;
+  uint32_t longest_piece_;
   std::list<OpenBatch> open_;
   std::list<OpenBatch> spare_;
   Line decoding_;

@@ -40,6 +40,22 @@ class CrewCluster : public EngineCluster {
   bool run_to_plan(size_t count) {
     return network.run_until([&] { return plans.size() >= count; }, 60 * kSecond);
   }
+  // Only two workers have the prefix.
+  Generation prompt_with_kept_prefix(uint32_t length, uint32_t prefix_length) {
+    const auto set_room = [this](uint64_t bytes) {
+      for (NodeId worker = 2; worker < kWorkers; ++worker)
+        holdings(kFirstWorker + worker).cache_capacity_bytes = bytes;
+    };
+    Generation generation = random_generation(length, 1);
+    Generation prefix = generation;
+    prefix.prompt.resize(prefix_length);
+    set_room(0);
+    start(prefix);
+    EXPECT_TRUE(run_to_token(2));
+    set_room(1 << 30);
+    plans.clear();
+    return generation;
+  }
   uint32_t shared_rows() const {
     uint32_t rows = 0;
     for (const auto& [id, plan] : plans) {
@@ -73,6 +89,14 @@ TEST(Crews, APromptIsSpreadOverTheRunnersAndLeavesNoLeaseBehind) {
     EXPECT_EQ(cluster.holdings(EngineCluster::kFirstWorker + worker).cache_leased_bytes, 0);
 }
 
+TEST(Crews, AShortTailTakesNoRoundOfItsOwn) {
+  CrewCluster cluster;
+  cluster.start(cluster.random_generation(2 * prompt_rows_in_a_pass(cluster.config()) + 4, 1));
+  cluster.expect_reference_answers();
+  EXPECT_LT(cluster.plans.rbegin()->second.position, 2 * prompt_rows_in_a_pass(cluster.config()));
+  EXPECT_EQ(cluster.shared_rows(), 2 * prompt_rows_in_a_pass(cluster.config()) + 4);
+}
+
 TEST(Crews, MirrorsInTheCrewAreSentNothingTwiceAndCanTakeOver) {
   CrewCluster cluster;
   const StreamId id = cluster.start(cluster.random_generation(500, 8));
@@ -91,21 +115,26 @@ TEST(Crews, MirrorsInTheCrewAreSentNothingTwiceAndCanTakeOver) {
 
 TEST(Crews, AidesThatLackAPrefixAreSentIt) {
   CrewCluster cluster(1, 60);
-  Generation generation = cluster.random_generation(900, 2);
-  Generation prefix = generation;
-  prefix.prompt.resize(300);
-  for (NodeId worker = 2; worker < kWorkers; ++worker)
-    cluster.holdings(EngineCluster::kFirstWorker + worker).cache_capacity_bytes = 0;
-  cluster.start(prefix);
-  ASSERT_TRUE(cluster.run_to_token(2));
-  for (NodeId worker = 2; worker < kWorkers; ++worker)
-    cluster.holdings(EngineCluster::kFirstWorker + worker).cache_capacity_bytes = 1 << 30;
-  cluster.plans.clear();
-  cluster.start(generation);
+  cluster.start(cluster.prompt_with_kept_prefix(900, 300));
   cluster.expect_reference_answers();
   EXPECT_EQ(cluster.shared_rows(), 900 - 256);
   EXPECT_TRUE(
       std::ranges::any_of(cluster.plans, [](auto& it) { return it.second.parts.size() == kWorkers; }));
+}
+
+TEST(Crews, ALongPrefixIsNotSentForTheSakeOfAFewRows) {
+  CrewCluster cluster(1, 200);
+  const Generation generation = cluster.prompt_with_kept_prefix(1100, 1025);
+  std::set<Address> receivers;
+  const StreamId id = cluster.start(generation);
+  cluster.on_send = [&](Address to, const Envelope& envelope) {
+    envelope.handle<MirrorRows>([&](const MirrorRows& rows) {
+      if (std::ranges::any_of(rows.entries, [&](auto& it) { return it.name.stream == id; }))
+        receivers.insert(to);
+    });
+  };
+  cluster.expect_reference_answers();
+  EXPECT_LE(receivers.size(), 2);
 }
 
 TEST(Crews, ASecondPromptTakesAidesFromTheFirst) {

@@ -27,23 +27,23 @@ TEST(PassChoice, SlicesAreEqualAndFollowTheShareTheBacklogAndTheContext) {
   EXPECT_EQ(rows(240, 0), 80);
   EXPECT_EQ(rows(240, 0, 16), 40);
   EXPECT_EQ(rows(2400, 0), 256);
-  EXPECT_EQ(rows(240, 128'000), 30);
+  EXPECT_EQ(rows(240, 128'000), 14);
 }
 
 TEST(PassChoice, CrewsGrowWithTheContextAndPromptsShareARound) {
   const ModelConfig model = *find_preset("full");
   RunnerLoad load{.pieces = {256}, .piece_rows = 256};
   Slicing slicing{model, load, 33, {400, 1}, 400, 300};
-  EXPECT_EQ(slicing.runners_wanted(), 6);
+  EXPECT_EQ(slicing.runners_wanted(), 8);
   EXPECT_EQ(slicing.rows(4), 128);
   slicing.team.prompts = 4;
-  EXPECT_EQ(slicing.runners_wanted(), 3);
+  EXPECT_EQ(slicing.runners_wanted(), 4);
   EXPECT_EQ(slicing.rows(3), 64);
   slicing.team = {20, 4};
   EXPECT_EQ(slicing.rows(4), 128);
   load.piece_position = 128'000;
-  EXPECT_EQ(slicing.runners_wanted(), 15);
-  EXPECT_EQ(slicing.rows(15), 128);
+  EXPECT_EQ(slicing.runners_wanted(), kLargestCrew);
+  EXPECT_EQ(slicing.rows(15), 86);
 }
 
 TEST(PassChoice, NoCrewIsWantedIfItsLinksCostMoreThanItSaves) {
