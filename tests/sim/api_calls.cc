@@ -21,9 +21,7 @@ void Clients::open_api_lane(NodeId node, GroupId group, const Settings& settings
   const ClusterConfig config = cluster_.scenario.config_of(group);
   const ApiOptions options{
       .listen = {.limits = HttpLimits::from(settings)},
-      .groups = node == kApiGatewayNode ? gateway_table_of(config) : table_of(config, group),
-      .model = cluster_.workload.model(),
-      .model_fingerprint = 1};
+      .groups = node == kApiGatewayNode ? gateway_table_of(config) : table_of(config, group)};
   api_lanes_[node] = std::make_unique<SimApiLane>(
       cluster_, cluster_.network.lane(Address::of(node, kFirstApiLane)), options, *this);
 }

@@ -164,7 +164,8 @@ SimApiLane::SimApiLane(SimCluster& cluster, SimLane& lane, ApiOptions options, A
     : cluster_(cluster),
       lane_(lane),
       client_(client),
-      front_(std::move(options), cluster.workload.tokenizer(), Keyring::open({}).value()),
+      front_(std::move(options), Catalogue::of_one({cluster.workload.model(), 1, Tokenizer::synthetic()}),
+             Keyring::open({}).value()),
       readers_(front_, lane, lane, [this](OffloadedJob job) {
         MOEHUB_PROBE("sim.answer_worded_off_the_lane");
         post(cluster_.dice.duration(10, 100 * kMillisecond), [job = std::move(job)] {
