@@ -104,7 +104,13 @@ void SimCluster::start(SimNode& node) {
     Transport* way_out = &hub;
     if (std::ranges::find(coordinators, &node) - coordinators.begin() < scenario.broken_machines)
       way_out = &process.tampered_lanes.emplace_back(hub, miscompute);
-    host(hub, process.hubs.emplace_back(process.spec, hub, *way_out, weights, nullptr).actors());
+    EngineMachine machine;
+    if (weights.span) {
+      machine.disk = &node.hub_checkpoints[index];
+      machine.disk_executor =
+          &process.hub_disk_executors.emplace_back(network, hub, 1, scenario.disk_latency);
+    }
+    host(hub, process.hubs.emplace_back(process.spec, hub, *way_out, weights, nullptr, machine).actors());
   }
   on_coordinator_start(node);
   const auto is_down = [](const SimNode* one) { return !one->process; };

@@ -54,6 +54,7 @@ struct SimProcess {
   std::unique_ptr<MemoryStore> store;
   std::unique_ptr<ControlActors> control;
   std::deque<TamperedLane> tampered_lanes;
+  std::deque<SimExecutor> hub_disk_executors;
   std::deque<HubActors> hubs;
   std::unique_ptr<SimLoader> loader;
   std::unique_ptr<SimExecutor> executor;
@@ -68,7 +69,8 @@ struct SimNode {
   bool is_coordinator = false;
   MemoryDisk disk;
   MemoryCheckpointDisk checkpoints;
-  std::vector<std::map<std::string, Bytes>> backups;  // of `disk`, or of a worker's `checkpoints`
+  std::map<uint32_t, MemoryCheckpointDisk> hub_checkpoints;  // in the per-layer layout
+  std::vector<std::map<std::string, Bytes>> backups;         // of `disk`, or of a worker's `checkpoints`
   // Wiped or rolled back, and not yet current again. The promises allow a minority of such disks.
   bool disk_damaged = false;
   bool ever_corrupted = false;

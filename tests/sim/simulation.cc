@@ -154,12 +154,16 @@ class Simulation {
   }
 
   void demand_checkpoints_gone() {
-    const auto has_files = [](const SimNode* worker) { return !worker->checkpoints.files.empty(); };
-    const auto are_gone = [&] { return std::ranges::none_of(cluster_.workers, has_files); };
+    const auto has_files = [](const SimNode& node) {
+      return !node.checkpoints.files.empty() || std::ranges::any_of(node.hub_checkpoints, [](const auto& it) {
+        return !it.second.files.empty();
+      });
+    };
+    const auto are_gone = [&] { return std::ranges::none_of(cluster_.nodes, has_files); };
     if (are_gone() || !dice_.one_in(4)) return;
     MOEHUB_PROBE("sim.waited_for_leftover_checkpoints");
     // Rows may stay while their streams do. They must go once those are erased, or nobody can vouch for them.
-    if (dice_.one_in(2)) {
+    if (cluster_.scenario.layout.kind == LayoutKind::kPerLayer || dice_.one_in(2)) {
       clients_.end_drills();
       if (dice_.one_in(2)) faults_.cut_groups_apart(1);
       for (const GroupId group : cluster_.scenario.config.groups())
@@ -172,7 +176,7 @@ class Simulation {
       }
     }
     if (!network_.run_until(are_gone, kLeftoverLimit))
-      cluster_.violation("leak: a worker still keeps a checkpoint");
+      cluster_.violation("leak: a runner still keeps a checkpoint");
     network_.heal();
   }
 
