@@ -38,6 +38,7 @@ inline bool names_all_blocks(const std::optional<Outline>& outline, uint32_t end
 
 // How long a hub and an usher count on each other without a word.
 constexpr Micros kUsherPatience = 2 * kSecond;
+constexpr Micros kUsherWordPeriod = kUsherPatience / 10;
 
 // From a hub to the prompt's *usher*, a runner that every hub chooses alike from the first block's name.
 struct PromptBegun {

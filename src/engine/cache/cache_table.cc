@@ -242,10 +242,12 @@ PrefixesHeld CacheTable::hold_prefixes(const HoldPrefixes& request, Micros now) 
     if (!can_hold(span, request.capacity, request.names.size())) continue;
     SpanOffer offer = offer_to_requests(span, request.names, now);
     const Wish wish{request.id, span, request.capacity, request.names};
+    if (offer.anywhere.empty()) continue;
     // The room of mirrors is worth less than the prefix.
-    if (offer.anywhere.empty() ||
-        excess(wish, Rank::kPromise, holdings_.cache_capacity_bytes + store_.leased_at(Rank::kMirror)) > 0)
+    if (excess(wish, Rank::kPromise, holdings_.cache_capacity_bytes + store_.leased_at(Rank::kMirror)) > 0) {
+      MOEHUB_PROBE("engine.prefix_lacked_room");
       continue;
+    }
     const uint32_t latest = offer.anywhere.back().last;
     const uint32_t earliest = latest - std::min(latest, kHeldStarts - 1);
     promise(wish, Rank::kPromise, now)

@@ -5,6 +5,10 @@
 namespace moehub {
 namespace {
 
+// Nobody waits for a prompt that is so silent, though it keeps its place for kUsherPatience. That is judged
+// as of the waiter's last word but one, since it may be this lane that has stood still.
+constexpr Micros kLongestSilence = kUsherWordPeriod * 3 / 2;
+
 // A name stands for all before it too, so two lists never agree again once they differ.
 uint32_t common_blocks(const std::vector<BlockName>& names, const std::vector<BlockName>& others) {
   const auto is_common = [&](const BlockName& name) {
@@ -43,7 +47,7 @@ void Usher::on_begun(Address from, PromptBegun& begun) {
   Line& line = lines_[begun.names.front()];
   const bool is_new = first_blocks_.emplace(begun.id, begun.names.front()).second;
   Prompt& prompt = is_new ? line.emplace_back() : *std::ranges::find(line, begun.id, &Prompt::id);
-  prompt = {begun.id, from, begun.may_be_put_off, std::move(begun.names), clock_.now()};
+  prompt = {begun.id, from, begun.may_be_put_off, std::move(begun.names), clock_.now(), prompt.heard_at};
   tell(line, prompt);
 }
 
@@ -51,7 +55,7 @@ void Usher::on_progress(Address from, const PromptProgress& progress) {
   Line* line = line_of(progress.id);
   if (!line) return transport_.send(from, BlocksComing{.id = progress.id, .is_known = false});
   Prompt& prompt = *std::ranges::find(*line, progress.id, &Prompt::id);
-  prompt.heard_at = clock_.now();
+  prompt.heard_before = std::exchange(prompt.heard_at, clock_.now());
   prompt.line_moves = progress.line_moves;
   if (progress.done_blocks <= prompt.done_blocks) return tell(*line, prompt);
   prompt.is_under_way = true;
@@ -67,6 +71,7 @@ void Usher::tell(const Line& line, Prompt& prompt) {
   BlocksComing answer{prompt.id};
   for (const Prompt& earlier : line) {
     if (&earlier == &prompt) break;
+    if (prompt.heard_before - earlier.heard_at > kLongestSilence) continue;
     // Short prompts go first, so a much longer one may not get its turn for a good while.
     const bool is_soon = earlier.is_under_way || earlier.names.size() <= 2 * prompt.names.size();
     const uint32_t common = common_blocks(earlier.names, prompt.names);

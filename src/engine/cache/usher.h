@@ -25,6 +25,7 @@ class Usher {
     bool may_be_put_off = false;
     std::vector<BlockName> names;
     Micros heard_at = 0;
+    Micros heard_before = 0;
     uint32_t done_blocks = 0;    // by it or another
     uint32_t coming_blocks = 0;  // as it was last told
     bool line_moves = false;

@@ -7,14 +7,15 @@
 namespace moehub {
 namespace {
 
-constexpr Micros kWordPeriod = kUsherPatience / 10;
+// Counted in words, since it may be this lane that has stood still.
+constexpr uint32_t kMostUnansweredWords = 3;
 
 }  // namespace
 
-Address SharedPrompts::usher_of(const BlockName& first_block) const {
+Address SharedPrompts::usher_of(const BlockName& first_block, Address except) const {
   std::pair<uint64_t, Address> best;
   for (const Address runner : routes_.runners()) {
-    if (routes_.standing(runner) != RouteTable::Standing::kUnlinked)
+    if (runner != except && routes_.standing(runner) != RouteTable::Standing::kUnlinked)
       best = std::max(best, {XXH3_64bits_withSeed(&runner, sizeof runner, first_block[0]), runner});
   }
   return best.second;
@@ -64,13 +65,25 @@ void SharedPrompts::on_answer(Address from, const BlocksComing& answer, Micros n
   const uint32_t coming = std::min<uint32_t>(answer.blocks, entry.prompt.names.size()) * kBlockRows;
   entry.forecast = {coming, std::max(coming, entry.forecast.promised), answer.line_moves};
   entry.answered_at = now;
+  entry.unanswered_words = 0;
+}
+
+// The new one does not know the prompt, and so asks for it.
+void SharedPrompts::change_usher(Entry& entry) const {
+  if (const Address other = usher_of(entry.prompt.names.front(), entry.usher)) entry.usher = other;
+  entry.unanswered_words = 0;
 }
 
 Micros SharedPrompts::poll(Micros now) {
   if (entries_.empty()) return kNever;
   if (now < next_word_) return next_word_;
-  for (const auto& [id, entry] : entries_) send_progress(entry, now);
-  return next_word_ = now + kWordPeriod;
+  for (auto& [id, entry] : entries_) {
+    if (entry.forecast.coming > 0 &&
+        entry.unanswered_words++ >= kMostUnansweredWords + routes_.reach_us() / kUsherWordPeriod)
+      change_usher(entry);
+    send_progress(entry, now);
+  }
+  return next_word_ = now + kUsherWordPeriod;
 }
 
 }  // namespace moehub

@@ -21,7 +21,7 @@ class SharedPrompts {
   SharedPrompts(const EngineContext& context, const RouteTable& routes)
       : context_(context), routes_(routes) {}
 
-  Address usher_of(const BlockName& first_block) const;
+  Address usher_of(const BlockName& first_block, Address except = {}) const;
   // The usher answers this before any question that is sent to it afterwards.
   void begin(PromptBegun prompt);
   // A piece of any prompt has come back.
@@ -39,9 +39,11 @@ class SharedPrompts {
     uint32_t done_blocks = 0;
     Forecast forecast;
     Micros answered_at = 0;
+    uint32_t unanswered_words = 0;  // while it waits for another
   };
 
   void send_progress(const Entry& entry, Micros now);
+  void change_usher(Entry& entry) const;
 
   EngineContext context_;
   const RouteTable& routes_;

@@ -92,7 +92,11 @@ TEST_P(SharedBlocks, OneThatWaitedTakesOverFromAStreamThatStopsOrWhoseHubDies) {
     ASSERT_TRUE(
         cluster_.network.run_until([&] { return probe_counts()["engine.followed_a_prompt"] > followed; }));
     dies ? cluster_.kill(kOtherHub) : stop(cluster_, first, kOtherHub);
+    const auto computed = [&] { return cluster_.control().report.prompt_tokens; };
+    EXPECT_TRUE(cluster_.network.run_until([&, before = computed()] { return computed() > before; },
+                                           kSecond + kSecond / 4));
     EXPECT_TRUE(gets_a_token(second, 10 * kSecond));
+    cluster_.network.run_for(kSecond);
   }
 }
 
