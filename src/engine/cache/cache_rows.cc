@@ -32,10 +32,10 @@ PageSetPtr CacheRows::new_pages(uint32_t block, LayerKind kind) {
   if (kind == kWindowLayers || shape().block_bytes(kind) == 0)
     return std::make_shared<PageSet>(shape(), kind);
   if (full_pages_ahead_.empty()) {
-    full_pages_ahead_.resize(
-        std::clamp<size_t>(kRunBytes / shape().block_bytes(kind), 1, blocks_for(lease_.capacity()) - block));
-    std::generate(full_pages_ahead_.rbegin(), full_pages_ahead_.rend(),
-                  [&] { return std::make_shared<PageSet>(shape(), kind); });
+    const size_t blocks =
+        std::clamp<size_t>(kRunBytes / shape().block_bytes(kind), 1, blocks_for(lease_.capacity()) - block);
+    full_pages_ahead_ = PageSet::make_run(shape(), kind, blocks);
+    std::ranges::reverse(full_pages_ahead_);
   }
   PageSetPtr pages = std::move(full_pages_ahead_.back());
   full_pages_ahead_.pop_back();
