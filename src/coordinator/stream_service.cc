@@ -81,9 +81,8 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<ListBegan>([&](const ListBegan& began) {
     settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader});
   });
-  envelope.handle<Detach>([&](const Detach& detach) {
-    readers_.detach({from, detach.reader}, detach.with_grace);
-  });
+  envelope.handle<Detach>(
+      [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
 }
 
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
