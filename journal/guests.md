@@ -1,0 +1,68 @@
+# Guests: saving in one group, computing in another
+
+**The problem.** A stream was saved and computed in one group. When that group lost every holder of one part, its streams stalled and its keys got 503, while other groups with the same model stood idle. A keyed request also had to wait in its own group however full that was, and several models behind one address need any group to save a stream of any model. [The manual](../docs/guests.md) has the result.
+
+## Options
+
+Only the last was built, so the others have no figures.
+
+| Option | Verdict |
+|---|---|
+| Move the record to the other group | A second replication protocol. Ids, keys, erasure and usage all name the group |
+| The keeper's hubs use foreign workers | Every hub needs each group's roster, head and budget, and every step crosses between sites |
+| The keeper talks to foreign hubs | It bypasses the host's admission, and hubs would have to know who to answer |
+| **Through the host's control lane** | Chosen. Hubs and runners do not know what a guest is. A token takes one more hop, which delays it but does not slow the stream |
+
+## Decisions
+
+**Nothing is sent again.** Driving messages were local and never lost, and one lost `TokensSaved` stalls a stream for good. A session only detects a loss. The cure is the one that every failure has: start again from the saved tokens. Heartbeats that list every guest would mend losses too, but grow with the load.
+
+**`Hosts` keeps no prompts.** The first sketch queued each order until a host was chosen and its link had room. That copies every prompt, and an order goes stale while tokens are saved. Instead `place()` says "not yet", and the caller is told when to ask again.
+
+**A doubted host is probed, not timed out.** After a fixed time, a frozen host would be given streams again and again. Probing also lets a host that is farther than the first 200 ms of patience be used.
+
+**Silent workers count as lost after 0.5 s,** because `silence_timeout_s` alone would use up the second that a pause may take. The roster is unchanged. A false alarm starts replays elsewhere, so streams that have not got going turn back.
+
+**A wait for room is weighed against the replay.** A flat second would throw away a cached 100,000-token prompt to save a short wait. The stream waits as long as the move could cost. Hosts tell a *number* of spare streams, since with a flag a whole queue would move to a host with one free place.
+
+Where the first design was dropped:
+
+| It had | Now | Why |
+|---|---|---|
+| A coordinator that alone has lost its workers hands over | It borrows too | A gateway has moved its readers to a peer by then, and a direct reader gets tokens instead of an error |
+| `Condition` split in two, and `serving` without coverage | Both unchanged | Borrowing just counts as coverage. New streams without keys should avoid a group that borrows |
+| Guests known by the group in their id | By a table | The table is needed anyway, for two keepers |
+| The host checks token limits | Only the fingerprint | The keeper has checked against the same model |
+
+**Two traps, both with tests that fail without the guard.** Two attempts with one key can be for different models, so a host chosen for one must not be kept for the other. And a key that is used again gives one id another prompt, so a token carries its start's driver number.
+
+**A wrong first version** ended every session as soon as a host took no new streams. A low disk then stopped guests that had nowhere else to go, while the host's own streams went on.
+
+**Found by the simulator.** After a runner was cut off, a prompt waited 1.1 s for the roster to drop it, to save 300 rows. A light model now waits about 0.6 s. A heavy one still waits for the roster, since its rows are worth far more.
+
+## Pauses
+
+`bench/large_losses.py`: `fernhollow` in three groups on three sites, 8 ms apart, with 60 users of the OpenAI SDK behind a gateway. It ran on 16 cores of an AMD Zen 5 whose other cores and disk were overloaded, hence the long pauses before any fault. The pauses include the replays. None of about 290 requests in each run failed or differed from the reference.
+
+| Lost for good | Runs | Longest pause before, ms | After |
+|---|---|---|---|
+| A group's workers: killed; frozen; cut off | 1 each | 151; 271; 321 | 218; 493; 587 |
+| The same, frozen, with 40 users and prompts of 1,000 tokens (192 requests) | 1 | 98 | 598 |
+| A site: killed; frozen | 1 each | 261; 215 | 296; 200 |
+| A site: cut off | 2 | 235, 191 | 228, 288 |
+
+An earlier build gave 601, 492 and 324 ms for killed workers, frozen workers and a frozen site. On four crowded cores pauses were 0.5 to 1.8 s before the fault and 1.0 to 3.0 s after, and still no request failed.
+
+**With saturated workers the replays dominate.** Here 300 users of the default load ran on 12 workers of one thread, and four of those were lost, with about 90 streams of 2,000 rows. No stream failed.
+
+| One run each | Longest pause, s | As many rows as new prompts on the idle survivors, s |
+|---|---|---|
+| Killed | 2.6 | 1.3 |
+| Frozen | 3.9 | 3.8 |
+
+The last column shows how noisy the machine was. But a replay does take longer than on idle workers, because it shares each runner with the host's decoding. Giving replays the whole runner would shorten the guests' pause by pausing everybody else. That was not tried.
+
+## Not built
+
+- **A stream that is only slow does not move.** If a group loses most of its workers but no whole part, new streams avoid it, and the running ones finish there.
+- **A move without a pause.** While the old host still computes, the new one could replay first. That needs two starts of one stream at once.
