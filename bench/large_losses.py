@@ -99,7 +99,8 @@ class Loss(Trial):
         def live(client: openai.OpenAI) -> list[Exchange]:
             return [ask(client, next(seeds), prompt_tokens) for _ in iter(over.is_set, True)]
 
-        with ThreadPoolExecutor(users) as pool:
+        with ThreadPoolExecutor(users) as pool, contextlib.ExitStack() as ending:
+            ending.callback(over.set)
             lives = pool.map(live, [sdk(url) for _ in range(users)])
             time.sleep(SECONDS_BEFORE_AND_AFTER)
             lost_at = time.monotonic()
@@ -108,7 +109,6 @@ class Loss(Trial):
                 if not loss.endswith("kill"):
                     self.stack.callback(os.kill, pid, signal.SIGKILL)
             time.sleep(SECONDS_BEFORE_AND_AFTER)
-            over.set()
         return f"{loss:15} {self.judge([one for life in lives for one in life], lost_at)}"
 
     def judge(self, exchanges: list[Exchange], lost_at: float) -> str:
