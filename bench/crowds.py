@@ -69,6 +69,11 @@ def write_requests(path: Path, count: int, prompt: int, answer: Callable[[], int
     return path
 
 
+def answer_length() -> int:
+    """Exponential, so that a young crowd already asks for as many prompts for each token as an old one."""
+    return 1 + min(int(random.expovariate(1 / 2000)), 20000)
+
+
 def describe(report: Report) -> str:
     first = report["first_token_ms"]
     return (
@@ -95,9 +100,7 @@ def usual(trial: Trial) -> str:
 def overload(trial: Trial, times: int, *settings: str) -> str:
     crowd = times * trial.arguments.capacity - trial.arguments.users
     with trial.cluster(*settings) as folder:
-        requests = write_requests(
-            folder / "crowd.jsonl", min(2 * crowd, 20000), 1000, lambda: random.randint(100, 3900)
-        )
+        requests = write_requests(folder / "crowd.jsonl", min(2 * crowd, 20000), 1000, answer_length)
         options = f"--users {crowd} --workload {requests} --ramp 2"
         people, others = trial.beside_people(folder, options, trial.arguments.warmup)
     total = people["tokens_per_second"] + others["tokens_per_second"]
@@ -133,7 +136,7 @@ def flex(trial: Trial) -> str:
     flood = 5 * trial.arguments.capacity
     with trial.cluster() as folder:
         requests = write_requests(
-            folder / "flex.jsonl", flood + 500, 1000, lambda: random.randint(100, 3900), service_tier="flex"
+            folder / "flex.jsonl", flood + 500, 1000, answer_length, service_tier="flex"
         )
         options = f"--users {flood} --workload {requests} --ramp 2"
         people, others = trial.beside_people(folder, options, trial.arguments.warmup)
@@ -178,8 +181,9 @@ def main() -> None:
     cases = arguments.cases or list(CASES)
     if not arguments.capacity and cases != ["long-prompts"]:
         cases = ["usual", *(case for case in cases if case != "usual")]
+    trial = Trial(arguments)
     for case in cases:
-        print(f"{case}: {CASES[case](Trial(arguments))}", flush=True)
+        print(f"{case}: {CASES[case](trial)}", flush=True)
 
 
 if __name__ == "__main__":

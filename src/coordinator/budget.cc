@@ -7,10 +7,8 @@ namespace moehub {
 namespace {
 
 constexpr float kPeriodUs = kSchedulingPeriod;
-// Steps must end well before the clock's next turn, or the slower ones would miss it.
-constexpr float kTargetOfPeriod = 0.8;
-// With no clock nothing is in hand for a late step, and the p99 gap is about 1.8 times the mean.
-constexpr float kUnclockedTargetOfBeat = 0.65;
+// On quiet hosts the p99 gap is about 1.8 times the mean.
+constexpr float kTargetOfBeat = 0.68;
 // The clock is a little quick, so that late steps and smoothing leave the pace kept.
 constexpr float kClockOfBeat = 0.85;
 // Where steps miss that target by themselves, prompts and flex work may still lengthen them so much.
@@ -19,13 +17,12 @@ constexpr float kFlexStretch = 0.125;
 // More flex streams than this may only double a step, and so a first token's time, or take it to a third of
 // the target, which nearly fills the workers.
 constexpr float kFlexPerPerson = 2;
-// A stream cannot be sent away again, so those past the plan are kept out while prompts and the clock can
-// still give way.
+// A stream cannot be sent away again, so those past the plan are kept out while prompts can still give way.
 constexpr float kAdmissionOfTarget = 0.95;
 constexpr float kClearMiss = 1.1;
 
 // How far the p99 gap is from the mean depends on the hosts, so the beat is cut until only so many are late.
-constexpr float kLatePart = 0.01;
+constexpr float kLatePart = 0.015;
 constexpr float kMostHaste = 0.4;
 
 // The part of an error that is corrected in each period. Its effect shows about three periods later.
@@ -69,17 +66,8 @@ float aimed_beat_us(const Policy& policy, const Budget& budget) {
 }
 
 // A step that is mostly wire says nothing about how full the workers are.
-float target_us(const Policy& policy, const Budget& budget, const HubLoad& load, float period_us) {
-  return std::max({kUnclockedTargetOfBeat * aimed_beat_us(policy, budget), kTargetOfPeriod * period_us,
-                   1.5F * load.wire_us});
-}
-
-float longest_period_us(const Policy& policy, const Budget& budget) {
-  return kClockOfBeat * aimed_beat_us(policy, budget);
-}
-
-float longest_target_us(const Policy& policy, const Budget& budget, const HubLoad& load) {
-  return target_us(policy, budget, load, longest_period_us(policy, budget));
+float target_us(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  return std::max(kTargetOfBeat * aimed_beat_us(policy, budget), 1.5F * load.wire_us);
 }
 
 // 1 up to `planned_streams`, which are owed their prompts at any pace, and 0 from a quarter more.
@@ -89,7 +77,7 @@ float owed_part(const Settings& settings, const HubLoad& load) {
 
 // Above 0 while steps have time to spare.
 float slack_of(const Policy& policy, const Budget& budget, const HubLoad& load, float stretch) {
-  const float target = std::max(target_us(policy, budget, load, budget.period_us),
+  const float target = std::max(target_us(policy, budget, load),
                                 budget.bare.step_us * (1 + stretch) * owed_part(policy.settings, load));
   return std::max(1 - load.step_us / target, -1.0F);
 }
@@ -100,8 +88,7 @@ uint32_t peoples_prompts(const HubLoad& load) {
 
 // Where steps alone about miss the target, many prompts get up to half of the time.
 float slack_for_prompts(const Policy& policy, const Budget& budget, const HubLoad& load) {
-  const float missed =
-      std::clamp(4 * budget.bare.step_us / longest_target_us(policy, budget, load) - 3, 0.0F, 1.0F);
+  const float missed = std::clamp(4 * budget.bare.step_us / target_us(policy, budget, load) - 3, 0.0F, 1.0F);
   const float prompts = peoples_prompts(load);
   return slack_of(policy, budget, load,
                   std::min(kPromptsStretch + 2 * missed * prompts / load.decoding, 1.0F));
@@ -146,9 +133,8 @@ BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoa
   if (bare.resting_us >= longest_rest) return {.step_us = bare.step_us, .decoding = load.decoding};
   const bool load_differs = 4 * std::abs(1.0F * load.decoding - bare.decoding) > bare.decoding;
   const bool is_outdated = bare.decoding == 0 || bare.age_us > (load_differs ? 1 : 8) * longest_rest;
-  const bool sets_target =
-      (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
-      budget.usual_step_us > kClearMiss * target_us(policy, budget, load, budget.period_us);
+  const bool sets_target = (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
+                           budget.usual_step_us > kClearMiss * target_us(policy, budget, load);
   const bool matters = sets_target || load.flex_decoding > 2 * kFlexPerPerson * load.decoding;
   if (bare.resting_us > 0 || (is_outdated && matters)) bare.resting_us += kPeriodUs;
   return bare;
@@ -158,11 +144,12 @@ float next_flex_streams(const Policy& policy, const Budget& budget, const Member
   const HubLoad& load = group.hubs;
   float slack = slack_of(policy, budget, load, kFlexStretch);
   if (budget.bare.step_us > 0 && load.flex_decoding > kFlexPerPerson * load.decoding) {
-    const float most_us = std::max(2 * budget.bare.step_us, target_us(policy, budget, load, 0) / 3);
+    const float most_us = std::max(2 * budget.bare.step_us, target_us(policy, budget, load) / 3);
     slack = std::clamp(1 - load.step_us / most_us, -1.0F, slack);
   }
-  // Time that a clock takes from people is not spare.
-  if (budget.period_us > 0) slack = -1;
+  // Time that a clock takes from people is not spare, nor is any while they are kept out.
+  const bool is_full = group.people.queued > 0 && group.people.running >= policy.settings.planned_streams;
+  if (budget.period_us > 0 || is_full) slack = -1;
   if (budget.bare.resting_us > 0) slack = std::min(slack, 0.0F);
   // With no step to time, people's prompts may be using everything.
   if (load.step_us == 0 && people_at_work(load) > 0) return 0;
@@ -185,29 +172,27 @@ float next_prompt_rows(const Policy& policy, const Budget& budget, const HubLoad
   return std::max(rows, policy.prompts.piece_rows / 2.0F);
 }
 
-// Streams that run as fast as they can fill the workers, whatever their number. So they run to a clock once
-// others need that time, though not for a long prompt's sake.
+// Streams that run as fast as they can fill the workers, whatever their number. So they run to a clock while
+// the planned streams' short prompts need that time. For a crowd it would only leave workers idle.
 float next_period_us(const Policy& policy, const Budget& budget, const HubLoad& load) {
-  if (load.decoding == 0 || budget.usual_step_us > 2 * beat_us(policy.settings)) return 0;
+  if (load.decoding == 0 || owed_part(policy.settings, load) == 0 ||
+      budget.usual_step_us > 2 * beat_us(policy.settings))
+    return 0;
+  const float beat = aimed_beat_us(policy, budget);
   const float slack = slack_for_prompts(policy, budget, load);
-  const bool prompts_wait = load.prompts[kShortPrompts].is_held;
-  const bool is_crowd =
-      load.decoding > policy.settings.planned_streams && !load.prompts[kLongPrompts].is_held;
-  if (slack < 0 && load.flex_decoding == 0 && (prompts_wait || is_crowd))
-    return std::min(longest_period_us(policy, budget),
+  if (load.prompts[kShortPrompts].is_held) {
+    if (slack >= 0 || load.flex_decoding > 0) return budget.period_us;
+    return std::min(kClockOfBeat * beat,
                     std::max<float>(budget.period_us, load.step_us) * (1 - kClockGain * slack));
-  if (prompts_wait) return budget.period_us;
-  const float period = budget.period_us * (1 - kClockGain * std::max(slack, is_crowd ? 0.0F : 0.1F));
-  return period < std::min(budget.usual_step_us, kUnclockedTargetOfBeat * aimed_beat_us(policy, budget))
-             ? 0
-             : period;
+  }
+  const float period = budget.period_us * (1 - kClockGain * std::max(slack, 0.1F));
+  return period < std::min(budget.usual_step_us, kTargetOfBeat * beat) ? 0 : period;
 }
 
 uint32_t next_streams(const Policy& policy, const Budget& budget, const HubLoad& load) {
   if (load.step_us == 0) return 0;
   const float at_pace = (load.decoding + load.flex_decoding) * kAdmissionOfTarget *
-                        longest_target_us(policy, budget, load) /
-                        std::max(budget.usual_step_us, budget.period_us);
+                        target_us(policy, budget, load) / std::max(budget.usual_step_us, budget.period_us);
   const float newcomers = kLeastNewcomers + std::min(budget.prompts_done, 32 + load.decoding / 32.0F);
   // Long prompts would keep the newcomers' places for long, and short ones out.
   return whole(std::min(at_pace, load.decoding + newcomers)) +
