@@ -103,10 +103,11 @@ def free_port() -> int:
 
 
 class Trial:
-    def __init__(self, moehub: Path, folder: Path, stack: contextlib.ExitStack) -> None:
+    def __init__(self, moehub: Path, next_release: Path, folder: Path, stack: contextlib.ExitStack) -> None:
         self.moehub, self.folder, self.stack = str(moehub), folder, stack
-        nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
-        self.coordinators = [node for node in nodes if node["role"] == "coordinator"]
+        self.next_release = str(next_release)
+        self.nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
+        self.coordinators = [node for node in self.nodes if node["role"] == "coordinator"]
         self.config = folder / "cluster.toml"
         self.gateway_config = self.config
         self.carriers: dict[str, int] = {}
@@ -122,7 +123,11 @@ class Trial:
         os.kill(node["pid"], how)
         wait_until(lambda: bool(select.select([ended], [], [], 0)[0]))
         node["pid"] = self.spawn(*node["argv"])
-        wait_until(lambda: healthy(node["url"]))
+        self.command("wait", node)
+
+    def command(self, name: str, node: dict[str, Any]) -> None:
+        argv = [self.moehub, name, "--config", str(self.config), node["name"]]
+        subprocess.run(argv, check=True, capture_output=True)
 
     def carry(self, name: str, links: list[str]) -> dict[str, str]:
         """Starts a forwarder, and gives the address that stands for each link."""
@@ -159,12 +164,12 @@ class Trial:
 
     def inflict(self, fault: str) -> None:
         if "upgrade" in fault or "sigterm" in fault:
-            for node in self.coordinators:
+            for node in self.nodes if fault == "upgrade" else self.coordinators:
                 if "upgrade" in fault:
-                    drain = [self.moehub, "drain", "--config", str(self.config), node["name"]]
-                    subprocess.run(drain, check=True, stdout=subprocess.DEVNULL)
+                    self.command("drain", node)
+                node["argv"][0] = self.next_release
                 self.restart(node, signal.SIGTERM)
-                time.sleep(3)
+                time.sleep(3 if node in self.coordinators else 1)
             return
         struck = [self.carriers[name] for name in CUTS.get(fault, ())]
         struck += [self.coordinators[0]["pid"]] * (fault in ("kill", "freeze"))
@@ -240,6 +245,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("moehub", type=Path)
     parser.add_argument("faults", nargs="*", help=", ".join(THROUGH_GATEWAY + DIRECT))
+    parser.add_argument("--upgrade-to", type=Path, help="another build; default the same one")
     parser.add_argument("--users", type=int, default=400)
     parser.add_argument("--sdk-users", type=int, default=18)
     arguments = parser.parse_args()
@@ -247,7 +253,7 @@ def main() -> None:
         parser.error(f"no such fault: {', '.join(unknown)}")
     for fault in arguments.faults or THROUGH_GATEWAY + DIRECT:
         with local_cluster(arguments.moehub) as folder, contextlib.ExitStack() as stack:
-            trial = Trial(arguments.moehub, folder, stack)
+            trial = Trial(arguments.moehub, arguments.upgrade_to or arguments.moehub, folder, stack)
             print(trial.run(fault, arguments.users, arguments.sdk_users), flush=True)
 
 

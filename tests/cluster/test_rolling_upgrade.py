@@ -134,5 +134,6 @@ def test_an_upgrade_rolls_through_a_cluster_under_load(start_cluster, next_progr
     stored = [path.read_bytes() for path in (late.data_dir / "records").iterdir() if path.is_file()]
     assert any(next_release.STORED_MARK.encode() in contents for contents in stored)
     install(late, MOEHUB)
-    wait_until(lambda: f"has format version {before[0] + 1}" in cluster.logs(), "the old program's refusal")
+    log = cluster.folder / f"{late.name}-restarted.log"
+    wait_until(lambda: f"has format version {before[0] + 1}" in log.read_text(), "the old program's refusal")
     assert not late.healthy()
