@@ -2,6 +2,9 @@
 
 #include "protocol/crews.h"
 
+#include <ranges>
+
+#include "engine/waits.h"
 #include "engine_cluster.h"
 #include "plan/planner.h"
 #include "protocol/experts.h"
@@ -56,6 +59,11 @@ class CrewCluster : public EngineCluster {
     plans.clear();
     return generation;
   }
+  uint64_t leased_bytes() {
+    uint64_t bytes = 0;
+    for (NodeId worker = 0; worker < kWorkers; ++worker) bytes += holdings(kFirstWorker + worker).cache_leased_bytes;
+    return bytes;
+  }
   uint32_t shared_rows() const {
     uint32_t rows = 0;
     for (const auto& [id, plan] : plans) {
@@ -85,8 +93,7 @@ TEST(Crews, APromptIsSpreadOverTheRunnersAndLeavesNoLeaseBehind) {
   for (const auto& [id, plan] : cluster.plans) {
     for (const SlicePart& part : plan.parts) EXPECT_LE(part.rows, 24);
   }
-  for (NodeId worker = 0; worker < kWorkers; ++worker)
-    EXPECT_EQ(cluster.holdings(EngineCluster::kFirstWorker + worker).cache_leased_bytes, 0);
+  EXPECT_EQ(cluster.leased_bytes(), 0);
 }
 
 TEST(Crews, AShortTailTakesNoRoundOfItsOwn) {
@@ -158,6 +165,56 @@ TEST(Crews, ALeadWhoseAidesCannotReachEachOtherTriesEverLessOften) {
   cluster.expect_reference_answers();
   EXPECT_GT(cluster.given_up, 0);
   EXPECT_LT(cluster.plans.size(), 8);
+}
+
+TEST(Crews, ARunnerWithALongContextIsRelievedOfOtherStreams) {
+  CrewCluster cluster(1, 150);
+  const StreamId id = cluster.start(cluster.random_generation(1500, 100));
+  ASSERT_TRUE(cluster.run_to_token(90));
+  std::map<StreamId, Address> runner_of;
+  cluster.on_send = [&](Address to, const Envelope& envelope) {
+    envelope.handle<StepBatch>([&](const StepBatch& batch) {
+      for (const Step& step : batch.steps) runner_of[step.id] = to;
+    });
+  };
+  ASSERT_TRUE(cluster.run_to_token(93));
+  cluster.network.on_send = nullptr;
+  ASSERT_EQ(runner_of.size(), cluster.started());
+  EXPECT_EQ(std::ranges::count(runner_of | std::views::values, runner_of[id]), 1);
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.control().report.replays, 0);
+}
+
+TEST(Crews, RandomFaultsChangeNoTokenAndLeaveNoLease) {
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    CrewCluster cluster(seed, 60);
+    cluster.network.set_delay({100, 1500});
+    std::mt19937 random(seed);
+    Generation generation;
+    for (int fault = 0; fault < 24; ++fault) {
+      if (fault % 8 == 0) generation = cluster.random_generation(700, 3);
+      if (fault % 4 == 0) cluster.start(generation);
+      generation.prompt[random() % 700] = 1;
+      cluster.network.run_for(random() % (40 * kMillisecond));
+      const NodeId worker = EngineCluster::kFirstWorker + random() % kWorkers;
+      const NodeId other = EngineCluster::kFirstWorker + (worker + 1 + random() % (kWorkers - 1) - EngineCluster::kFirstWorker) % kWorkers;
+      const uint32_t kind = random() % 6;
+      if (kind == 0) cluster.kill(worker);
+      if (kind == 1) cluster.network.pause(worker);
+      if (kind == 2) cluster.network.cut_one_way(worker, other);
+      if (kind == 3) cluster.network.reset_links(worker, other);
+      if (kind == 4) cluster.drop_buffers();
+      if (kind == 5) cluster.publish_roster(worker);
+      cluster.network.run_for(random() % (30 * kMillisecond));
+      if (kind == 0) cluster.boot(worker);
+      cluster.network.resume(worker);
+      cluster.network.heal();
+      cluster.publish_roster();
+    }
+    cluster.expect_reference_answers();
+    cluster.network.run_for(waits::kCacheIdle + waits::kSeatLife);
+    EXPECT_EQ(cluster.leased_bytes(), 0) << seed;
+  }
 }
 
 TEST(Crews, NoPauseExceedsThreeRoundsWhicheverOfACrewStopsAndWhen) {
