@@ -82,15 +82,12 @@ Result<> check_none_unfinished(const json& models_status, const std::vector<json
   return {};
 }
 
-// The first group with workers for the model that has `name` as an alias, or else for the default one.
-GroupId heir_of(const std::string& name, const ClusterConfig& config) {
-  std::vector<Offer> offers = offers_of(config);
-  std::ranges::stable_partition(offers, [&](const Offer& offer) {
-    return offer.use != Offer::Use::kOnlyRead && (offer.folder == config.model || has(offer.aliases, name));
-  });
-  const std::vector<GroupId> groups = config.groups();
-  return *std::ranges::find_if(groups, [&](GroupId group) {
-    return config.model_of(group) == offers.front().folder && !config.workers(group).empty();
+// A group with workers, if possible in service and with a model that answers to `name`.
+GroupId heir_of(const std::string& name, const std::vector<json>& statuses, const ClusterConfig& config) {
+  return std::ranges::max(config.groups(), {}, [&](GroupId group) {
+    const bool has_name = status_of(group, statuses).value_or(json::object()).value("model", "") == name ||
+                          has(offer_of(config.model_of(group), config).aliases, name);
+    return std::tuple(!config.workers(group).empty(), !config.is_standby(group), has_name);
   });
 }
 
@@ -156,7 +153,7 @@ Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<js
     });
     if (!idle) return idle;
     if (pool_of(edited, std::nullopt).groups().empty())
-      make_top_level(heir_of(status->at("model"), edited), edited);
+      make_top_level(heir_of(status->at("model"), statuses, edited), edited);
   }
   config = std::move(edited);
   return {};

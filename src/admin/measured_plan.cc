@@ -104,7 +104,7 @@ CoreRates measure_cores(const NodeConfig& node, const ModelConfig& model) {
 }
 
 Finding judge_cut(const ClusterConfig& config, const ModelConfig& model,
-                  const std::map<NodeId, WorkerRates>& workers) {
+                  const std::map<NodeId, WorkerRates>& workers, const std::string& key_prefix) {
   std::vector<std::string> measured = settings_from(config, model, workers);
   ClusterConfig present = config;
   const Result<> applied = apply_overrides(present, measured);
@@ -117,10 +117,10 @@ Finding judge_cut(const ClusterConfig& config, const ModelConfig& model,
   const double gain = planned_token_us(present, model) / planned_token_us(best, model);
   if (gain < kClearGain)
     return {Finding::Level::kOk, "layout", "no other is clearly faster on these machines"};
-  measured.push_back(fmt::format("layout={}", layout_name(best.cut.kind)));
-  measured.push_back(fmt::format("spans={}", best.cut.spans));
-  measured.push_back(fmt::format("shards_per_layer={}", best.cut.shards_per_layer));
-  measured.push_back(fmt::format("hub_lanes={}", best.settings.hub_lanes));
+  measured.push_back(fmt::format("{}layout={}", key_prefix, layout_name(best.cut.kind)));
+  measured.push_back(fmt::format("{}spans={}", key_prefix, best.cut.spans));
+  measured.push_back(fmt::format("{}shards_per_layer={}", key_prefix, best.cut.shards_per_layer));
+  measured.push_back(fmt::format("{}hub_lanes={}", key_prefix, best.settings.hub_lanes));
   return {
       Finding::Level::kWarning, "layout",
       fmt::format("another should be {:.1f} times as fast on these machines. While no node runs, change the "

@@ -22,6 +22,7 @@
 #include "net/network.h"
 #include "node/descriptor_budget.h"
 #include "node/link_setup.h"
+#include "plan/offers.h"
 #include "plan/pools.h"
 
 namespace moehub {
@@ -50,6 +51,7 @@ class Preflight {
     if (self_.role == Role::kCoordinator) {
       check_descriptors();
       check_api_files();
+      check_other_models();
     }
     const bool port_free = check_port("link port", self_.link);
     if (self_.api.port != 0) check_port("api port", self_.api);
@@ -100,6 +102,12 @@ class Preflight {
     findings_.push_back({Level::kWarning, "weights",
                          fmt::format("{} of {} files are missing or have the wrong size, such as {}",
                                      lacking.size(), manifest->files.size(), lacking.front())});
+  }
+
+  void check_other_models() {
+    for (const Offer& offer : offers_of(spec_.config)) {
+      if (offer.folder != pool_.model) note("model", open_model(offer.folder), offer.folder + " can be read too");
+    }
   }
 
   void check_cores() {
@@ -221,7 +229,8 @@ class Preflight {
                      links.round_trip_us / 1e3, links.spread_us / 1e3, links.mbit_s)});
     workers[self_.id()] = own;
     std::erase_if(workers, [&](const auto& it) { return pool_.find(it.first) == nullptr; });
-    if (!pool_.groups().empty()) findings_.push_back(judge_cut(pool_, spec_.model, workers));
+    const std::string key_prefix = has_own_cut_ ? fmt::format("group{}.", self_.group) : "";
+    if (!pool_.groups().empty()) findings_.push_back(judge_cut(pool_, spec_.model, workers, key_prefix));
   }
 
   Finding judge_link(const NodeConfig& peer, const Soundings& soundings) const {
@@ -246,6 +255,7 @@ class Preflight {
   NodeSpec spec_;
   const NodeConfig self_;
   ClusterConfig pool_ = pool_of(spec_.config, self_.own_group());
+  const bool has_own_cut_ = pool_ != pool_of(spec_.config, std::nullopt);
   std::vector<Finding> findings_;
 };
 

@@ -9,8 +9,8 @@
 
 namespace moehub {
 
-Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name)
-    : entries_(std::move(entries)), top_level_name_(std::move(top_level_name)) {
+Catalogue::Catalogue(std::vector<Entry> entries, std::string_view top_level_name, std::string oldest_name)
+    : entries_(std::move(entries)), oldest_name_(std::move(oldest_name)) {
   const auto add_name = [this](const std::string& name, const ServedModel& model) {
     if (find(name) == nullptr) names_.push_back({name, &model});
   };
@@ -20,7 +20,7 @@ Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name)
     for (const std::string& alias : entry.aliases) add_name(alias, *entry.model);
   }
   MOEHUB_CHECK(!names_.empty());
-  if (const Name* top_level = find(top_level_name_))
+  if (const Name* top_level = find(top_level_name))
     std::ranges::stable_partition(
         names_, [model = top_level->model](const Name& name) { return name.model == model; });
   for (const auto& [text, model] : names_)
@@ -29,7 +29,7 @@ Catalogue::Catalogue(std::vector<Entry> entries, std::string top_level_name)
 
 std::shared_ptr<const Catalogue> Catalogue::of_one(ModelFolder folder) {
   const auto model = std::make_shared<ServedModel>(ServedModel{std::move(folder)});
-  return std::make_shared<Catalogue>(std::vector<Entry>{{model}}, model->made_with.name);
+  return std::make_shared<Catalogue>(std::vector<Entry>{{model}}, model->made_with.name, model->made_with.name);
 }
 
 const Catalogue::Name* Catalogue::find(std::string_view name) const {

@@ -50,10 +50,13 @@ std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec, NodeR
       return cut_at_next_start(pool_of(edited, group), spec);
     });
   });
-  if (usable) usable = role.open_models(*config).and_then([&] { return usable; });
-  error_ = usable ? "" : usable.error().message;
+  if (usable) {
+    usable = role.open_models(*config).and_then([&] { return usable; });
+    if (!usable) version_ = {};  // the folder may yet arrive
+  }
+  const std::string earlier_error = std::exchange(error_, usable ? "" : usable.error().message);
   if (!usable) {
-    spdlog::error("ignored the changed cluster file: {}", error_);
+    if (error_ != earlier_error) spdlog::error("ignored the changed cluster file: {}", error_);
     return {};
   }
   latest_ = *config;

@@ -153,7 +153,10 @@ class Gateway {
     Result<ClusterConfig> config = read_cluster_config(options_.cluster_file);
     const auto models =
         config.and_then([this](const ClusterConfig& read) { return shelf_->catalogue_for(read); });
-    if (!models) return spdlog::error("ignored the changed cluster file: {}", models.error().message);
+    if (config && !models) file_version_ = {};  // the folder may yet arrive
+    const std::string error = models ? "" : models.error().message;
+    if (std::exchange(file_error_, error) != error && !models) spdlog::error("ignored the changed cluster file: {}", error);
+    if (!models) return;
     api_->set_models(models_ = *models);
     spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
     network_->set_directory(directory_of(*config));
@@ -174,6 +177,7 @@ class Gateway {
 
   const GatewayOptions& options_;
   FileVersion file_version_ = file_version(options_.cluster_file);
+  std::string file_error_;
   SystemClock clock_;
   ClusterConfig config_;
   std::optional<ModelShelf> shelf_;

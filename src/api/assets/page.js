@@ -48,7 +48,9 @@ function showTrend(name, value, text) {
 
 function gapBuckets(metrics) {
   const lines = metrics.matchAll(/^vllm:inter_token_latency_seconds_bucket\{.*le="([^"]+)"\} (\S+)$/gm);
-  return [...lines].map(([, bound, total]) => ({ bound: Number(bound), total: Number(total) }));
+  const ofAllModels = new Map();
+  for (const [, bound, total] of lines) ofAllModels.set(bound, (ofAllModels.get(bound) ?? 0) + Number(total));
+  return [...ofAllModels].map(([bound, total]) => ({ bound: Number(bound), total }));
 }
 
 // In seconds, interpolated within its bucket as Prometheus does; 0 if no token came.

@@ -253,7 +253,7 @@ void note_catalogue(std::vector<Submission>& choices, const json& body, const Ca
   const json* name = find_field(body, "model");
   for (Submission& choice : choices) {
     choice.catalogue = models.digest();
-    if (name != nullptr && *name != models.top_level_name()) choice.unmarked.digest_without_model = 0;
+    if (name != nullptr && *name != models.oldest_name()) choice.unmarked.digest_without_model = 0;
   }
 }
 

@@ -29,7 +29,7 @@ class CatalogueTest : public ServerFixture {
   }
 
   void offer(std::vector<Catalogue::Entry> entries) {
-    front_->set_models(std::make_shared<Catalogue>(std::move(entries), "tiny"));
+    front_->set_models(std::make_shared<Catalogue>(std::move(entries), "tiny", "tiny"));
   }
   void retire_tiny() { offer({{bytes_, {"tiny"}}, {tiny_, {}, /*takes_requests=*/false}}); }
 
@@ -54,8 +54,8 @@ TEST_F(CatalogueTest, TextIsTokenizedByTheModelThatIsNamed) {
 
 TEST_F(CatalogueTest, TheDefaultFollowsTheTopLevelName) {
   const auto heir = model_of_bytes();
-  EXPECT_EQ(Catalogue({{bytes_}, {heir, {"tiny"}}, {tiny_}}, "tiny").names()[0].model, heir.get());
-  EXPECT_EQ(Catalogue({{bytes_}, {tiny_, {}, false}}, "tiny").names()[0].model, bytes_.get());
+  EXPECT_EQ(Catalogue({{bytes_}, {heir, {"tiny"}}, {tiny_}}, "tiny", "tiny").names()[0].model, heir.get());
+  EXPECT_EQ(Catalogue({{bytes_}, {tiny_, {}, false}}, "tiny", "tiny").names()[0].model, bytes_.get());
 }
 
 TEST_F(CatalogueTest, AnOpenStreamKeepsItsModelWhenThatIsNoLongerListed) {

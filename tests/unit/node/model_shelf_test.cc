@@ -1,0 +1,45 @@
+#include "node/model_shelf.h"
+
+#include <unistd.h>
+
+#include <gtest/gtest.h>
+
+#include "model/presets.h"
+
+namespace moehub {
+namespace {
+
+// Group 0 has the model "tiny", and group 1 "fernhollow".
+class ModelShelfTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (GroupId group = 0; const std::string name : {"tiny", "fernhollow"}) {
+      ASSERT_TRUE(write_model(*find_preset(name), folder_ / name, {.with_weights = false}));
+      config_.nodes.push_back({.name = name, .group = group});
+      config_.group_table(group++).model = folder_ / name;
+    }
+  }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  std::shared_ptr<const Catalogue> catalogue() { return shelf_.catalogue_for(config_).value(); }
+
+  const std::filesystem::path folder_ = testing::TempDir() + "model_shelf_" + std::to_string(getpid());
+  ClusterConfig config_{.model = folder_ / "fernhollow"};
+  ModelShelf shelf_{""};
+};
+
+TEST_F(ModelShelfTest, TheOldestModelIsTheLowestGroupsWhateverTheTopLevelSays) {
+  EXPECT_EQ(catalogue()->names().front().text, "fernhollow");
+  EXPECT_EQ(catalogue()->oldest_name(), "tiny");
+}
+
+TEST_F(ModelShelfTest, AGroupInServiceKeepsItsModelThroughAnEdit) {
+  catalogue();
+  config_.group_table(0).model = config_.model;
+  EXPECT_NE(catalogue()->find("tiny"), nullptr);
+  config_.group_table(0).standby = true;
+  EXPECT_EQ(catalogue()->find("tiny"), nullptr);
+}
+
+}  // namespace
+}  // namespace moehub
