@@ -32,7 +32,10 @@ A key's digest left `model` out, so one key would have joined another model's st
 the name as it was sent. The epoch hashes the whole map of names: with the request's fingerprint, two models would have made every group's epoch mixed, and every search visit every group.
 
 Marks from 0.8.0 to 0.10.0 lack the name, and endings and erasures do not say which model made them. A request looks for those only if it names no model or the lowest group's.
-The first version used the top-level model. A run from a 0.10.0 store showed the mistake: `group remove` makes the new model the top level, after which a retry of an old key ran again.
+The first version used the top-level model, but `group remove` makes the new model the top level.
+
+A run from a 0.10.0 store found one more case. A key had been used with both models, and then one took the other's name. The retry hashed to the other stream's id, and got that answer.
+Hashing the name into ids would have changed released ids, or not covered requests that name none. Instead, an id whose mark has another digest no longer ends the search.
 
 ## Pauses
 

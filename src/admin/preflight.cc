@@ -106,7 +106,8 @@ class Preflight {
 
   void check_other_models() {
     for (const Offer& offer : offers_of(spec_.config)) {
-      if (offer.folder != pool_.model) note("model", open_model(offer.folder), offer.folder + " can be read too");
+      if (offer.folder != pool_.model)
+        note("model", open_model(offer.folder), offer.folder + " can be read too");
     }
   }
 

@@ -29,7 +29,8 @@ Catalogue::Catalogue(std::vector<Entry> entries, std::string_view top_level_name
 
 std::shared_ptr<const Catalogue> Catalogue::of_one(ModelFolder folder) {
   const auto model = std::make_shared<ServedModel>(ServedModel{std::move(folder)});
-  return std::make_shared<Catalogue>(std::vector<Entry>{{model}}, model->made_with.name, model->made_with.name);
+  return std::make_shared<Catalogue>(std::vector<Entry>{{model}}, model->made_with.name,
+                                     model->made_with.name);
 }
 
 const Catalogue::Name* Catalogue::find(std::string_view name) const {

@@ -155,7 +155,8 @@ class Gateway {
         config.and_then([this](const ClusterConfig& read) { return shelf_->catalogue_for(read); });
     if (config && !models) file_version_ = {};  // the folder may yet arrive
     const std::string error = models ? "" : models.error().message;
-    if (std::exchange(file_error_, error) != error && !models) spdlog::error("ignored the changed cluster file: {}", error);
+    if (std::exchange(file_error_, error) != error && !models)
+      spdlog::error("ignored the changed cluster file: {}", error);
     if (!models) return;
     api_->set_models(models_ = *models);
     spdlog::info("read the cluster file again: {} nodes", config->nodes.size());

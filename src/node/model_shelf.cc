@@ -40,7 +40,9 @@ Result<std::shared_ptr<const Catalogue>> ModelShelf::catalogue_for(ClusterConfig
   }
   opened_ = std::move(opened);
   running_models_ = std::move(running);
-  return std::make_shared<const Catalogue>(std::move(entries), opened_.at(config.model)->made_with.name, opened_.at(config.model_of(config.groups().front()))->made_with.name);
+  return std::make_shared<const Catalogue>(
+      std::move(entries), opened_.at(config.model)->made_with.name,
+      opened_.at(config.model_of(config.groups().front()))->made_with.name);
 }
 
 }  // namespace moehub

@@ -100,6 +100,22 @@ def test_aliases_come_with_an_edit_and_last_through_a_restart(start_cluster, tmp
         wait_until(lambda node=node: "late" in names_at(node), "the edit that had to wait")
 
 
+def test_a_key_that_was_used_with_both_models_keeps_both_answers_when_one_takes_the_others_name(
+    start_cluster,
+):
+    cluster = start_cluster("--gateway", preset=NAMES, coordinators=1)
+
+    def answers():
+        bodies = [completion(1, max_tokens=5, model=name) for name in NAMES]
+        keys = [{"Idempotency-Key": str(number)} for number in range(8)]
+        return [cluster.gateway.stream(body, headers=key).read().chunks for body in bodies for key in keys]
+
+    before = answers()
+    moehub("group", "switch", "--config", cluster.dir / "cluster.toml", "--from", 0, "--to", 1)
+    wait_until(lambda: cluster.gateway.get("/v1/models/tiny").json()["root"] == "fernhollow", "the alias")
+    assert answers() == before
+
+
 @pytest.mark.parametrize(
     ("options", "complaint"),
     [

@@ -50,7 +50,12 @@ std::optional<KeyMark> KeyFinder::mark_of(const StreamId& id, OwnerId owner) con
 }
 
 std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
-  if (mark_of(query.id, query.owner)) return query.id;
+  // With another digest it may have named the model to which this one's name has since moved. If this one has
+  // no stream of its own, it still joins that when it is submitted.
+  const std::optional<KeyMark> mark = mark_of(query.id, query.owner);
+  if (mark && (mark->digest == 0 || mark->digest == query.digest ||
+               mark->digest == query.unmarked.digest_without_model))
+    return query.id;
   for (const uint64_t digest : {query.digest, query.unmarked.digest_without_model}) {
     for (const StreamId& id : table_.index().keys().ids_with(digest)) {
       if (mark_of(id, query.owner)) return id;

@@ -50,8 +50,9 @@ TEST_F(GroupChanges, ASwitchWaitsForTheNewWorkersAndEveryCoordinatorAndPassesThe
   EXPECT_TRUE(config_.is_standby(2));
   statuses_[1].erase("nodes");
   EXPECT_EQ(switch_to_new(), "");
-  EXPECT_THAT(offers_of(config_), ElementsAre(Offer{"other"}, Offer{"new", Offer::Use::kServed, {"chat", "old"}},
-                                              Offer{"old", Offer::Use::kStandby, {"chat"}}));
+  EXPECT_THAT(offers_of(config_),
+              ElementsAre(Offer{"other"}, Offer{"new", Offer::Use::kServed, {"chat", "old"}},
+                          Offer{"old", Offer::Use::kStandby, {"chat"}}));
 }
 
 TEST_F(GroupChanges, TheLastWorkersStayWhileAnyGroupMayHaveAnUnfinishedStreamOfTheirs) {
