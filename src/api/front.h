@@ -25,11 +25,6 @@ struct Front {
       : options(std::move(given)), keyring(std::move(keyring)) {
     set_models(std::move(models));
   }
-  Front(const ApiOptions& given, const Tokenizer& tokenizer, std::unique_ptr<Keyring> keyring)
-      : Front(
-            given,
-            Catalogue::of_one({given.model, given.model_fingerprint, {std::shared_ptr<void>(), &tokenizer}}),
-            std::move(keyring)) {}
 
   const ApiOptions options;
   const std::unique_ptr<Keyring> keyring;

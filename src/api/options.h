@@ -9,7 +9,6 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
-#include "model/config.h"
 #include "plan/settings.h"
 #include "protocol/groups.h"
 
@@ -69,9 +68,7 @@ struct ApiOptions {
   std::filesystem::path keys_file;  // empty for a keyless cluster, which may listen only on loopback
   std::string operators_key_hash;   // empty on a gateway
 
-  GroupTable groups;  // as the cluster file lists them
-  ModelConfig model;
-  uint64_t model_fingerprint = 0;
+  GroupTable groups;        // as the cluster file lists them
   std::string coordinator;  // its name; empty on a gateway
 };
 

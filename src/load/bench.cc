@@ -124,7 +124,8 @@ class Bench {
     ClientOptions& clients = options_.clients;
     if (traffic.has_dialogues() && (traffic.heavy_tail || traffic.hot || traffic.follow_up || traffic.flaky ||
                                     !options_.workload.empty()))
-      return fail("conversations and agents combine only with each other, burst, overload and --visitors");
+      return fail(
+          "conversations and agents combine only with each other, keyed, burst, overload and --visitors");
     if (!options_.workload.empty()) {
       Result<std::vector<std::string>> workload = read_workload(options_.workload, traffic);
       if (!workload) return tl::unexpected(workload.error());
