@@ -57,4 +57,15 @@ host's worst minutes: on h it took 25, 2,028 and 1,428 s from the cores in the t
 ## The planner
 
 It gave one speed for any context, read 4-bit experts as bytes, and left the head at the hubs. It now counts all three. No constant was fitted again: given the kernels' own rates it is within 20%
-of the undisturbed runs of both shapes. It still charges each prompt row a whole read of its cache, gives 4-bit experts int8's arithmetic, and lets any number of threads share a layer without loss.
+of the undisturbed runs of both shapes. It still charges each prompt row a whole read of its cache.
+
+Its default rates predicted three times what the Zen 3 made, and no one default suits a Zen 3 and a Zen 5.
+
+| Option | Outcome |
+|---|---|
+| Lower the defaults | Not built. They also choose the layout and bound the backlog of prompts, so quick machines would refuse work sooner |
+| Measure in `plan` | Not built. It takes seconds and a gigabyte, and two calls would differ |
+| **Print speeds for the usual core of this instruction set** | Chosen. It is within 17% of [the runs that it was fitted to](../docs/planner.md#large-experts), and says which rates it took |
+
+The model also gained 12 us for each message, 25 us a layer for each doubling of the threads, and 1.15 times the arithmetic for 4-bit experts. These are rough readings of traces. They matter little on one machine, but took the prediction for
+16 machines of 128 cores from 25 tokens/s a stream to 19.

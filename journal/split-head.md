@@ -102,4 +102,3 @@ took 40 ms. There products took two thirds of a worker's samples, the passes of 
 
 - The last runners could send their rows straight to the holders, which would save half a round trip and the hubs' 5 MB.
 - In `spans`, a large batch's three jobs each wait for the layer that is running.
-- Nothing holds back a scored prompt's pieces while their rows wait for the head, so over slow links a hub may keep all of a prompt's last hidden states.

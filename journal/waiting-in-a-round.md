@@ -128,7 +128,6 @@ By itself that took 400 `fernhollow` streams on 16 cores of the Zen 5 from 10,40
 | **Two** | 16,400 | 34 | 425 |
 | Three | 16,700 | 36 | 734 |
 
-## Not done
+## Since then
 
-- Hubs give runners equal numbers of streams, whatever their contexts. With contexts of very different lengths, each full-attention layer waits for the runner that has the most.
-- One runner computes all of a prompt's attention. Its slices shrink as the context grows, which keeps the gaps even and delays the first token.
+[Crews](crews.md) split each slice by position after all, and hubs even out the runners by their work.
