@@ -8,7 +8,7 @@ Its attention, projections and shared expert took 3.8 ms by themselves, so no fi
 To see what was at stake before building anything, prompts and answers were cut to a quarter and slices to 24 rows, which spreads about the same rows over four times the runners.
 That gained 22% with the AVX2 kernels and 28% with AVX-512, though with a tenth fewer rows.
 
-*Large* runs below are `scale` on 32 cores of an AMD Zen 3 with AVX2. *Small* ones have seven workers, 68 experts (56 in that trial) and 186 streams, on a Zen 5 whose speed other work changed by a third from minute to minute.
+*Large* runs below are `scale` on 32 cores of an AMD Zen 3 with AVX2. *Small* ones have seven workers, 68 experts (56 in the earliest) and 186 streams, on a Zen 5 whose speed other work changed by a third from minute to minute.
 Each figure is one run.
 
 ## How to spread a prompt
@@ -32,7 +32,7 @@ in the writes of its expert calls. Sending them after the slice instead would ha
 | Small with AVX-512, crews | 1,894; 1,983 | 94, 139; 93, 115 | 352; 420 | 49 | 100 |
 
 The host took much time from the cores in all four large runs, and not equally, so their ratio is too kind. On a quiet host crews made 1,428 tokens/s, and 1,552 and 1,584 in the two runs with faults below.
-The earlier engine had made 1,400 to 1,430 on another quiet host. **So the gain in rate is about a tenth, and not the fifth that I expected.** Four small pairs with AVX2 gave 1.03, 0.95, 1.00 and 0.86, in the last of which the
+The earlier engine had made 1,400 to 1,430 on another quiet host. **So the gain in rate is about a tenth, and not the fifth that I expected.** Five small pairs with AVX2 gave 1.03, 0.95, 1.00, 1.06 and 0.86, in the last of which the
 cores were a fifth slower. Two batches of 27 and 20 rows cost more than one of 47, and a virtual core may well be slower while its neighbours have work too.
 
 A lone prompt gains most. In small runs, positions 4,000 to 8,000 took 3.0 s without crews and 1.7 to 1.8 s with them.

@@ -31,10 +31,20 @@ def test_a_split_head_costs_its_round_trips():
 
 
 @pytest.mark.parametrize(
-    ("preset", "workers", "threads", "streams", "measured"), [("scale", 15, 2, 400, 1500), ("slice", 2, 15, 54, 165)]
+    ("preset", "workers", "threads", "streams", "measured"),
+    [("scale", 15, 2, 400, 1500), ("slice", 2, 15, 54, 165)],
 )
-def test_the_default_rates_predict_the_runs_in_the_manual(monkeypatch, preset, workers, threads, streams, measured):
+def test_the_default_rates_predict_the_runs_in_the_manual(
+    monkeypatch, preset, workers, threads, streams, measured
+):
     monkeypatch.setenv("MOEHUB_ISA", "portable")
-    settings = [f"workers.threads={threads}", f"planned_streams={streams}", "planned_context=800", "workers.max_expert_share=1/1"]
-    gap = token_ms("--preset", preset, "--workers", workers, "--rtt-ms", 0.3, *(f"--set={it}" for it in settings))
+    settings = [
+        f"workers.threads={threads}",
+        f"planned_streams={streams}",
+        "planned_context=800",
+        "workers.max_expert_share=1/1",
+    ]
+    gap = token_ms(
+        "--preset", preset, "--workers", workers, "--rtt-ms", 0.3, *(f"--set={it}" for it in settings)
+    )
     assert 1000 * streams / gap == pytest.approx(measured, rel=0.3)

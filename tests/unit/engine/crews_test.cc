@@ -61,7 +61,8 @@ class CrewCluster : public EngineCluster {
   }
   uint64_t leased_bytes() {
     uint64_t bytes = 0;
-    for (NodeId worker = 0; worker < kWorkers; ++worker) bytes += holdings(kFirstWorker + worker).cache_leased_bytes;
+    for (NodeId worker = 0; worker < kWorkers; ++worker)
+      bytes += holdings(kFirstWorker + worker).cache_leased_bytes;
     return bytes;
   }
   uint32_t shared_rows() const {
@@ -197,7 +198,8 @@ TEST(Crews, RandomFaultsChangeNoTokenAndLeaveNoLease) {
       generation.prompt[random() % 700] = 1;
       cluster.network.run_for(random() % (40 * kMillisecond));
       const NodeId worker = EngineCluster::kFirstWorker + random() % kWorkers;
-      const NodeId other = EngineCluster::kFirstWorker + (worker + 1 + random() % (kWorkers - 1) - EngineCluster::kFirstWorker) % kWorkers;
+      const NodeId other = EngineCluster::kFirstWorker +
+                           (worker + 1 + random() % (kWorkers - 1) - EngineCluster::kFirstWorker) % kWorkers;
       const uint32_t kind = random() % 6;
       if (kind == 0) cluster.kill(worker);
       if (kind == 1) cluster.network.pause(worker);
