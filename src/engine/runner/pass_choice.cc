@@ -9,6 +9,7 @@ namespace {
 constexpr Micros kLeastPassUs = 400;
 // A lane that computes has the weights in its cache already, so it keeps more than that for itself.
 constexpr Micros kLeastBacklogUs = 1000;
+constexpr Micros kFarBehindUs = 5000;
 // With more, the lane has enough to do in keeping them busy.
 constexpr uint32_t kMostThreadsForLaneToCompute = 2;
 // These wait at the executor, so that its threads need not wait for the lane.
@@ -22,10 +23,11 @@ constexpr uint32_t kRemotePiecePasses = 6;
 
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
-// The lane goes first, since it is awake. The last thread is kept for prompts, unless decoding is far behind.
+// The lane goes first, since it is awake and twice as quick. Decoding takes a thread beside a busy one only
+// if it is far behind, since prompts would wait. See journal/small-model-first-token.md.
 std::optional<PassChoice> hand_over_backlog(const RunnerLoad& load) {
   const auto& [rows, passes, lane_has_pass] = load.decoding;
-  const Micros least_us = passes < load.threads ? kLeastBacklogUs : 3 * kLeastBacklogUs;
+  const Micros least_us = passes + load.pieces.passes < load.threads ? kLeastBacklogUs : kFarBehindUs;
   if (lane_has_pass && (passes > load.threads || rows * load.row_us < least_us)) return {};
   return PassChoice{.decoding_rows = load.leading_rows, .on_lane = !lane_has_pass};
 }

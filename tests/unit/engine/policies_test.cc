@@ -28,6 +28,15 @@ TEST(PassChoice, OnlyALongBatchIsSplitAmongTheThreads) {
             12);
 }
 
+TEST(PassChoice, DecodingJoinsAPromptOnTheThreadsOnlyIfItIsFarBehind) {
+  RunnerLoad load{.decoding = {40, 1, true}, .threads = 2, .row_us = 50, .leading_rows = 9};
+  EXPECT_TRUE(light_pass(load));
+  load.pieces.passes = 1;
+  EXPECT_FALSE(light_pass(load));
+  load.decoding.ready_rows = 200;
+  EXPECT_TRUE(light_pass(load));
+}
+
 TEST(PassChoice, AmongManyThreadsTheLaneTakesOnlyTheShortestPass) {
   EXPECT_TRUE(light_pass({.decoding = {1}, .threads = 7, .row_us = 30, .leading_rows = 1})->on_lane);
   EXPECT_FALSE(light_pass({.decoding = {1}, .threads = 7, .row_us = 900, .leading_rows = 1})->on_lane);
@@ -40,9 +49,9 @@ TEST(PassChoice, AmongFewThreadsTheLaneGoesFirstAndHandsOverABacklog) {
   EXPECT_FALSE(light_pass(load));
   load.decoding = {60, 1, true};
   EXPECT_FALSE(light_pass(load)->on_lane);
-  load.decoding = {120, 2, true};
+  load.decoding = {220, 2, true};
   EXPECT_FALSE(light_pass(load));
-  load.decoding = {180, 2, true};
+  load.decoding = {280, 2, true};
   EXPECT_TRUE(light_pass(load));
 }
 
