@@ -215,6 +215,13 @@ TRIALS = {
         "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4 --gateway",
         **GUESTS | {"users": 2, "sdk_users": 0, "talkers": 3, "waiters": 2, "tenants": True},
     ),
+    # Prompts of over 2,048 tokens are placed by their rows.
+    "guests-talks": Trial(
+        "--layout spans --preset tiny --groups 3 --workers 12 --set spans=2 --rtt-ms 4 --gateway"
+        " --set max_running_streams=2",
+        **TALKS
+        | {"longest_prompt": 2600, "faults": (*CACHE_FAULTS, "lost_workers", "lost_keeper", "lost_host")},
+    ),
     "models": Trial(
         "--layout spans --groups 3 --workers 12 --rtt-ms 4",
         faults=(*PLAIN_FAULTS, "lost_workers", "lost_keeper", "lost_host", "flickering_workers"),
@@ -296,7 +303,7 @@ def run(name: str, arguments: argparse.Namespace) -> bool:
         TRIALS[name],
         earlier=earlier,
         referee=arguments.upgrade_from,
-        successor=arguments.upgrade_to.resolve(),
+        successor=(arguments.upgrade_to or arguments.moehub).resolve(),
     )
     if name == "any-shape":
         trial = with_random_shape(trial, random.Random(seed))
@@ -323,9 +330,8 @@ def main() -> int:
     parser.add_argument(
         "--upgrade-to",
         type=Path,
-        default=Path("build/moehub_next"),
         metavar="MOEHUB",
-        help="for the trials `upgrade`",
+        help="the next release, for the trials `upgrade`",
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")
