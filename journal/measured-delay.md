@@ -36,10 +36,21 @@ The estimate is `clamp(estimate, least, most)` over the last eight samples. A mo
 | Eight probes 10 ms apart are eight samples | With a random delay of up to 1 s on all links they shared one queue. 20 simulated runs had 4,422 verdicts and 2,045 moves, against 31 moves without probes | Probes are a usual round trip apart. By the quickest recent samples that left 1,361 verdicts, and by the slowest 78, with 57 moves |
 | A detour round a slow link is enough | A runner with only slow links to other workers kept a quarter of its steps | Such a runner loses its tracks |
 | One stage behaves like the others after a move | Two halves of a hub's streams took turns on one runner for ever: 35 ms against 20 | A hub counts as back only by a step that came after the pass ended |
+| A laggard's present step can be waited out, and a long pause must come from one of the two timeouts of 2 s | [A lag of 15 ms paused streams for 2.9 s](bugs/step-stays-at-a-runner-that-lags-a-little.md), with no timeout and no replay. The tests' model has too few layers to show it | The batch leaves with the verdict |
+
+## Trying a runner that computes slowly
+
+No echo shows slow cores or distant experts. At first one track of users' streams tried such a runner again, for three balancings each time.
+
+| Option | Verdict |
+|---|---|
+| The worker times a pass by itself, and reports that | Not built. It needs a second way through the runner, and misses its queue |
+| The same made-up step at a working holder, to compare | Not built. With large experts it would cost users a reading of the weights |
+| **A made-up step with a track's rows, against the quickest holder's real steps** | Chosen. Its route leads back to the hub after one span, so runners need no code for it |
 
 ## Still open
 
-- A runner that computes slowly is tried with one track of users' streams, ever more rarely. A trial pass would spare them.
+- A made-up step has no context, so a runner that is slow only in attention passes its trial. Streams then find it out, ever more rarely.
 - With random delays of a second on every link, a few false verdicts remain (above). The runs were no slower for them.
 - Expert calls keep to the near site however overloaded it is, since a runner does not know the pace that streams need.
 - A runner with a single other worker cannot tell that one's lag from a slow network.

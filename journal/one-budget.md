@@ -22,7 +22,7 @@ Hubs and coordinators tell each other their load every 40 ms, and one pure funct
 
 ## The clock
 
-These are single runs of `bench/crowds.py` on 16 shared cores of an AMD Zen 5, with 300 planned streams and 3,600 users. With no pace kept and a third of those users, the cluster made 34,200 tokens/s at a p99 gap of 67 ms.
+Crowds [no longer run to it](#a-crowd-without-a-clock). These are single runs of `bench/crowds.py` on 16 shared cores of an AMD Zen 5, with 300 planned streams and 3,600 users. With no pace kept and a third of those users, the cluster made 34,200 tokens/s at a p99 gap of 67 ms.
 
 | Clock | Target for a step, ms | Tokens/s | p99 gap of the first users, ms |
 |---|---|---|---|
@@ -38,34 +38,52 @@ no room, since smoothing stretches a gap by an eighth. With ten times the capaci
 ## What went wrong
 
 - **Prompts at a start.** Where steps alone miss the target, 40% for prompts protected 30 running streams while 150 waited, and `per-layer` took 15 s to start 200 users. Many prompts may now double the step. That was not measured again.
-- **Short prompts still waited.** A piece could be passed four times at a runner, but one late in a long prompt costs about twenty early ones. On 32 cores the p99 first token beside eight long prompts was 6.2 s. It is now 32 times, and a backlog gets two thirds of a busy thread.
+- **Short prompts seemed to wait.** On 32 cores the p99 first token beside eight long prompts was 6.2 s, so a piece may now be passed 32 times instead of four, and a backlog gets two thirds of a busy thread.
+  But the figure was the script's fault. It measured from second 8, while the users' first prompts last until second 12, and gave 5.6 s with no long prompt at all.
 - **A deadlock.** Flex paused while any person was admitted, also one that waited for the cache room that the paused stream held. The simulator found it in one seed of 5,000. Only people who are being computed count now.
 - **A hub's last report stood for ever,** with a piece in it, so flex never went on. Nine seeds of 2,800 showed that.
 - **Flex filled a nearly idle group.** Beside 20 people it made 27,900 tokens/s, but their p99 gap went from 3 to 48 ms, and their first token from 30 to 116. Past two flex streams for each person it may now only double the step.
   My first rule applied at every load, and in the fluid model of `budget_test.cc` it shut flex out for good after one stale measurement.
 
+## A crowd without a clock
+
+The first policy kept a crowd out only once a step passed 1.1 times its target, with the clock at its slowest. On 32 quiet cores of a Zen 3, ten times the capacity gave a p99 gap of 51 ms and 85% of the peak.
+A trace of the budget and of each token's way showed three causes.
+
+- **Admission ran to the cliff.** Under a clock a step stays short until the workers are full, so it always seemed that more streams fitted. In the end prompts had 150 rows among 1,550 streams, and nothing was left to give way.
+- **The tail differs by host.** The p99 gap at the hub was 2.2 to 2.6 times the mean on a busy one, where the constants assumed 1.8.
+- **Smoothing cannot hide a late writer.** API lanes wrote 1% of the tokens 8 to 17 ms after they were due. In a profile on 16 cores a lane waited for a core for a third of the time. My guess, that refusals made it walk some long list, was wrong. Only a shorter mean leaves room for that.
+
+Each row is one run at ten times the capacity on that Zen 3, with answers unchecked. The peak is that of the same box and hour. The first two ran while its host took 3 to 7% of the time.
+
+| Policy | Median gap, ms | p99 at the hub | p99 at the first users; the crowd | Of the peak |
+|---|---|---|---|---|
+| The first | 27.4 | 63 | 47; 53 | 107% |
+| A clock of 22.5 ms, and no margin | 23.9 | 54 | 39; 46 | 104% |
+| Admission to 95% of the target, and haste for 1% of late gaps | 21.4 | 40 | 34; 39 | 77% |
+| **The same with no clock** | 16.3 | 39 | 29; 37 | 86% |
+
+With early admission the clock swung between 16 and 23 ms and left workers idle. Streams that run freely never do, so a crowd now has no clock, and the step has one target. The last row had gap to spare, so 1.5% may be late.
+
+The last two rows understate their rate. Answers were then uniform in length, so a slow crowd had finished few of them, and asked for fewer prompts for each token than a quick one. They are now exponential.
+Refusals also cost: on one machine their generator takes a core more.
+
+Late gaps are counted at the hubs. Counting them where tokens are written would see more, but gateways would have to report to every group, and on machines of their own fewer steps would not make them quicker. It was not built.
+
+The price is fewer streams at once, each of them quicker.
+
+## Ranks inside a runner
+
+Pieces were ranked only while they waited for a pass, so a person's piece still queued behind the flex passes that had begun. A pass of a lower rank now needs no free place, and goes ahead after the present layer.
+I had set that aside as noise, having measured it on a crowded host. Beside 40 people on the Zen 3, whose first tokens alone took 62 ms, it took them from 169 to 112 ms under a flood. Flex made 25,800 tokens/s instead of 28,900. That is one pair.
+
+Flex steps in batches of their own, behind people's pieces, would gain more. They would need a second measure to bound them, and were not built.
+
 ## Results
 
-Each is one run of `bench/crowds.py` for 10 s, and no stream failed. The figures are those of the users who ran before the load came.
+@@
 
-On 32 cores of an AMD Zen 3 with AVX2, 400 users alone made 47,500 tokens/s, with a p99 gap of 13.6 ms. With no pace kept, 1,900 made 47,900. These builds were earlier than the last.
+`bench/beside_a_batch.py` ran Granite on 16 cores of a Zen 5, with four workers and 200 requests in the batch. Over four questions a person's median gap was 9.3 to 9.9 ms alone, and 10.9 to 13.8 beside the batch.
+First tokens took 40 to 60 ms, and then 64 to 81. In 0.9.0 such a person fell to a tenth of the pace.
 
-| Load | Target with no clock, ms | Tokens/s in all | p99 gap, ms | Besides |
-|---|---|---|---|---|
-| Three times the capacity | 21.9 | 47,000 | 35.6 | The crowd's own gap was 38.9 |
-| Ten times | 21.9 | 45,600 | 41.2 | The crowd's was 57.6 |
-| Ten times, measured 16 s later; answers not checked | 17.2 | 46,200 | 37.6 | The crowd's was 39.4. With a clock of 24 ms: 40,100 and 35.1 |
-| Eight prompts of 30,000 tokens; answers not checked | 17.2 | | 21.2 | They took 2.6 times their idle time. With four passings, others' p99 first token was 5.5 s |
-| Flex, while it still got 429 and came again | 21.9 | 44,700 | 52.7 | First tokens took 3.3 times as long |
-
-The target is now 20.3 ms: at 17.2 the fluid model gave long prompts under a quarter of the time. That build ran only on 16 cores of a Zen 5 whose load average was about 50, where 250 users alone made 28,000 tokens/s, with first tokens of 78 ms.
-
-| Load | p99 gap, ms | Median first token, ms | Besides |
-|---|---|---|---|
-| 5,250 flex users | 29.6 | 110 | Flex made 13,400 tokens/s, with no refusal |
-| The same beside 20 people, whose first tokens alone take 30 ms | 9.5 | 81 | Flex made 13,300 |
-| Eight long prompts | 33.5 | 151 | They took 1.6 times their idle time |
-| Three times the capacity | 57.9 | | 22,500 tokens/s. The host's other work is the likely cause, but this was not run again |
-
-That four passings caused the slow first tokens is likely but not shown: one pair on the busy host gave 8.9 s with four and 0.6 with 32, and another 0.62 and 0.43.
-[Ranking a runner's jobs too](one-budget-ranked-jobs.patch) gave 0.50 and 0.42, which is within the noise, so it is left out.
+[Real machines](budget-on-many-machines.md) have an entry of their own.
