@@ -194,9 +194,9 @@ uint32_t next_streams(const Policy& policy, const Budget& budget, const HubLoad&
   const float at_pace = (load.decoding + load.flex_decoding) * kAdmissionOfTarget *
                         target_us(policy, budget, load) / std::max(budget.usual_step_us, budget.period_us);
   const float newcomers = kLeastNewcomers + std::min(budget.prompts_done, 32 + load.decoding / 32.0F);
-  // Long prompts would keep the newcomers' places for long, and short ones out.
-  return whole(std::min(at_pace, load.decoding + newcomers)) +
-         (at_pace > load.decoding ? load.prompts[kLongPrompts].streams : 0);
+  // Long prompts would keep the newcomers' places for long, and short ones out. So a few do not count.
+  const float uncounted = std::min<float>(load.prompts[kLongPrompts].streams, kLeastNewcomers);
+  return whole(std::min(at_pace, load.decoding + newcomers) + (at_pace > load.decoding ? uncounted : 0));
 }
 
 // An equal part of `total`, but what some do not want goes to those that want more.

@@ -218,6 +218,18 @@ TEST(BudgetShare, FlexGoesOnWhilePeopleOnlyWaitForTheRoomThatItHolds) {
   EXPECT_GT(share_of({Settings()}, {}, {&member, 1}, 0, {&member.hubs, 1}).hubs[0].flex_decoding, 0);
 }
 
+TEST(Budget, ACrowdsLongPromptsDoNotPileUpPastThePlan) {
+  const Settings settings;
+  MemberLoad member{{.decoding = 500, .step_us = 15'000}};
+  Budget budget;
+  for (int period = 0; period < 100; ++period) {
+    budget = next_budget({settings}, budget, {&member, 1});
+    member.hubs.prompts[kLongPrompts].streams = budget.streams - member.hubs.decoding;
+  }
+  EXPECT_GT(budget.streams, 508) << "eight of them keep no short prompt out";
+  EXPECT_LT(budget.streams, 550);
+}
+
 TEST(HubLoad, OneHubWithSlowLinksHardlyCounts) {
   const std::vector<HubLoad> hubs{{.decoding = 200, .step_us = 10'000},
                                   {.decoding = 100, .step_us = 500'000}};
