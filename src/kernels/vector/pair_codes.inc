@@ -58,6 +58,7 @@ class CodeBlock {
     MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) factors_[v] = whole(Nibbles(packed, v).whole_factors());
   }
 
+  template <bool HasFewRows>
   MOEHUB_INLINE void multiply(Vec table, const RowGroup& group, size_t block, PanelSums* sums, Fetcher& fetcher) {
     const CodeInputs inputs(group, block);
     const size_t rows = group.count;
@@ -66,8 +67,11 @@ class CodeBlock {
       constexpr size_t kFewer = kVectors / count;
 #pragma GCC unroll 1
       for (size_t first = 0; first < kPanelVectors; first += kFewer) {
-        if (first % kVectors == 0) fetcher.step();
+        // Few rows make few passes, and long bursts of fetches stall. With many, more steps cost 4%.
+        constexpr size_t kSteps = HasFewRows ? kFewer : 1;
+        Fetcher part = fetcher.part(kVectors / kFewer).in_steps(kSteps);
         const auto decode = [&, packed = packed_](size_t quad, size_t v) {
+          if (v == 0 && quad % (kBlockQuads / kSteps) == 0) part.step();
           return codes_[quad][first + v] = Nibbles(packed, first + v).decode(table, quad);
         };
         inputs.add<count, kFewer>(0, decode, factors_ + first, sums[0] + first);

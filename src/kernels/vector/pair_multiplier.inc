@@ -64,8 +64,11 @@ class PairMultiplier {
                                            PanelSums* sums) {
     if (run.begins_sums) std::memset(sums, 0, group.count * sizeof *sums);
     Fetcher fetcher = run.fetcher.in_steps(run.count * CodeBlock::steps_for(group.count));
-    for (size_t block = 0; block < run.count; ++block)
-      CodeBlock(run.weights + block * kFourBitBlockBytes).multiply(table, group, run.first + block, sums, fetcher);
+    for (size_t block = 0; block < run.count; ++block) {
+      CodeBlock codes(run.weights + block * kFourBitBlockBytes);
+      group.count <= 8 ? codes.multiply<true>(table, group, run.first + block, sums, fetcher)
+                       : codes.multiply<false>(table, group, run.first + block, sums, fetcher);
+    }
   }
 
   static MOEHUB_INLINE void add_codes(const Vec (&codes)[kBlockQuads], Halves factors, const RowGroup& group,

@@ -33,6 +33,12 @@ class Fetcher {
     step_ = (step_ + 1) / 2;
     return {std::exchange(next_, next_ + step_), step_};
   }
+  // Hands over the next of so many parts of a step.
+  MOEHUB_INLINE Fetcher part(uint32_t parts) {
+    const Fetcher own = in_steps(parts);
+    next_ += own.step_;
+    return own;
+  }
   MOEHUB_INLINE void step() {
     for (size_t offset = 0; offset < step_; offset += kCacheLine) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
