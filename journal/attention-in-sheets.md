@@ -1,5 +1,7 @@
 # Attention in sheets
 
+*Short narrow and wide contexts now have [another kernel](short-attention.md). The gains at 128,000 below are against 0.9.0's kernel on pages; against its own unpaged caches they are [small or none](../docs/kernels.md#against-090).*
+
 ## The problem
 
 Version 4 had no vector attention. The older kernel took four heads of one row at a time, so it read a context once for each, and at 128,000 positions a score cost two to four times what it did at 2,000. Tiles want 16 queries at once.

@@ -54,6 +54,26 @@ The aim was 1.5 times, and the result is 1.3. Threads that never wait for each o
 have written. Two things are untried, and should together be worth about 7%: letting an expert's second product begin when its own first has ended, and running the shared
 expert's rounds beside the routed ones'.
 
+With [faster products](longer-sums.md) the ratio was 1.26 to 1.41 for int8 and 1.22 to 1.31 for 4 bits, in three runs. A profile and a trial then showed why it will stay there:
+
+| Share of the threads' time, int8 | 15 threads | 30 |
+|---|---|---|
+| Products | 79% | 69% |
+| Staging rows, which each thread does for itself | 3.9% | 6.7% |
+| Waiting and claiming | 6.5% | 13% |
+
+| Taking turns in one run, ms a layer: int8; 4 bits | 15 threads | 30 |
+|---|---|---|
+| **12 tasks a thread, of at least 16 rows** | 4.50; 3.85 | 3.54; 3.04 |
+| 32 tasks | 4.52; 3.88 | 3.52; 3.06 |
+| 32 tasks, of at least 8 rows | 4.59; 4.02 | 3.62; 3.18 |
+| 64 such tasks | 4.71; 4.16 | 3.61; 3.27 |
+| 32 tasks, a thread keeping to one group of 20 rows, so that it stages less and reads more | 4.66; 3.83 | 3.97; 3.13 |
+
+Smaller tasks lose as much as they save. Staging once for all would save about 0.2 ms and add six rounds. Dependencies for each expert were not built: dealt runs end all the experts at about
+the same moment, so nothing could start early. Nor was the shared expert moved beside the routed ones, since in a cluster it fills the wait for them. Even with no waiting added, products
+that gain 1.55 times and 0.3 ms of small rounds would only just make 1.5.
+
 A leader that is put off still stops its team, because the job is on its stack. Jobs as coroutines, which the last thread of a round resumes, would end that.
 
 ## The small model

@@ -1,5 +1,7 @@
 # Products on staged rows
 
+*AVX2's inner loops and the order of nibbles are superseded by [longer sums](longer-sums.md).*
+
 ## The problem
 
 [Version 4](arithmetic-4.md) had only plain loops, 2 to 11 times slower than version 3's kernels. The aim was 4-bit experts 1.5 times as fast as 0.9.0's int8 on AVX2 and about as fast on AVX-512, and then 85% of the nearer limit.
