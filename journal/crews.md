@@ -48,6 +48,18 @@ A lone prompt gains most. In small runs, positions 4,000 to 8,000 took 3.0 s wit
 - **Attention counts against the projections alone.** It was weighed against the shared expert too, but owners even that out and nobody evens attention. At 31,000 tokens a lone runner's 33 rows made the worst rounds.
 - **A tail of up to half a piece goes with the piece before.** Halving the last two pieces came first, but 137 rows still took two slices of 69.
 
+## Other traffic
+
+| Small, AVX-512 | Tokens/s | Gap: median, p99, ms | First token: median, longest, s |
+|---|---|---|---|
+| Eight users, before | 129 | 59, 140 | 0.43, 0.47 |
+| With crews | 175 | 44, 112 | 0.25, 0.50 |
+| 16 users' conversations for 30 s, before | 43 | 81, 140 | 0.23, 13.0 |
+| With crews; twice | 44; 45 | 90, 114; 82, 108 | 0.37, 15.7; 0.27, 18.8 |
+| **With whole pieces for long prompts too** | 48 | 83, 119 | 0.32, 14.1 |
+
+Conversations so trade somewhat later first tokens for more even gaps.
+
 ## Evening the runners
 
 A runner tells its streams' work, by their contexts, and its measured time for a unit of that. Every 12 to 24 rounds a hub hands up to four tracks of the busiest runners to one of their mirrors, so no row is copied.

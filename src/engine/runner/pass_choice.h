@@ -23,6 +23,7 @@ struct RunnerLoad {
   uint32_t leading_rows = 0;           // the decoding rows at the head of the line that will leave together
   uint32_t piece_position = 0;         // where the first piece in its line begins
   uint32_t piece_rows = 0;             // that it has left
+  uint32_t rows_after_piece = 0;       // in its prompt
   uint32_t outranked_passes = 0;       // of the pieces under way, those that it will go ahead of
   bool streams_are_returning = false;  // from their hub, after the pass that has just ended
 };

@@ -14,7 +14,7 @@ constexpr double kRowsAlone = 88;
 constexpr double kRowsOfAPart = 18;
 // A crew that is short of aides takes more each, rather than another round.
 constexpr double kStretch = 2;
-// All streams also wait for these rows' experts, so a crew takes no more.
+// All streams also wait for these rows' experts, so a crew takes no more of a short prompt.
 constexpr double kRowsOfACrew = 144;
 // Prompts that come together share a round of this many rows for each stream, so that the gaps stay even.
 constexpr double kRowsForAStream = 1.7;
@@ -27,6 +27,10 @@ constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + p
 // Over an early row's. Late in a long prompt, attention is most of it.
 double row_cost(const Slicing& it) {
   return std::max(1.0, 0.75 + attention_at(it.model, it.load.piece_position));
+}
+
+double rows_of_a_crew(const Slicing& it) {
+  return it.load.rows_after_piece > kShortPromptRows ? 2 * kRowsOfACrew : kRowsOfACrew;
 }
 
 double fair_rows(const Slicing& it) {
@@ -50,7 +54,7 @@ uint32_t slice_of(const Slicing& it, double usual_rows, double least_rows) {
 }  // namespace
 
 uint32_t Slicing::runners_wanted() const {
-  const uint32_t most = std::min(slice_of(*this, kRowsOfACrew, kLeastRows), load.piece_rows);
+  const uint32_t most = std::min(slice_of(*this, rows_of_a_crew(*this), kLeastRows), load.piece_rows);
   const uint32_t parts = std::ceil(most / std::max(kRowsOfAPart / row_cost(*this), kLeastRows / 2));
   const uint32_t runners = std::clamp(parts, 1U, kLargestCrew);
   if (!load.layer_row_us) return runners;
@@ -61,7 +65,7 @@ uint32_t Slicing::runners_wanted() const {
 
 uint32_t Slicing::rows(uint32_t runners) const {
   const double usual = runners == 1 ? kRowsAlone : runners * kRowsOfAPart * kStretch;
-  const double rows = std::min(usual / row_cost(*this), kRowsOfACrew);
+  const double rows = std::min(usual / row_cost(*this), rows_of_a_crew(*this));
   // Where few runners have many streams each, more prompts come to each too.
   return slice_of(*this, std::max(rows, own_streams / row_cost(*this)),
                   std::max(kLeastRows, runners * kLeastRows / 2));

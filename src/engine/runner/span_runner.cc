@@ -84,6 +84,7 @@ class SpanRunner final : public Actor {
     const std::deque<QueuedStep>& pieces = queue_.ready_steps(false);
     load_.piece_position = pieces.empty() ? 0 : pieces.front().position;
     load_.piece_rows = pieces.empty() ? 0 : pieces.front().rows();
+    load_.rows_after_piece = pieces.empty() ? 0 : pieces.front().rows_of_prompt_after();
     load_.outranked_passes = std::ranges::count_if(passes_, [&](const SpanPass& pass) {
       return !pieces.empty() && pass.ranking.rank > pieces.front().ranking.rank;
     });

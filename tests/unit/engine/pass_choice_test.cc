@@ -36,6 +36,8 @@ TEST(PassChoice, CrewsGrowWithTheContextAndPromptsShareARound) {
   Slicing slicing{model, load, 33, {400, 1}, 400, 300};
   EXPECT_EQ(slicing.runners_wanted(), 8);
   EXPECT_EQ(slicing.rows(4), 128);
+  load.rows_after_piece = 10'000;
+  EXPECT_EQ(slicing.rows(slicing.runners_wanted()), 256);
   slicing.team.prompts = 4;
   EXPECT_EQ(slicing.runners_wanted(), 4);
   EXPECT_EQ(slicing.rows(3), 64);
