@@ -32,13 +32,15 @@ Where the first design was dropped:
 | A coordinator that alone has lost its workers hands over | It borrows too | A gateway has moved its readers to a peer by then, and a direct reader gets tokens instead of an error |
 | `Condition` split in two, and `serving` without coverage | Both unchanged | Borrowing just counts as coverage. New streams without keys should avoid a group that borrows |
 | Guests known by the group in their id | By a table | The table is needed anyway, for two keepers |
-| The host checks token limits | Only the fingerprint | The keeper has checked against the same model |
+| The host checks token limits | Only the fingerprint | The keeper checks against the same model, at every start |
 
 **Two traps, both with tests that fail without the guard.** Two attempts with one key can be for different models, so a host chosen for one must not be kept for the other. And a key that is used again gives one id another prompt, so a token carries its start's driver number.
 
 **A wrong first version** ended every session as soon as a host took no new streams. A low disk then stopped guests that had nowhere else to go, while the host's own streams went on.
 
-**Found by the simulator.** After a runner was cut off, a prompt waited 1.1 s for the roster to drop it, to save 300 rows. A light model now waits about 0.6 s. A heavy one still waits for the roster, since its rows are worth far more.
+**A race that guests uncovered.** API lanes heard of their own group's lost workers up to 250 ms late. A request in that time used to be refused and then passed on; now it became a guest, with a needless hop. The lanes are told at once.
+
+**Found by the simulator.** A move skipped the check that a takeover makes of the saved tokens, so a broken machine's impossible token crashed the host. Every start now has it (`GuestsTest.AStreamWithAnImpossibleTokenEndsInsteadOfMoving`). And after a runner was cut off, a prompt waited 1.1 s for the roster to drop it, to save 300 rows. A light model now waits about 0.6 s. A heavy one with a long context still waits for the roster, since its rows are worth far more.
 
 ## Pauses
 

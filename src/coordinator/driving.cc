@@ -135,16 +135,20 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
   return now + (kWaitForAnswer << doublings);
 }
 
-Micros Driving::take_over(Stream& stream, const RecordView& found) {
-  const TokenLimits& limits = options_.models.at(found.request.model_fingerprint);
-  if (const Result<> valid = check_record(found, limits); !valid) {
-    MOEHUB_PROBE("driving.invalid_request");
-    if (!std::exchange(stream.cancelled_here, true))
-      spdlog::error("ending stream {}: {}", stream.id.to_string(), valid.error().message);
-    const bool was_miscomputed = check_generation(found.request.generation, limits).has_value();
-    replica_.end(stream.id, was_miscomputed ? Finish::kDiverged : Finish::kCancelled);
-    return clock_.now() + kReviewInterval;
-  }
+bool Driving::end_if_invalid(Stream& stream, const RecordView& record) {
+  const TokenLimits& limits = options_.models.at(record.request.model_fingerprint);
+  const Result<> valid = check_record(record, limits);
+  if (valid) return false;
+  MOEHUB_PROBE("driving.invalid_request");
+  if (!std::exchange(stream.cancelled_here, true))
+    spdlog::error("ending stream {}: {}", stream.id.to_string(), valid.error().message);
+  const bool was_miscomputed = check_generation(record.request.generation, limits).has_value();
+  replica_.end(stream.id, was_miscomputed ? Finish::kDiverged : Finish::kCancelled);
+  return true;
+}
+
+Micros Driving::take_over(Stream& stream, const RecordView& record) {
+  if (end_if_invalid(stream, record)) return clock_.now() + kReviewInterval;
   const bool never_claimed = stream.following.number == 0 && stream.losses == 0;
   if (const uint64_t number = replica_.claim(stream.id, stream.lost_to); number != 0) {
     stream.drive = {.number = number, .is_computing = true, .is_fresh = stream.creating && never_claimed};
@@ -154,9 +158,15 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
   return clock_.now() + kReviewInterval;
 }
 
+void Driving::start_again(Stream& stream) {
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  if (!record || stream.drive.number == 0 || !stream.drive.is_computing) return;
+  if (options_.models.contains(record->request.model_fingerprint) && !end_if_invalid(stream, *record))
+    start(stream);
+}
+
 void Driving::start(Stream& stream) {
   Drive& drive = stream.drive;
-  if (drive.number == 0 || !drive.is_computing) return;
   if (drive.number == drive.started_as) drive.number = replica_.claim(stream.id, stream.lost_to);
   const std::optional<RecordView> record = replica_.view(stream.id);
   if (drive.number == 0 || !record) return;

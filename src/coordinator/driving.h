@@ -24,8 +24,8 @@ class Driving {
   // here needs the stream any more.
   Micros review(Stream& stream);
   void stop(Stream& stream);
-  // Gives the stream to its host, if it is driven here. Call it again when Hosts names the stream as due.
-  void start(Stream& stream);
+  // For a stream that Hosts names as due.
+  void start_again(Stream& stream);
   void on_lack_of_room(const Stream& stream);
 
   void on_token(Stream& stream, const TokenMade& made);
@@ -52,6 +52,9 @@ class Driving {
   Micros review_as_driver(Stream& stream, bool background);
   Micros review_as_follower(Stream& stream, const RecordView& record);
   Micros take_over(Stream& stream, const RecordView& found);
+  // True if no hub could compute it, so that it is being ended.
+  bool end_if_invalid(Stream& stream, const RecordView& record);
+  void start(Stream& stream);
   void lose(Stream& stream, uint64_t number);
   void stop_hub(Stream& stream);
 

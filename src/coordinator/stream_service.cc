@@ -205,7 +205,7 @@ Micros StreamService::poll() {
   readers_.serve_owed();
   while (streams_.next_review_at() <= now) review(streams_.next_to_review());
   while (const std::optional<StreamId> id = hosts_.next_due()) {
-    if (Stream* stream = streams_.find_opened(*id)) driving_.start(*stream);
+    if (Stream* stream = streams_.find_opened(*id)) driving_.start_again(*stream);
     intake_.find_room_again(*id);
   }
   if (scheduler_.poll()) intake_.note_room();

@@ -187,6 +187,17 @@ TEST_F(GuestsTest, ATokenOfAnEarlierStartIsIgnored) {
   expect_a_clean_end();
 }
 
+TEST_F(GuestsTest, AStreamWithAnImpossibleTokenEndsInsteadOfMoving) {
+  at(1).service.set_models({{0, {.vocabulary = 5, .context_limit = UINT32_MAX}}});
+  at(1).submit(1);
+  network.run_for(kSecond);
+  coverage[0] = Coverage::kLacking;
+  EXPECT_FALSE(comes_to(1, kSecond));
+  ASSERT_EQ(at(1).mail.count<Ended>(), 1);
+  EXPECT_EQ(at(1).mail.all<Ended>()[0].finish, Finish::kDiverged);
+  expect_nothing_left();
+}
+
 TEST_F(GuestsTest, AQueuedRequestMovesToSpareRoomAfterASecond) {
   at(1).submit(1);
   at(1).submit(2, {3, 4});
