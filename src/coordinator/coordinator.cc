@@ -57,7 +57,8 @@ void Coordinator::on_link_down(Address peer) { streams_.on_link_down(peer); }
 
 Micros Coordinator::poll() {
   if (clock_.now() >= next_assessment_ || covered_ != membership_.missing_coverage().empty() ||
-      coverage_ != membership_.coverage() || draining_ != membership_.draining()) {
+      coverage_ != membership_.coverage() || draining_ != membership_.draining() ||
+      lags_ == membership_.lag().empty()) {
     assess();
   }
   return std::min(streams_.poll(), next_assessment_);
@@ -80,6 +81,7 @@ void Coordinator::assess() {
   next_assessment_ = clock_.now() + kAssessmentInterval;
   covered_ = membership_.missing_coverage().empty();
   draining_ = membership_.draining();
+  lags_ = !membership_.lag().empty();
   const ReplicaHealth records = streams_.replica().health();
   coverage_ = membership_.coverage();
   streams_.set_workers(membership_.groups(), coverage_);

@@ -45,6 +45,7 @@ class Coordinator final : public Actor {
   bool covered_ = false;
   Coverage coverage_ = Coverage::kLacking;
   bool draining_ = false;
+  bool lags_ = false;
   bool clock_corrected_ = false;
   Health announced_;
 };

@@ -45,6 +45,7 @@ class Gossiper final : public Actor {
   void set_draining(bool draining) {
     if (std::exchange(own_.draining, draining) != draining) tell_api_lanes();
   }
+  void tell_api_lanes();
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
@@ -72,7 +73,6 @@ class Gossiper final : public Actor {
   bool is_partner(NodeId node) const;
   void hang_up(NodeId node);
   void renew_partners(Micros now);
-  void tell_api_lanes();
 
   const Clock& clock_;
   Transport& transport_;

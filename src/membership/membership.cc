@@ -222,7 +222,12 @@ class Membership::Impl {
 
   // Acts on changes to the view. Whatever may have been lost on a link is sent again when `repeat` is set.
   void publish(bool repeat) {
+    const bool was_covered = view.missing_coverage().empty();
     if (!view.refresh() && !repeat) return;
+    // Otherwise new streams would be saved here as guests for a round, when they could be another group's
+    // own.
+    if (was_covered && !view.missing_coverage().empty() && view.config().groups().size() > 1)
+      gossiper.tell_api_lanes();
     status_expires = 0;
     if (can_propose() != view.self().report.can_propose) {
       announce();

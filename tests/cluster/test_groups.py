@@ -114,7 +114,8 @@ def test_a_frozen_group_gives_resumable_errors_and_gets_no_new_streams(two_group
 def test_a_group_without_workers_passes_new_streams_on(two_groups):
     for worker in two_groups.workers[:4]:
         worker.kill()
-    await_groups(two_groups.node("c3"), ["not serving", "serving"])
+    for name in ("c0", "c3"):
+        await_groups(two_groups.node(name), ["not serving", "serving"])
     response = two_groups.node("c0").stream(completion(6)).read()
     assert group_of(response) == 1
     assert response.tokens == two_groups.expected(completion(6))
