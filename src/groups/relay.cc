@@ -143,9 +143,10 @@ void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
     return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
   if (trip.stage() == kSent && !answer.id && trip.search_.has_rival) {
     MOEHUB_PROBE("groups.key_has_rival");
-    return give_up(trip, {.why = Refusal::kUnavailable,
-                          .message = "`key_groups` is being changed, and another attempt with this "
-                                     "Idempotency-Key may be under way"});
+    return give_up(
+        trip, {.why = Refusal::kUnavailable,
+               .message = "the cluster's models or groups are being changed, and another attempt with this "
+                          "Idempotency-Key may be under way"});
   }
   send_or_strand(trip);
   if (trip.saves()) return;

@@ -43,8 +43,8 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   const Address address = Address::of(round_.control);
   Submit* submit = std::get_if<Submit>(&order_);
   if (stage_ == kSearching) {
-    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.unmarked,
-                   submit->key.epoch};
+    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest,
+                   search_.unmarked,      submit->key.epoch,     search_.groups};
     for (StreamId& id : query.unmarked.ids) id = id.in_group(group());
     return transport.send(address, FindKeyed{wire_id(), std::move(query)});
   }

@@ -24,7 +24,8 @@ struct KeyQuery {
   StreamId id;  // the one that it would get now, in the group that is asked
   uint64_t digest = 0;
   UnmarkedClues unmarked;
-  uint32_t epoch = 0;  // as in KeyMark
+  uint32_t epoch = 0;           // as in KeyMark
+  std::vector<GroupId> groups;  // all that are asked before it is saved, which is in the first
 };
 
 // From an API lane to a control lane. Answered by KeyedFound or Refused.

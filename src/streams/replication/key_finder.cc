@@ -18,7 +18,7 @@ void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   if (answer.id && (!found || *answer.id == query.id)) found = answer.id;
   may_be_unmarked |= answer.may_be_unmarked;
   epochs_differ |= answer.epochs_differ;
-  has_rival |= answer.has_rival;
+  if (!answer.has_rival) without_rival |= only(from);
 }
 
 KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock,
@@ -67,14 +67,22 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   return std::nullopt;
 }
 
-// Two searches of one group share a member, so at most one of them meets no rival.
+// Two majorities of a group share a member, so at most one of two ids gets a majority's claims. Each could
+// get one group's, and then neither be saved. So if both ask the lower of their groups, that one alone
+// decides.
 bool KeyFinder::claim(const KeyQuery& query) {
   const Micros now = clock_.now();
   for (; !claims_by_end_.empty() && claims_by_end_.front().first <= now; claims_by_end_.pop_front())
-    claiming_epochs_.erase(claiming_epochs_.find(claims_by_end_.front().second));
-  const auto first = claiming_epochs_.find(query.digest);
-  if (first != claiming_epochs_.end() && first->second != query.epoch) return false;
-  claiming_epochs_.emplace(query.digest, query.epoch);
+    claims_.erase(claims_.lower_bound(claims_by_end_.front().second));
+  const GroupId target = query.groups.empty() ? query.id.group() : query.groups.front();
+  const StreamId id = query.id.in_group(target);
+  for (auto [next, end] = claims_.equal_range(query.digest); next != end; ++next) {
+    const Claim& other = next->second;
+    const bool is_decided_elsewhere = target != query.id.group() && target <= other.id.group() &&
+                                      std::ranges::count(other.groups, target) > 0;
+    if (other.id != id && !is_decided_elsewhere) return false;
+  }
+  claims_.emplace(query.digest, Claim{id, query.groups});
   claims_by_end_.emplace_back(now + claim_life_, query.digest);
   return true;
 }
@@ -103,8 +111,12 @@ Micros KeyFinder::poll() {
     group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
   };
   return searches_.poll(ask, [this](const Search& search) -> std::optional<FindOutcome> {
-    if (!group_.is_majority(search.answered)) return std::nullopt;
-    return FindOutcome{true, search.found, search.may_be_unmarked, search.epochs_differ, search.has_rival};
+    const bool has_rival = !group_.is_majority(search.without_rival);
+    const bool may_yet_win =
+        group_.is_majority(search.without_rival | (group_.live_peers() & ~search.answered));
+    if (!group_.is_majority(search.answered) || (has_rival && may_yet_win && !search.found))
+      return std::nullopt;
+    return FindOutcome{true, search.found, search.may_be_unmarked, search.epochs_differ, has_rival};
   });
 }
 

@@ -30,16 +30,21 @@ class KeyFinder {
     std::optional<StreamId> found;
     bool may_be_unmarked = false;
     bool epochs_differ = false;
-    bool has_rival = false;
+    MemberSet without_rival = 0;
 
     void note(Seat from, const KeyAnswer& answer);
+  };
+
+  struct Claim {
+    StreamId id;
+    std::vector<GroupId> groups;  // as in KeyQuery
   };
 
   bool remembers_every_key() const;
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
-  // False if another epoch has claimed the key.
+  // False if the key may be saved under another id.
   bool claim(const KeyQuery& query);
   KeyAnswer answer(uint64_t search, const KeyQuery& query);
 
@@ -49,8 +54,8 @@ class KeyFinder {
   Searches<Search, FindOutcome> searches_;
   uint32_t last_epoch_ = 0;  // that was asked about
   Micros epochs_differ_until_ = 0;
-  const Micros claim_life_;                            // from a search until its request is saved
-  std::multimap<uint64_t, uint32_t> claiming_epochs_;  // by digest
+  const Micros claim_life_;                // from a search until its request is saved
+  std::multimap<uint64_t, Claim> claims_;  // by digest, and then oldest first
   std::deque<std::pair<Micros, uint64_t>> claims_by_end_;
 };
 
