@@ -33,8 +33,11 @@ ledger row of 450 bytes for every stream, and each start pulled all of them from
 
 Keeping the index in the order of the stored keys, and expiries in a heap, then took a start's processor time from 7.5 to 5.1 s.
 
+One run on 32 quiet cores of a Zen 3 then gave 8.2 s for a restart, 70.7 s for an empty disk and 8.0 s for all three. Other users' p99 gap stayed under 4 ms. The guess that the busy cores
+explained the miss was wrong: a start is one thread that waits for memory.
+
 ## What is left
 
-The aims were 3 s, a third of the memory and 60 s, and none is shown. A start's time is now mostly the ledger's rows and the two trees that are filled in random order.
+The aims were 3 s, a third of the memory and 60 s, and all three are missed. A start's time is now mostly the ledger's rows and the two trees that are filled in random order.
 A refill is spread over the lanes (41%), the peers' random reads (29%) and compaction (25%). A finished stream's charge repeats much of its ending, so one entry
 for both would nearly halve the memory and the start. Only the index on disk would stop the growth.

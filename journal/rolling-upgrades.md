@@ -36,3 +36,5 @@ A member that raises its format tells its peers before it sends anything else, s
 
 A switch in the product that plays the next release was considered, and would have left dead fields in it. The test instead edits a copy of the sources and builds that: higher versions, and new fields in the hello, a nested tagged struct,
 two flat messages, the stored request and its `Generation`.
+
+Its stock clients passed at once. The independent check, which also sends one key to several nodes at a time, [did not](bugs/two-releases-refuse-each-others-keys.md).
