@@ -133,6 +133,11 @@ Result<> switch_groups(const std::vector<GroupId>& from, const std::vector<Group
     std::erase(leaving.aliases, status_of(to.front(), statuses)->value("model", ""));
     for (const std::string& name : leaving.aliases) add_alias(name, edited.model_of(to.front()), edited);
   }
+  // An earlier switch may have passed on the name of a model that is now in service again.
+  for (const json& status : statuses) {
+    if (edited.is_standby(status.at("group")) || edited.workers(status.at("group")).empty()) continue;
+    for (ListedModel& model : edited.models) std::erase(model.aliases, status.value("model", ""));
+  }
   config = std::move(edited);
   return {};
 }

@@ -12,7 +12,10 @@ constexpr const char* kNotAllowed =
 bool may_make(const Caller& caller, const Envelope& request) {
   bool allowed = false;
   const auto own = [&](OwnerId owner) { return owner == caller.owner(); };
-  request.handle<Submit>([&](const Submit& submit) { allowed = own(submit.request.owner); });
+  request.handle<Submit>([&](const Submit& submit) {
+    const std::string& team = submit.request.team;
+    allowed = own(submit.request.owner) && (team.empty() || team == caller.holder().team);
+  });
   request.handle<FindKeyed>([&](const FindKeyed& find) { allowed = own(find.query.owner); });
   request.handle<Attach>([&](const Attach& attach) { allowed = own(attach.owner); });
   request.handle<Cancel>([&](const Cancel& cancel) { allowed = own(cancel.owner); });

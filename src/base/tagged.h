@@ -25,6 +25,9 @@ constexpr bool kIsFlat = false;
 template <typename T>
 concept Packed = wire::Sequence<T> && wire::Scalar<typename T::value_type>;
 
+// Two bytes make an element of any size, so a small message could otherwise fill the memory.
+constexpr size_t kMostElements = 1 << 20;
+
 // One field for each element, so it cannot itself be an element, or optional.
 template <typename T>
 concept Repeated = !Packed<T> && requires(T vector) { vector.emplace_back(); };
@@ -95,7 +98,7 @@ bool read_field(protozero::pbf_reader& in, T& field) {
   } else if constexpr (wire::Optional<T>) {
     return read_field(in, field ? *field : field.emplace());
   } else if constexpr (Repeated<T>) {
-    return read_field(in, field.emplace_back());
+    return field.size() < kMostElements && read_field(in, field.emplace_back());
   } else {
     if (in.wire_type() != protozero::pbf_wire_type::length_delimited) return false;
     const protozero::data_view chars = in.get_view();

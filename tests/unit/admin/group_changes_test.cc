@@ -55,6 +55,13 @@ TEST_F(GroupChanges, ASwitchWaitsForTheNewWorkersAndEveryCoordinatorAndPassesThe
                           Offer{"old", Offer::Use::kStandby, {"chat"}}));
 }
 
+TEST_F(GroupChanges, ModelsThatAreInServiceAgainAnswerToTheirOwnNames) {
+  switch_to_new();
+  ASSERT_TRUE(switch_groups({2}, {0}, statuses_, config_));
+  ASSERT_TRUE(switch_groups({}, {2}, statuses_, config_));
+  for (const Offer& offer : offers_of(config_)) EXPECT_THAT(offer.aliases, testing::Each("chat"));
+}
+
 TEST_F(GroupChanges, TheLastWorkersStayWhileAnyGroupMayHaveAnUnfinishedStreamOfTheirs) {
   switch_to_new();
   statuses_[1]["unfinished_streams"] = nullptr;

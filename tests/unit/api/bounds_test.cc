@@ -800,6 +800,7 @@ TEST_F(ApiBounds, AGatewaysRequestPassesOnlyWithAKeyThatMayMakeIt) {
     return passes(anns, message) && !passes(roots, message) && !passes(hash_key(anns), message);
   };
   EXPECT_TRUE(only_ann_may(Submit{.request = {.owner = ann.owner()}}));
+  EXPECT_FALSE(passes(anns, Submit{.request = {.owner = ann.owner(), .team = "another"}}));
   EXPECT_TRUE(only_ann_may(FindKeyed{.query = {.owner = ann.owner()}}));
   EXPECT_TRUE(only_ann_may(Attach{.owner = ann.owner()}));
   EXPECT_TRUE(only_ann_may(Cancel{.owner = ann.owner()}));

@@ -90,6 +90,14 @@ TEST(Encoding, AFlatMessageMayGainColumns) {
   EXPECT_EQ(every_bit_of(later), every_bit_of(Later{{{1}, {3}}, {}, 7}));
 }
 
+TEST(Encoding, EmptyElementsCannotFillTheMemory) {
+  Bytes body;
+  for (size_t count = 0; count <= tagged::kMostElements; ++count) body.insert(body.end(), {0x0a, 0});
+  AskWhichErased question;
+  EXPECT_FALSE(decode_message(body, question));
+  EXPECT_TRUE(decode_message(ByteView(body).subspan(2), question));
+}
+
 TEST(Encoding, AMessageThatEndsInsideAFieldIsMalformed) {
   const auto is_read_when_cut = [](auto message) {
     const Bytes body = encoded_message(message);
