@@ -34,7 +34,9 @@ Where the first design was dropped:
 | Guests known by the group in their id | By a table | The table is needed anyway, for two keepers |
 | The host checks token limits | Only the fingerprint | The keeper checks against the same model, at every start |
 
-**Two traps, both with tests that fail without the guard.** Two attempts with one key can be for different models, so a host chosen for one must not be kept for the other. And a key that is used again gives one id another prompt, so a token carries its start's driver number.
+**Two traps, both with tests that fail without the guard.** A gateway can send two attempts with one id for different models, so a host chosen for one must not be kept for the other. And a key that is used again gives one id another prompt, so a token carries its start's driver number.
+
+**Found in review (by a model).** A group saved a request whose id named another group. As a guest it could then replace that group's own stream at a hub. Such a request is now refused.
 
 **A wrong first version** ended every session as soon as a host took no new streams. A low disk then stopped guests that had nowhere else to go, while the host's own streams went on.
 

@@ -141,7 +141,7 @@ bool Hosts::must_go_away(const StreamId& id, uint64_t model_fingerprint) {
 
 bool Hosts::place(Purpose purpose, const StreamId& id, const Request& request, std::span<const Token> saved) {
   Stay& stay = stays_[id];
-  // Attempts with one id may be for different models, if an alias has moved. The saved one counts.
+  // A gateway can send attempts with one id for different models. The saved one counts.
   if (stay.model_fingerprint != request.model_fingerprint) {
     if (purpose == Purpose::kRoom && (stay.wants_tokens || stay.room_until == kNever)) return false;
     withdraw_orders(id, stay);

@@ -69,6 +69,9 @@ void Intake::on_submit(Address from, Submit& submit) {
                                  .purpose = Purpose::kSubmit,
                                  .up_to_date = submit.up_to_date && submit.idempotent,
                                  .precedence = submit.request.precedence});
+  // A hub knows its own streams and its guests by their ids alone.
+  if (submit.id.group() != hosts_.groups().home)
+    return readers_.refuse(reader, Refusal::kUnavailable, "the request was meant for another group");
   const auto model = options_.models.find(submit.request.model_fingerprint);
   if (model == options_.models.end()) return readers_.refuse(reader, Refusal::kUnavailable, kNoHost);
   if (const Result<> valid = check_new_request(submit.request, model->second); !valid) {

@@ -198,6 +198,13 @@ TEST_F(GuestsTest, AStreamWithAnImpossibleTokenEndsInsteadOfMoving) {
   expect_nothing_left();
 }
 
+TEST_F(GuestsTest, NoGroupSavesAnothersIdAndSoDisplacesItsStream) {
+  at(1).submit(1);
+  at(7).submit(1);
+  expect_a_clean_end();
+  EXPECT_THAT(at(7).refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
 TEST_F(GuestsTest, AQueuedRequestMovesToSpareRoomAfterASecond) {
   at(1).submit(1);
   at(1).submit(2, {3, 4});
