@@ -20,8 +20,13 @@ constexpr uint32_t kMostBackOffs = 4;
 constexpr uint32_t kLongReplay = 512;
 // For a runner that may have the prefix which a new stream's clients were told of.
 constexpr Micros kPatienceForPrefix = 200 * kMillisecond;
-// For a silent runner that may save a light model a replay. The roster takes over twice as long to drop it.
-constexpr Micros kPatienceForLightRows = 500 * kMillisecond;
+
+// For a silent runner that may save computing so many rows again. The stream decides at its next question,
+// which may be as long after. The roster takes over a second to drop the runner.
+Micros patience_to_save(uint32_t rows, const ModelConfig& config) {
+  if (rows <= kLongReplay) return 100 * kMillisecond;
+  return is_heavy(config) ? kNever : 300 * kMillisecond;
+}
 
 bool has_same_primaries(const Route& route, const Route& other) {
   return std::ranges::equal(route, other, {}, &Hop::primary, &Hop::primary);
@@ -193,8 +198,8 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const bool is_far_back = !start || latest - start->position > piece;
   const bool lacks_its_prefix =
       !search.may_have_rows && start && start->position < limit && limit == search.longest_prefix;
-  const Micros worth_of_rows = is_heavy(context_.config) ? kNever : kPatienceForLightRows;
-  if (awaits_answers(stream, !start ? kNever : is_far_back && search.may_have_rows ? worth_of_rows : 0, now))
+  const Micros worth_of_rows = start ? patience_to_save(latest - start->position, context_.config) : kNever;
+  if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows) ? worth_of_rows : 0, now))
     return;
   if (!start) return wait(stream, now);
   if (follows_another(stream, start->position, limit, now)) return;

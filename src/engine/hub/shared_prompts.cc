@@ -8,7 +8,7 @@ namespace moehub {
 namespace {
 
 // Counted in words, since it may be this lane that has stood still.
-constexpr uint32_t kMostUnansweredWords = 3;
+constexpr uint32_t kMostUnansweredWords = 2;
 
 }  // namespace
 
@@ -78,9 +78,9 @@ Micros SharedPrompts::poll(Micros now) {
   if (entries_.empty()) return kNever;
   if (now < next_word_) return next_word_;
   for (auto& [id, entry] : entries_) {
-    if (entry.forecast.coming > 0 &&
-        entry.unanswered_words++ >= kMostUnansweredWords + routes_.reach_us() / kUsherWordPeriod)
-      change_usher(entry);
+    const bool is_doubted = routes_.standing(entry.usher) >= RouteTable::Standing::kSilent;
+    const int64_t most_words = kMostUnansweredWords - is_doubted + routes_.reach_us() / kUsherWordPeriod;
+    if (entry.forecast.coming > 0 && entry.unanswered_words++ >= most_words) change_usher(entry);
     send_progress(entry, now);
   }
   return next_word_ = now + kUsherWordPeriod;
