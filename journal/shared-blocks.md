@@ -60,6 +60,4 @@ All are within the noise. Larger pages for the full layers of light models were 
 - Waiting longer made the other runners' answers stale: blocks computed meanwhile were neither held nor coming. After a late usher a long
   prompt now asks once more.
 
-## Not built
-
-Rows do not move away from holders that are full of running streams, or between groups. Coordinators in `per-layer` have no disk for blocks.
+Several groups, and why rows do not move, have [an entry of their own](rows-across-groups.md).

@@ -546,6 +546,7 @@ void Clients::note_token_made(const TokenMade& made) {
 
 // A wrong hidden state seldom changes the very next token, so look at the state itself.
 void Clients::check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden) {
+  if (id.high == 0) return;  // a hub's trial of a resting runner, with random tokens
   const User& user = users_.at(id);
   const Workload::Sample& sample = cluster_.workload.samples()[user.sample];
   if (end < sample.generation.prompt.size() || is_excused(user, Rule::kReference)) return;

@@ -27,6 +27,8 @@ class Clients final : public ApiClient {
   void reuse_a_forgotten_key();
   // Needs a short deadline and retention, and a coordinator to spare. Audit afterwards.
   void use_a_key_twice();
+  // After an audit. New streams must all be accepted and finish, although `inflict` is called meanwhile.
+  void demand_to_ride_through(const std::function<void()>& inflict, Micros longest_pause);
   bool audits_done() const { return audits_left_ == 0; }
   bool api_lanes_idle() const;
   // When a client last got a token or an ending that none had had before.

@@ -40,10 +40,10 @@ void TamperedLane::send_bytes(Address to, MessageKind kind, ByteView body) {
   lane_.send(to, made);
 }
 
-SimCluster::SimCluster(Workload& shared, uint64_t seed, uint32_t groups, bool verbose)
+SimCluster::SimCluster(Workload& shared, uint64_t seed, ScenarioOptions options, bool verbose)
     : workload(shared),
       dice(seed),
-      scenario(Scenario::draw(dice, shared.model(), groups)),
+      scenario(Scenario::draw(dice, shared.model(), options)),
       network(dice.bits()),
       verbose_(verbose) {
   network.set_delay(scenario.delay);

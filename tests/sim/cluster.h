@@ -96,7 +96,7 @@ struct SimNode {
 // The product's own actors, as node/assembly.h builds them, on simulated links, clocks and disks.
 class SimCluster {
  public:
-  SimCluster(Workload& workload, uint64_t seed, uint32_t groups, bool verbose);
+  SimCluster(Workload& workload, uint64_t seed, ScenarioOptions options, bool verbose);
 
   // Each does nothing to a node that is in that state already.
   void start(SimNode& node);

@@ -35,6 +35,8 @@ class Faults {
   void stop_hindering_workers();
   // After heal(): the home group loses its workers for good, or the groups lose each other.
   void hinder_groups();
+  void lose_for_good(const std::vector<SimNode*>& nodes);
+  void lose_a_host_with_siblings();
   void cut_groups_apart(uint32_t one_link_in);
   // After heal(): one coordinator's links to its peers stay slow, and coordinators start again.
   void restart_beside_a_slow_peer();

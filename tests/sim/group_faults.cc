@@ -85,6 +85,20 @@ void Faults::lose_site() {
   stir_visits();
 }
 
+void Faults::lose_for_good(const std::vector<SimNode*>& nodes) {
+  const uint32_t way = dice_.between(0, 2);
+  for (SimNode* node : nodes) {
+    cluster_.note("lose {}", node->name);
+    way == 0 ? cluster_.crash(*node) : way == 1 ? cluster_.pause(*node) : network_.isolate(node->id);
+  }
+}
+
+void Faults::lose_a_host_with_siblings() {
+  SimNode* host = latest_host_ != nullptr && latest_host_->is_neighbour() ? latest_host_
+                                                                          : dice_.pick(cluster_.neighbours);
+  if (cluster_.scenario.config.coordinators(host->group).size() > 1) lose_for_good({host});
+}
+
 void Faults::hinder_groups() {
   if (cluster_.neighbours.empty()) return;
   if (dice_.one_in(3)) {

@@ -60,8 +60,9 @@ T& shared_zeroed() {
 
 void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& what) {
   ++progress.failures;
-  fmt::print("FAILED moehub_sim {}{}--replay {}: {}\n", options.sim.long_faults ? "--long-faults " : "",
-             options.sim.groups > 0 ? fmt::format("--groups {} ", options.sim.groups) : "", seed, what);
+  fmt::print("FAILED moehub_sim {}{}{}--replay {}: {}\n", options.sim.long_faults ? "--long-faults " : "",
+             options.sim.scenario.groups > 0 ? fmt::format("--groups {} ", options.sim.scenario.groups) : "",
+             options.sim.scenario.has_room_to_spare ? "--pauses " : "", seed, what);
   MOEHUB_CHECK(std::fflush(stdout) == 0);
 }
 
@@ -143,7 +144,11 @@ int run(int argc, char** argv) {
   app.add_option("--replay", replayed, "Run this one seed, and print what happens");
   app.add_flag("--long-faults", options.sim.long_faults,
                "Also suspend machines, jump monotonic clocks and use a key twice");
-  app.add_option("--groups", options.sim.groups, "Give every cluster this many; default as the seed decides");
+  CLI::Option* groups = app.add_option("--groups", options.sim.scenario.groups,
+                                       "Give every cluster this many; default as the seed decides");
+  app.add_flag("--pauses", options.sim.scenario.has_room_to_spare,
+               "Give the groups room to spare, and limit the pauses when one loses its workers or a host")
+      ->needs(groups);
   CLI11_PARSE(app, argc, argv);
   options.sim.verbose = replayed.has_value();
   if (options.seeds == 0) options.seeds = kSeedsPerCore * options.jobs;

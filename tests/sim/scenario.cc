@@ -29,6 +29,16 @@ void add_neighbour(ClusterConfig& config, GroupId group, uint32_t coordinators) 
   }
 }
 
+void give_room_to_spare(Scenario& scenario) {
+  scenario.has_room_to_spare = true;
+  scenario.tight_memory = scenario.short_deadline = scenario.short_retention = scenario.changing_settings =
+      false;
+  Settings& settings = scenario.config.settings;
+  settings.planned_streams = settings.max_running_streams = settings.max_queued_streams = 100;
+  settings.kept_tokens_per_s = 0;
+  settings.queue_timeout = 3 * kSecond;
+}
+
 // The least that the planner accepts.
 void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
   const auto give = [&](uint64_t bytes) {
@@ -56,7 +66,7 @@ void split_head(Scenario& scenario, const ModelConfig& model) {
 
 }  // namespace
 
-Scenario Scenario::draw(Dice& dice, const ModelConfig& model, uint32_t groups) {
+Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions options) {
   Scenario scenario;
   scenario.delay.least = dice.duration(20, 15 * kMillisecond);
   scenario.delay.jitter = scenario.delay.least * dice.pick({0, 1, 1, 4});
@@ -81,7 +91,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, uint32_t groups) {
   add_nodes(config, Role::kCoordinator, 'c', dice.pick({1, 3, 3, 3, 3, 3, 3, 3, 5, 5}));
   add_nodes(config, Role::kWorker, 'w', dice.between(2, 5));
   add_nodes(config, Role::kWorker, 's', dice.one_in(6) ? 1 : 0);
-  if (groups == 0) groups = dice.one_in(4) ? dice.pick({2, 2, 3}) : 1;
+  const uint32_t groups = options.groups > 0 ? options.groups : dice.one_in(4) ? dice.pick({2, 2, 3}) : 1;
   for (uint32_t group = 1; group < groups; ++group) add_neighbour(config, group, dice.pick({1, 3}));
   config.cut.kind =
       dice.pick({LayoutKind::kSpans, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed});
@@ -106,6 +116,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, uint32_t groups) {
   settings.kept_tokens_per_s = dice.pick({0, 32, 32, 5000});
   settings.token_log_commits = dice.pick({4, 64, 4096});
   settings.max_unfinished_mib = 5;
+  if (options.has_room_to_spare) give_room_to_spare(scenario);
   if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);
   if (scenario.short_retention) settings.retention = kShortRetention;
 

@@ -17,6 +17,11 @@ constexpr Micros kMostSettingsChange = 15 * kSecond;
 // its *neighbours*.
 constexpr GroupId kHomeGroup = 0;
 
+struct ScenarioOptions {
+  uint32_t groups = 0;  // or as the seed decides
+  bool has_room_to_spare = false;
+};
+
 // The cluster that one seed runs.
 struct Scenario {
   ClusterConfig config;
@@ -32,7 +37,8 @@ struct Scenario {
   uint32_t most_users_in_a_burst = 0;
   bool has_flex_users = false;
   bool tight_memory = false;
-  bool small_workers = false;  // none can hold every expert
+  bool has_room_to_spare = false;  // in every group, for the streams of all
+  bool small_workers = false;      // none can hold every expert
   bool short_deadline = false;
   bool short_retention = false;
   bool changing_settings = false;  // a coordinator may start with a longer deadline or retention
@@ -40,8 +46,7 @@ struct Scenario {
   uint32_t broken_machines = 0;  // this many coordinators' hubs now and then make a wrong token
   uint32_t wrong_token_one_in = 0;
 
-  // `groups` is 0 for any number.
-  static Scenario draw(Dice& dice, const ModelConfig& model, uint32_t groups);
+  static Scenario draw(Dice& dice, const ModelConfig& model, ScenarioOptions options);
   ClusterConfig config_of(GroupId group) const;
   // Roughly the time that a short answer takes. Faults and races are aimed within it.
   Micros answer_time() const;

@@ -14,12 +14,14 @@ constexpr Micros kCacheIdleLimit = 70 * kSecond;
 constexpr Micros kLeftoverLimit = 300 * kSecond;
 // With a short deadline and retention, nothing is left of a stream after this.
 constexpr Micros kErasureLimit = 90 * kSecond;
+// For parts to be loaded and news to spread.
+constexpr Micros kTimeToSettle = 10 * kSecond;
 
 class Simulation {
  public:
   Simulation(Workload& workload, uint64_t seed, SimOptions options)
       : long_faults_(options.long_faults),
-        cluster_(workload, seed, options.groups, options.verbose),
+        cluster_(workload, seed, options.scenario, options.verbose),
         clients_(cluster_),
         faults_(cluster_, clients_, long_faults_) {}
 
@@ -61,7 +63,8 @@ class Simulation {
     if (cluster_.violations.empty()) clients_.demand_erased_bytes_gone();
     cluster_.refresh_disk_states();
     if (cluster_.violations.empty()) demand_rest();
-    if (cluster_.violations.empty() && dice_.one_in(8)) demand_catching_up_with_a_slow_peer();
+    if (cluster_.violations.empty())
+      dice_.one_in(8) ? demand_catching_up_with_a_slow_peer() : demand_short_pauses();
     return {cluster_.violations, cluster_.trace_hash()};
   }
 
@@ -151,6 +154,24 @@ class Simulation {
         return cluster_.violation("progress: a coordinator did not catch up beside a slow peer");
       network_.run_for(kSecond);
     }
+  }
+
+  // The home group of a whole cluster loses its workers, and then a host.
+  void demand_short_pauses() {
+    const Scenario& scenario = cluster_.scenario;
+    const auto is_up = [](const SimNode* node) { return !!node->process; };
+    if (!scenario.has_room_to_spare || !std::ranges::all_of(cluster_.coordinators, is_up)) return;
+    for (SimNode& node : cluster_.nodes) cluster_.start(node);
+    for (Micros waited = 0; waited < kTimeToSettle; waited += kSecond) {
+      for (const SimNode& node : cluster_.nodes)
+        clients_.send_admin_command(cluster_.any_coordinator_of(node.group), AdminAction::kUndrain, node);
+      network_.run_for(kSecond);
+    }
+    const Micros limit = kSecond + scenario.answer_time();
+    clients_.demand_to_ride_through([this] { faults_.lose_for_good(cluster_.workers_of(kHomeGroup)); },
+                                    limit);
+    clients_.demand_to_ride_through([this] { faults_.lose_a_host_with_siblings(); }, limit);
+    clients_.check();
   }
 
   void demand_checkpoints_gone() {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/scenario.h"
 #include "sim/workload.h"
 
 namespace moehub {
@@ -16,7 +17,7 @@ struct Verdict {
 struct SimOptions {
   bool verbose = false;
   bool long_faults = false;  // suspensions, jumps of monotonic clocks, and a key that is used twice
-  uint32_t groups = 0;       // or as the seed decides
+  ScenarioOptions scenario;
 };
 
 // Starts a cluster, loads it while inflicting faults, heals it, demands progress and checks every promise.
