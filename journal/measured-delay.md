@@ -58,15 +58,18 @@ No echo shows slow cores or distant experts. At first one track of users' stream
 ## Results
 
 `bench/lagging.py` compares the p99 gap from 1 s after a lag begins with that while the same nodes are drained.
-These are single runs of `fernhollow` on 16 cores of an AMD Zen 5, with heavy-tailed traffic through a gateway and 3 s a phase. No stream failed, and the checked answers were right.
-Other jobs came and went on the host, so **only the two rows whose drained figures agree say anything about the ratio.** The full 400 users on 32 cores have not been run.
+These are single runs of 400 users through a gateway, on 32 cores of an AMD Zen 3, with 3 s a phase. No stream failed, and the checked answers were right.
+The aims are a ratio of 1.25 and a pause of 400 ms. A star marks a build from before batches left a laggard.
 
-| Layout, users | What lags | Drained, before and after | At 5 ms (15 for a coordinator) | At 50 ms | At 500 ms | Longest pause |
-|---|---|---|---|---|---|---|
-| `spans`, 120 | Three workers | 9.2, 11.8 | 8.7 | 9.7 | 11.3 | 58 |
-| `mixed`, 60 | Three workers | 26.6, 21.5 | 23.6 | 27.6 | 26.6 | **2,382** at 50 ms; else 317 |
-| `per-layer`, 60 | Three workers | 27.6, 73.7 | 29.7 | 65.5 | 73.7 | 135 |
-| `spans`, 120 | One worker | 7.4, 49.2 | 9.7 | 86.0 | 61.4 | 194 |
-| `spans`, 120 | A coordinator | 8.2, 34.8 | 36.9 | 63.5 | 57.3 | 120 |
+| Layout | What lags | Traffic | p99 gaps while drained, ms | Ratio at 5 ms (15 for a coordinator) | At 50 ms | At 500 ms | Longest pause, ms |
+|---|---|---|---|---|---|---|---|
+| `spans` | One worker | `heavy-tail` | 22 to 26 | 0.86 | 1.06 | 0.87 | 67 |
+| `spans`* | Three workers | `heavy-tail` | 13 to 16 | 1.00 | 1.00 | 1.10 | 65 |
+| `spans`* | A coordinator | `heavy-tail` | 16 to 26 | 0.83 | 0.83 | 0.78 | 119 |
+| `mixed`* | Three workers | `heavy-tail` | 49 to 70 | 1.00 | 0.93 | 0.93 | 382 |
+| `mixed` | Three workers | `heavy-tail` | 43 to 64 | 0.96 | **1.65** | 0.89 | 234 |
+| `per-layer`* | Three workers | `heavy-tail` | 47 to 82 | 0.70 | 0.70 | **1.27** | 148 |
+| `per-layer`* | A coordinator | `heavy-tail` | 61 to 64 | 0.82 | 0.95 | **1.38** | **2,667** |
+| `per-layer` | A coordinator | `heavy-tail` | 78 to 139 | **1.63** | 0.78 | 0.89 | **535** |
 
-All are in ms. The pause of 2.4 s misses the aim of 0.4 s, and its cause is not known. With 16 users on three cores, a lagging coordinator gave 13.8 to 15.9 ms against 29.7 and 14.8 drained, and a pause of 32 ms.
+With remote experts, `heavy-tail` moves the p99 nearly twofold between drained phases, so those ratios say little. The rows without a star also had a slow host.

@@ -81,9 +81,24 @@ Flex steps in batches of their own, behind people's pieces, would gain more. The
 
 ## Results
 
-@@
+This is one run of `bench/crowds.py build/moehub --warmup 35 --seconds 10`, on 32 quiet cores of an AMD Zen 3 with AVX2. No stream failed, and the checked answers were right.
+Every person's stream kept 25 tokens/s, except at the peak. **Bold** figures miss the aims, which are a p99 gap of 40 ms and 90% of the peak.
+
+| Load | Tokens/s in all | p99 gap of the first users; of the others, ms | First users' first token, p50 and p99, ms | Besides |
+|---|---|---|---|---|
+| 400 users | 45,500 | 13.7 | 118, 340 | |
+| The peak: 1,819 users, no pace kept | 54,600 | 54; 55 | 432, 1,777 | |
+| Three times that | **46,900, or 86%** | 27.8; 30.6 | | 824 streams ran |
+| Ten times | 50,700, or 93% | 32.8; **43.5** | | 860 ran |
+| Eight prompts of 30,000 tokens | 42,200 | 18.2 | 199, 504 | They took 2.7 times their idle time, and the last 3.0 |
+| 9,095 flex users | 54,100 | 32.1; 30.6 | 203, 968 | Flex made 29,000 tokens/s, with no refusal |
+| 40 users | 23,800 | 2.4 | 55, 82 | |
+| Those and 8,500 flex users, after 15 s | 49,500 | 10.4; 11.5 | 90, 198 | Flex made 43,800, with no refusal |
+
+The first users and the crowd get the same service from different generators, so the 11 ms between them at ten times probably arise in the one with 17,790 users. That was not traced, and by then the first users had only 21 streams.
+Nor is it known why three times made less than ten. Under flex the median first token stays within twice its usual time, but the p99 does not.
 
 `bench/beside_a_batch.py` ran Granite on 16 cores of a Zen 5, with four workers and 200 requests in the batch. Over four questions a person's median gap was 9.3 to 9.9 ms alone, and 10.9 to 13.8 beside the batch.
 First tokens took 40 to 60 ms, and then 64 to 81. In 0.9.0 such a person fell to a tenth of the pace.
 
-[Real machines](budget-on-many-machines.md) have an entry of their own.
+[Real machines](budget-on-many-machines.md) have an entry of their own. Their statuses showed 420 to 760 streams admitted in groups where about 260 were answering: long prompts did not count against the budget, however many. Now only 16 do not. The table above is from before that.
