@@ -35,7 +35,7 @@ The host took much time from the cores in all four large runs, and not equally, 
 The earlier engine had made 1,400 to 1,430 on another quiet host. **So the gain in rate is about a tenth, and not the fifth that I expected.** Five small pairs with AVX2 gave 1.03, 0.95, 1.00, 1.06 and 0.86, in the last of which the
 cores were a fifth slower. Two batches of 27 and 20 rows cost more than one of 47, and a virtual core may well be slower while its neighbours have work too.
 
-A lone prompt gains most. In small runs, positions 4,000 to 8,000 took 3.0 s without crews and 1.7 to 1.8 s with them.
+A lone prompt gains most. In small runs, positions 4,000 to 8,000 took 3.0 s without crews and 1.7 to 1.8 s with them. In large ones, 12,000 to 24,000 took 28.2 and 15.6 s.
 
 `slice` has crews of two. It made 165 tokens/s with a p99 gap of 442 ms, against 128 to 142 and about 610 ms before, on other hosts and with older kernels.
 
@@ -45,7 +45,9 @@ A lone prompt gains most. In small runs, positions 4,000 to 8,000 took 3.0 s wit
 - **A crew that lacks aides takes up to twice that.** With a fixed part, one aide too few made three slices of two, the prompt then met more others, and crews stayed small.
 - **Prompts share 1.7 rows a stream.** A round's time follows its rows, so the p99 gap is that of the rounds with the most prompts. Runners learn each other's streams and prompts from their promises of calls.
   The benchmark's requests come evenly, so this is for real arrivals, and was not measured by itself.
-- **Attention counts against the projections alone.** It was weighed against the shared expert too, but owners even that out and nobody evens attention. At 31,000 tokens a lone runner's 33 rows made the worst rounds.
+- **No prompt gets fewer than 72 rows for others' sake, and attention is weighed against all of a runner's other work.** I first took 32 rows, and the projections alone, since a lone runner's attention made the worst rounds.
+  Slower prompts then met more others, seven or eight at once, and found no aides. In a large run with contexts of 5,200 on average and up to 24,000, the median first token took 8.9 rounds instead of the earlier
+  engine's 4.8. Rate and p99 gap were no better (939 against 1,028, and 532 ms against 489, on a busier host). With today's sizes a small run took 4.8 rounds again. A gain at such contexts is not shown.
 - **A tail of up to half a piece goes with the piece before.** Halving the last two pieces came first, but 137 rows still took two slices of 69.
 
 ## Other traffic
@@ -58,7 +60,7 @@ A lone prompt gains most. In small runs, positions 4,000 to 8,000 took 3.0 s wit
 | With crews; twice | 44; 45 | 90, 114; 82, 108 | 0.37, 15.7; 0.27, 18.8 |
 | **With whole pieces for long prompts too** | 48 | 83, 119 | 0.32, 14.1 |
 
-Conversations so trade somewhat later first tokens for more even gaps.
+The conversations with crews had the smaller slices that were given up above.
 
 ## Evening the runners
 

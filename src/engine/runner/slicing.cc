@@ -18,15 +18,17 @@ constexpr double kStretch = 2;
 constexpr double kRowsOfACrew = 144;
 // Prompts that come together share a round of this many rows for each stream, so that the gaps stay even.
 constexpr double kRowsForAStream = 1.7;
-// But none gets fewer than this, so a backlog is still worked off.
-constexpr double kRowsInACrowd = 32;
+// But none gets fewer than this: slower prompts would meet still more others.
+constexpr double kRowsInACrowd = 72;
 constexpr double kLeastRows = 8;
 
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
 // Over an early row's. Late in a long prompt, attention is most of it.
 double row_cost(const Slicing& it) {
-  return std::max(1.0, 0.75 + attention_at(it.model, it.load.piece_position));
+  // A runner's other work for a row, with its shared expert, over its projections.
+  constexpr double kOtherWork = 2.5;
+  return std::max(1.0, 0.75 + attention_at(it.model, it.load.piece_position) / kOtherWork);
 }
 
 double rows_of_a_crew(const Slicing& it) {

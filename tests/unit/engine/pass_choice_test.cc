@@ -27,7 +27,7 @@ TEST(PassChoice, SlicesAreEqualAndFollowTheShareTheBacklogAndTheContext) {
   EXPECT_EQ(rows(240, 0), 80);
   EXPECT_EQ(rows(240, 0, 16), 40);
   EXPECT_EQ(rows(2400, 0), 256);
-  EXPECT_EQ(rows(240, 128'000), 14);
+  EXPECT_EQ(rows(240, 128'000), 30);
 }
 
 TEST(PassChoice, CrewsGrowWithTheContextAndPromptsShareARound) {
@@ -45,7 +45,7 @@ TEST(PassChoice, CrewsGrowWithTheContextAndPromptsShareARound) {
   EXPECT_EQ(slicing.rows(4), 128);
   load.piece_position = 128'000;
   EXPECT_EQ(slicing.runners_wanted(), kLargestCrew);
-  EXPECT_EQ(slicing.rows(15), 86);
+  EXPECT_EQ(slicing.rows(15), 128);
 }
 
 TEST(PassChoice, NoCrewIsWantedIfItsLinksCostMoreThanItSaves) {
