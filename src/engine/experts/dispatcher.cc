@@ -91,7 +91,7 @@ void Dispatcher::close(Calls::iterator call) {
   call->visits.clear();
   call->rows.clear();
   call->tries = 0;
-  call->link_broke = false;
+  call->may_be_lost = false;
   spare_calls_.splice(spare_calls_.begin(), calls_, call);
 }
 
@@ -186,6 +186,7 @@ void Dispatcher::on_reply(Address from, Address via) {
   const bool is_whole =
       is_awaited && reply_.partials.size() == partial_bytes(context_.config) * call->rows.size();
   if (is_whole) combine(call, from, now);
+  if (is_awaited && !is_whole) call->may_be_lost = true;
 
   Server& server = found->second;
   server.asked_at = 0;
@@ -225,7 +226,7 @@ void Dispatcher::combine(Calls::iterator call, Address from, Micros now) {
 void Dispatcher::on_link_down(Address peer) {
   for (const auto& [address, server] : holders_.servers) {
     if (peer != (server.via ? server.via : address)) continue;
-    for (Call& call : calls_) call.link_broke |= call.server == address;
+    for (Call& call : calls_) call.may_be_lost |= call.server == address;
     shun(address, context_.clock.now());
   }
 }
@@ -234,7 +235,7 @@ void Dispatcher::on_link_down(Address peer) {
 Micros Dispatcher::repeat_at(const Call& call) {
   if (!call.server) return kNever;
   const auto after = [&](Micros wait) { return call.sent_at + (wait << std::min(call.tries - 1, 3U)); };
-  if (lost_call_us_ == waits::kLeastUntilLost || call.link_broke) return after(waits::kLeastUntilLost);
+  if (lost_call_us_ == waits::kLeastUntilLost || call.may_be_lost) return after(waits::kLeastUntilLost);
   const Server& server = holders_.servers[call.server];
   if (!server.silent || !has_other_hope(call)) return after(lost_call_us_);
   return std::max(server.silent_since, call.sent_at) + waits::kLeastUntilLost;

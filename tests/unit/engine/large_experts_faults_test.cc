@@ -57,5 +57,26 @@ TEST(LargeExperts, StreamsGoOnSoonAfterCutsAndPausesEnd) {
   }
 }
 
+// As when they have restarted, and the roster does not say so yet.
+TEST(LargeExperts, ACallThatEveryHolderRefusedIsSoonRepeated) {
+  const ModelConfig model = large_experts();
+  EngineCluster cluster(make_layout({LayoutKind::kMixed, 1, kWorkers}, model), kWorkers, 1, 1, model);
+  cluster.start_many(3, 3, 500);
+  ASSERT_TRUE(cluster.run_to_token(2));
+  std::map<Holdings::Part*, std::shared_ptr<const PartWeights>> unloaded;
+  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker) {
+    for (Holdings::Part& shard : std::span(cluster.holdings(worker).parts).subspan(1))
+      unloaded[&shard] = std::exchange(shard.weights, nullptr);
+  }
+  // The answer to a probe follows each refusal, so the holder seems sound.
+  cluster.network.set_delay({10 * kMillisecond, 0});
+  cluster.network.run_for(100 * kMillisecond);
+  cluster.network.set_delay({100, 0});
+  for (const auto& [shard, weights] : unloaded) shard->weights = weights;
+  const Micros began = cluster.network.now();
+  ASSERT_TRUE(cluster.run_to_token(fewest_tokens(cluster) + 3));
+  EXPECT_LT(cluster.network.now() - began, kSecond);
+}
+
 }  // namespace
 }  // namespace moehub
