@@ -12,10 +12,11 @@ constexpr uint32_t kMostUnansweredWords = 2;
 
 }  // namespace
 
-Address SharedPrompts::usher_of(const BlockName& first_block, Address except) const {
+Address SharedPrompts::usher_of(const BlockName& first_block) const {
+  const Address shunned = context_.clock.now() < shunned_until_ ? shunned_ : Address{};
   std::pair<uint64_t, Address> best;
   for (const Address runner : routes_.runners()) {
-    if (runner != except && routes_.standing(runner) != RouteTable::Standing::kUnlinked)
+    if (runner != shunned && routes_.standing(runner) != RouteTable::Standing::kUnlinked)
       best = std::max(best, {XXH3_64bits_withSeed(&runner, sizeof runner, first_block[0]), runner});
   }
   return best.second;
@@ -69,8 +70,10 @@ void SharedPrompts::on_answer(Address from, const BlocksComing& answer, Micros n
 }
 
 // The new one does not know the prompt, and so asks for it.
-void SharedPrompts::change_usher(Entry& entry) const {
-  if (const Address other = usher_of(entry.prompt.names.front(), entry.usher)) entry.usher = other;
+void SharedPrompts::change_usher(Entry& entry, Micros now) {
+  shunned_ = entry.usher;
+  shunned_until_ = now + kUsherPatience;
+  if (const Address other = usher_of(entry.prompt.names.front())) entry.usher = other;
   entry.unanswered_words = 0;
 }
 
@@ -80,7 +83,7 @@ Micros SharedPrompts::poll(Micros now) {
   for (auto& [id, entry] : entries_) {
     const bool is_doubted = routes_.standing(entry.usher) >= RouteTable::Standing::kSilent;
     const int64_t most_words = kMostUnansweredWords - is_doubted + routes_.reach_us() / kUsherWordPeriod;
-    if (entry.forecast.coming > 0 && entry.unanswered_words++ >= most_words) change_usher(entry);
+    if (entry.forecast.coming > 0 && entry.unanswered_words++ >= most_words) change_usher(entry, now);
     send_progress(entry, now);
   }
   return next_word_ = now + kUsherWordPeriod;

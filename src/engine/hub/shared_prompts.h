@@ -21,7 +21,7 @@ class SharedPrompts {
   SharedPrompts(const EngineContext& context, const RouteTable& routes)
       : context_(context), routes_(routes) {}
 
-  Address usher_of(const BlockName& first_block, Address except = {}) const;
+  Address usher_of(const BlockName& first_block) const;
   // The usher answers this before any question that is sent to it afterwards.
   void begin(PromptBegun prompt);
   // A piece of any prompt has come back.
@@ -43,11 +43,13 @@ class SharedPrompts {
   };
 
   void send_progress(const Entry& entry, Micros now);
-  void change_usher(Entry& entry) const;
+  void change_usher(Entry& entry, Micros now);
 
   EngineContext context_;
   const RouteTable& routes_;
   std::map<StreamId, Entry> entries_;
+  Address shunned_;  // the last usher that stopped answering
+  Micros shunned_until_ = 0;
   Micros moves_until_ = 0;
   Micros next_word_ = 0;
 };
