@@ -41,7 +41,8 @@ That took most of what signed codes would have gained, with no check of the weig
 | Zen 5: two rows decode four vectors at once, and GCC spills | 1.07 | 0.85 | 0.90 | 1.18 |
 | Zen 5: two vectors | 1.01 | 1.01 | 1.05 | 1.22 |
 | The same on the Zen 3 | 0.94 | 0.82 | 0.87 | 1.22 |
-| Zen 3, fetching in eight steps a block instead of two (kept for up to 8 rows) | 1.01 | 0.98 | 0.96 | 1.17 |
+| Zen 3, fetching in eight steps a block instead of two | 1.01 | 0.98 | 0.96 | 1.17 |
+| **That only for up to 8 rows** | | 1.00 | | 1.21 |
 
 ## All together on the Zen 3
 

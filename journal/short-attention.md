@@ -44,3 +44,15 @@ layer by layer. Up to 8 MiB of smaller gaps are skipped for that. **In the Fernh
 | Far ahead into the second-level cache, and then near | 0.97 | |
 | A page's first line 24 tiles ahead, for its address's translation (kept) | 0.88 to 0.97 | |
 | Weights made for 16 tiles at a time, so that memory is not idle (kept, and timed with the last) | 0.96 | |
+
+A last run on a quiet Zen 3 shows that order does matter, and that the gap grows with the load on memory. Its cause was not found.
+
+| Time over 0.9.0's: scattered; in order | 4 copies | 15 copies |
+|---|---|---|
+| The earlier kernel | 1.53; 1.15 | 1.53; 1.34 |
+| **This one** | 1.73; 1.15 | 1.70; 1.50 |
+| With no fetching while weights are made | 1.60; 1.15 | 1.67; 1.46 |
+| Fetching in a rolled loop | 1.56; 1.18 | 1.67; 1.46 |
+| Keys and values in separate pages, so that a run's keys are unbroken | 2.13; 1.11 | 2.12; 1.31 |
+
+The last would gain up to an eighth while pages are in order and lose a quarter otherwise. None of the three is kept, on one run's evidence.
