@@ -71,5 +71,8 @@ The aims are a ratio of 1.25 and a pause of 400 ms. A star marks a build from be
 | `per-layer`* | Three workers | `heavy-tail` | 47 to 82 | 0.70 | 0.70 | **1.27** | 148 |
 | `per-layer`* | A coordinator | `heavy-tail` | 61 to 64 | 0.82 | 0.95 | **1.38** | **2,667** |
 | `per-layer` | A coordinator | `heavy-tail` | 78 to 139 | **1.63** | 0.78 | 0.89 | **535** |
+| `per-layer` | A coordinator | `hot` | 55 to 66 | **1.29** | **1.41** | 1.15 | 331 |
+| `mixed` | Three workers | `hot` | 37 to 94 | 0.66 | 1.19 | 0.95 | 190 |
 
 With remote experts, `heavy-tail` moves the p99 nearly twofold between drained phases, so those ratios say little. The rows without a star also had a slow host.
+In the last two, a coordinator acts on its verdict at once instead of up to 100 ms later. Its ratios in `per-layer` are probably a real miss, and were not traced.
