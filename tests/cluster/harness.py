@@ -170,7 +170,7 @@ class Node:
             return self._process.poll() is None
         # A zombie leader can have threads that still hold its sockets and locks.
         try:
-            return self._state() != "Z" or len(list(Path(f"/proc/{self.pid}/task").iterdir())) > 1
+            return self._state() not in "ZX" or len(list(Path(f"/proc/{self.pid}/task").iterdir())) > 1
         except (FileNotFoundError, ProcessLookupError):
             return False
 
