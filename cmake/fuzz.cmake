@@ -35,3 +35,5 @@ list(JOIN message_types ", " message_types)
 file(CONFIGURE OUTPUT generated/every_message.h CONTENT
   "#pragma once\n${message_includes}#define MOEHUB_EVERY_MESSAGE ${message_types}\n")
 target_include_directories(protocol_test PRIVATE ${CMAKE_BINARY_DIR}/generated)
+target_compile_definitions(protocol_test PRIVATE
+  MOEHUB_RELEASED_MESSAGES="${PROJECT_SOURCE_DIR}/tests/unit/protocol/released_messages.txt")
