@@ -15,7 +15,6 @@ import json
 import os
 import re
 import signal
-import subprocess
 import threading
 import time
 import tomllib
@@ -58,10 +57,6 @@ def ask(client: openai.OpenAI, seed: int, prompt_tokens: int) -> Exchange:
 
 
 class Loss(Trial):
-    def command(self, *arguments: str, lines: str = "") -> str:
-        argv = [self.moehub, *arguments]
-        return subprocess.run(argv, input=lines, capture_output=True, text=True, check=True).stdout
-
     def processes_to_strike(self, loss: str) -> list[int]:
         tables = tomllib.loads(self.config.read_text())["node"]
         if loss.startswith("site"):

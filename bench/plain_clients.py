@@ -103,9 +103,11 @@ def free_port() -> int:
 
 
 class Trial:
-    def __init__(self, moehub: Path, next_release: Path, folder: Path, stack: contextlib.ExitStack) -> None:
+    def __init__(
+        self, moehub: Path, folder: Path, stack: contextlib.ExitStack, next_release: Path | None = None
+    ) -> None:
         self.moehub, self.folder, self.stack = str(moehub), folder, stack
-        self.next_release = str(next_release)
+        self.next_release = str(next_release or moehub)
         self.nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
         self.coordinators = [node for node in self.nodes if node["role"] == "coordinator"]
         self.config = folder / "cluster.toml"
@@ -123,11 +125,11 @@ class Trial:
         os.kill(node["pid"], how)
         wait_until(lambda: bool(select.select([ended], [], [], 0)[0]))
         node["pid"] = self.spawn(*node["argv"])
-        self.command("wait", node)
+        self.command("wait", "--config", str(self.config), node["name"])
 
-    def command(self, name: str, node: dict[str, Any]) -> None:
-        argv = [self.moehub, name, "--config", str(self.config), node["name"]]
-        subprocess.run(argv, check=True, capture_output=True)
+    def command(self, *arguments: str, lines: str = "") -> str:
+        argv = [self.moehub, *arguments]
+        return subprocess.run(argv, input=lines, capture_output=True, text=True, check=True).stdout
 
     def carry(self, name: str, links: list[str]) -> dict[str, str]:
         """Starts a forwarder, and gives the address that stands for each link."""
@@ -166,7 +168,7 @@ class Trial:
         if "upgrade" in fault or "sigterm" in fault:
             for node in self.nodes if fault == "upgrade" else self.coordinators:
                 if "upgrade" in fault:
-                    self.command("drain", node)
+                    self.command("drain", "--config", str(self.config), node["name"])
                 node["argv"][0] = self.next_release
                 self.restart(node, signal.SIGTERM)
                 time.sleep(3 if node in self.coordinators else 1)
@@ -253,7 +255,7 @@ def main() -> None:
         parser.error(f"no such fault: {', '.join(unknown)}")
     for fault in arguments.faults or THROUGH_GATEWAY + DIRECT:
         with local_cluster(arguments.moehub) as folder, contextlib.ExitStack() as stack:
-            trial = Trial(arguments.moehub, arguments.upgrade_to or arguments.moehub, folder, stack)
+            trial = Trial(arguments.moehub, folder, stack, arguments.upgrade_to)
             print(trial.run(fault, arguments.users, arguments.sdk_users), flush=True)
 
 

@@ -30,6 +30,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Wide links](wide-links.md) | Share a lane's links among its worker's threads, and poll while there is work |
 | [Staged products](staged-products.md) | Copy rows into each instruction set's order, and list what does not fit the fast sum |
 | [Attention in sheets](attention-in-sheets.md) | Take many queries through the positions, a chunk at a time |
+| [Crews](crews.md) | Split each slice of a prompt over several runners, and even out runners by their work |
+| [Longer sums](longer-sums.md) | Widen AVX2's 16-bit sums less often |
+| [Short attention](short-attention.md) | Give short contexts a light kernel, and lay a stream's pages side by side |
+| [The small model's first token](small-model-first-token.md) | Keep decoding off the threads that have a prompt |
 | [AMX without the processor](amx-without-amx.md) | Test the tile code against a plain twin, and its instructions through a signal handler |
 | [A quick reference](quick-reference.md) | Check an answer by using it as a guess |
 
@@ -52,6 +56,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The cost of the fixes](cost-of-the-fixes.md) | Keep every fix of 0.8.0, for about 2% of the rate |
 | [Real machines](real-machines.md) | Test power loss under the real store, and probe connections that may be dead |
 | [Racks and sites](sites.md) | Give a group one failure domain, and spread its coordinators first |
+| [Guests](guests.md) | Save a stream in its own group, and let any group's coordinator host its computing |
+| [Upgrades that roll](rolling-upgrades.md) | Tag all but the hot messages, and begin a store format when every member reads it |
 | [A large store](large-store.md) | Pack the index of finished streams, and compare sums in buckets by time |
 
 ## Models
@@ -87,6 +93,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Schemas](schemas.md) | Compile a schema to a deterministic automaton, and save that with the stream |
 | [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
 | [One budget](one-budget.md) | Steer flex work, prompts, a clock and admission by the group's step time. It supersedes the cap of "Admission" |
+| [The budget on many machines](budget-on-many-machines.md) | No group collapses past capacity, but the p99 gap has no slack |
+| [Several models](several-models.md) | Give each group one model, and let it save streams of any |
+| [Rows across groups](rows-across-groups.md) | Send a request to the group that has its rows |
 | [Measured delay](measured-delay.md) | Choose routes, holders, coordinators and groups by their links' round trips |
 | [Shared blocks](shared-blocks.md) | Keep caches, prefixes and checkpoints in one store of hash-named blocks |
 

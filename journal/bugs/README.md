@@ -200,6 +200,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [After a change of model, a retry that wrote 5.0 for 5, or null for nothing, got another answer](respelled-retry-after-model-change-gets-another-answer.md) |
 | 2 | Fixed | [A keyed retry that wrote 1.0 for 1 started a second response](respelt-keyed-twin-starts-second-response.md) |
 | 2 | Fixed | [Cancelling a response at a draining coordinator gave 503, although the cancel was saved](response-cancel-gives-503-while-draining.md) |
+| 2 | Fixed | [A `DELETE` gave 409 and yet erased its stream, when a coordinator died during it](restart-lifts-the-bar-on-follow-ups.md) |
 | 2 | Fixed | [`restore --check` upgraded the folder that it checked](restore-check-changes-the-backup.md) |
 | 2 | Fixed | [A restore forgot which groups had held keys, so a retry started a second stream](restore-drops-key-holders-so-retry-starts-second-stream.md) |
 | 2 | Fixed | [A restore failed for ever on a disk with a bad sector](restore-fails-on-disk-that-cannot-be-copied.md) |
@@ -234,6 +235,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A takeover note stopped every coordinator whose files had a mistake](takeover-note-stops-every-coordinator-if-file-has-mistake.md) |
 | 2 | Fixed | [A template's date is `unknown` with most kinds of `Idempotency-Key`](template-date-depends-on-key.md) |
 | 2 | Fixed | [A chat template's `sep_token` or `eot_token` was printed as nothing](template-loses-named-special-tokens.md) |
+| 2 | Fixed | [During an upgrade, a keyed retry at a node of the other release got 503](two-releases-refuse-each-others-keys.md) |
 | 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](up-keys-hides-saved-streams.md) |
 | 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](up-refuses-folder-with-damaged-coordinator.md) |
 | 2 | Fixed | [0.7.0 refused cluster files that 0.6.0 had written and run](upgrade-refuses-cluster-file-that-0-6-0-ran.md) |
@@ -248,7 +250,6 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
-| 3 | Partly fixed | [A coordinator that was cut off with its site kept its readers waiting](cut-off-site-keeps-its-readers.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bench-reports-false-violations.md) |
@@ -260,6 +261,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](crash-looping-worker-gets-no-spare.md) |
 | 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](cursor-past-cancelled-stream-ignored.md) |
 | 3 | Fixed | [A coordinator that is cut off gains time from each jump of its monotonic clock](cut-off-coordinator-gains-time-from-jumps.md) |
+| 3 | Fixed | [A coordinator that was cut off with its site kept its readers waiting](cut-off-site-keeps-its-readers.md) |
 | 3 | Fixed | [A declaration without a ticket took effect however long it had waited](declaration-without-ticket-has-no-time-limit.md) |
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](drain-ignores-cut-between-other-coordinators.md) |
@@ -273,6 +275,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [With one coordinator down, an unknown id gave 503](expired-stream-gives-503-while-one-is-down.md) |
 | 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](first-keyed-request-loses-its-turn.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |
+| 3 | Fixed | [Flex requests waited on in a group that computed nothing](flex-waits-on-in-a-stalled-group.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [A fresh checkout could not download a model](fresh-checkout-cannot-download-models.md) |
 | 3 | Fixed | [Workers with room for exactly two copies did not restore a part that had lost its last](full-workers-do-not-restore-a-lost-part.md) |
@@ -328,6 +331,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A coordinator that was paused beside a wrong clock stayed late for every deadline](paused-coordinator-lags-beside-a-wrong-clock.md) |
 | 3 | Fixed | [A comment said that a paused peer's link is safe, but it breaks once the peer's socket is full](paused-peers-link-breaks.md) |
 | 3 | Fixed | [A reader that had been paused got more tokens long after their erasure](paused-reader-gets-tokens-after-an-erasure.md) |
+| 3 | Fixed | [A prompt waited until another span's streams had ended](piece-starved-by-another-span.md) |
 | 3 | Fixed | [`plan --write --layout` left the cut open](plan-write-leaves-the-cut-open.md) |
 | 3 | Fixed | [Polls got 503 while they waited for tokens that only a dead coordinator had held](poll-waits-for-tokens-that-are-gone.md) |
 | 3 | Fixed | [A polled response lacked tokens that a client already had](polled-response-lacks-delivered-tokens.md) |
@@ -338,7 +342,9 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [The count of computed prompt positions missed whole pieces](prompt-tokens-metric-misses-pieces.md) |
 | 3 | Fixed | [A read while the clocks disagreed blocked a stream's retry and `DELETE`](read-at-unknown-time-blocks-retry-and-delete.md) |
 | 3 | Fixed | [A read beside a keyed request makes both get 503](read-beside-keyed-post-gives-both-503.md) |
+| 3 | Fixed | [A refused call to large experts was repeated only after 5 s](refused-call-waits-five-seconds.md) |
 | 3 | Fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](refused-streamed-list-is-charged.md) |
+| 3 | Fixed | [A gateway could make a relay remember any number of addresses](relay-remembers-every-address.md) |
 | 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](repair-deletes-operators-files-beside-records.md) |
 | 3 | Fixed | [A request that was sent back or moved lost its turn, and could queue for 10 s again](request-that-is-sent-again-queues-anew.md) |
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](response-drops-name-after-instructions.md) |
@@ -352,6 +358,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](rolling-loop-skips-other-groups-and-spares.md) |
 | 3 | Fixed | [A saved token outside the vocabulary stopped the coordinator that resumed it](saved-token-outside-vocabulary-aborts-hub.md) |
+| 3 | Fixed | [A scored prompt outran the output head](scored-prompt-outruns-the-head.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](sdk-repeats-background-chat-after-503.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
@@ -363,6 +370,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A spare stayed claimed by a group that had been removed](spare-stays-with-removed-group.md) |
 | 3 | Fixed | [After a stall, a background stream no longer counted against `--max-streams`](stall-frees-background-streams-slot.md) |
 | 3 | Fixed | [The status did not notice cluster files that differed in their nodes](status-misses-cluster-files-with-other-nodes.md) |
+| 3 | Fixed | [A runner that began to lag a little paused its streams for seconds](step-stays-at-a-runner-that-lags-a-little.md) |
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](two-ups-keep-the-same-port.md) |

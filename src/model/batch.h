@@ -45,8 +45,8 @@ class Batch {
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
-  // The same in three steps, where the rows from `first` on follow positions that another runner is computing.
-  // The first step writes their keys and values, and only the last needs those positions.
+  // The same in three steps, where the rows from `first` on follow positions that another runner is
+  // computing. The first step writes their keys and values, and only the last needs those positions.
   void project_from(const LayerWeights& weights, size_t first);
   void attend_and_route_before(const LayerWeights& weights, size_t first);
   void attend_and_route_from(const LayerWeights& weights, size_t first);

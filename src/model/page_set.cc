@@ -87,7 +87,8 @@ PageSet::PageSet(const SpanShape& shape, std::vector<uint8_t*> pages)
   }
 }
 
-PageSet::PageSet(const PageSet& other) : page_bytes_(other.page_bytes_), pages_(take_pages(page_bytes_, other.pages_.size())) {
+PageSet::PageSet(const PageSet& other)
+    : page_bytes_(other.page_bytes_), pages_(take_pages(page_bytes_, other.pages_.size())) {
   for (size_t i = 0; i < pages_.size(); ++i) std::memcpy(pages_[i], other.pages_[i], page_bytes_);
 }
 

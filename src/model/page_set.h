@@ -66,7 +66,8 @@ class PageSet {
   PageSet& operator=(const PageSet&) = delete;
   ~PageSet();
   // Those of consecutive blocks, so that each layer's pages can lie in order.
-  static std::vector<std::shared_ptr<PageSet>> make_run(const SpanShape& shape, LayerKind kind, size_t blocks);
+  static std::vector<std::shared_ptr<PageSet>> make_run(const SpanShape& shape, LayerKind kind,
+                                                        size_t blocks);
 
   std::span<uint8_t* const> pages() const { return pages_; }
   size_t bytes() const { return pages_.size() * page_bytes_; }

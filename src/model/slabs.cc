@@ -31,7 +31,8 @@ void Slabs::take(std::span<uint8_t*> pages) {
 void Slabs::give_back(std::span<uint8_t* const> pages) {
   while (!pages.empty()) {
     size_t count = 1;
-    while (count < pages.size() && pages[count] == pages[0] + count * page_bytes_ && !slabs_.contains(pages[count]))
+    while (count < pages.size() && pages[count] == pages[0] + count * page_bytes_ &&
+           !slabs_.contains(pages[count]))
       ++count;
     give_back(pages[0], count * page_bytes_);
     pages = pages.subspan(count);

@@ -1,4 +1,4 @@
-"""Builds a program that differs from this one as the next release may: in its versions, messages and store."""
+"""Builds a program that differs from this one as the next release may, in versions, messages and store."""
 
 import re
 import shutil

@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kPageBytes = 4224;
 
 bool lie_in_order(std::span<uint8_t* const> pages) {
-  return std::ranges::adjacent_find(pages, [](uint8_t* a, uint8_t* b) { return b != a + kPageBytes; }) == pages.end();
+  return std::ranges::adjacent_find(pages, [](uint8_t* a, uint8_t* b) { return b != a + kPageBytes; }) ==
+         pages.end();
 }
 
 // Takes twice so many pages, and frees every other one.
