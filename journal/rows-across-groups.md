@@ -37,6 +37,7 @@ machine had suggested that agents piled up in one group. They did not, and the v
 ## Long contexts and restarts
 
 With a context of 131,072, three turns of 1,000 tokens after 100,000 took 0.44 to 0.69 s in two runs on 16 crowded Zen 5 cores, against 21 and 51 s for the first. The last answer of one run was checked.
+On 32 cores of a busy host they took 0.38 to 0.65 s, against 11 s.
 
 All workers were dead for 0.5 s under 48 streams, twelve of each length, on the Zen 3:
 
@@ -48,14 +49,17 @@ All workers were dead for 0.5 s under 48 streams, twelve of each length, on the 
 Hubs always sent short replays first, but each long one had a window of pieces on its way too, and runners gave all replays one rank. The shortest then waited a third as long as the
 longest (6.0 of 18.8 s, on the crowded machine). Replays are now ranked by size, like prompts.
 
+In `per-layer` each hub lane now has a folder and a thread for its blocks. In one pair of Fernhollow runs on a busy host, that made 12,651 tokens/s against 13,265, with a median gap of 27.0 ms against 26.4.
+The host took twice as much processor time from the slower run, so any cost is within that noise.
+
 ## What went wrong
 
 A request that waited for another's prompt went on waiting for 2.5 s if that one's coordinator died, and 2 to 3 s if the usher did. Neither fits the second that a lost site may cost.
 Simply shortening both would make any lane that stood still for a moment doubt its peers, and compute a long prompt twice. So both silences are now counted in the waiter's own words.
 
 The simulator's clients retry through everything, so it could not show that. `--pauses` now limits them, and found three more: a prompt starved in step, a wait of 1.1 s for a
-silent runner to save 300 rows, and a hub that aborted on a moved stream's impossible token. About one seed in 3,000 still fails it, in `per-layer` with links of 6 ms and more: pieces
-wait seconds at a runner whose decoding passes are mostly wire, probably since prompts get a third of its time. CI therefore runs fixed seeds of it.
+silent runner to save 300 rows, and a hub that aborted on a moved stream's impossible token. Two seeds in over 10,000 still failed it, in `per-layer` in step, with links of 6 and 12 ms. Five replays
+met at one runner, which takes one slice in each round of 150 ms, and that outlasted the rule's allowance for computing. CI therefore runs fixed seeds of it.
 
 ## Not built
 
