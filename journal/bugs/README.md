@@ -248,6 +248,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
+| 3 | Open | [A key got one stream too many when its counter died](heir-of-a-counter-grants-too-soon.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |

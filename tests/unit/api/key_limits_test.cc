@@ -1,5 +1,6 @@
 // A key's limits on simulated time: coordinators that count, and API lanes that ask.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "api/keys/counter.h"
@@ -107,6 +108,21 @@ TEST_P(KeyLimitsTest, RequestsThatWaitedWhileEveryCoordinatorWasDownGetOnlyTheFr
   }
   network_.run_for(5 * kSecond);
   EXPECT_EQ(held.size(), 2);
+}
+
+TEST_P(KeyLimitsTest, AGrantWhoseReportIsLateShouldOutliveItsCounter) {
+  limit({.max_streams = 1});
+  int too_many = 0;
+  for (NodeId node = 1; node <= kCoordinators; ++node) {
+    network_.run_for(5 * kSecond);
+    const Slots held = take(0, {new_stream()}).value();
+    network_.isolate(kFirstAsker);
+    network_.crash(node);
+    too_many += take(1, {new_stream()}).has_value();
+    network_.heal();
+    start_counter(node);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(too_many, 0), "too_many");
 }
 
 TEST_P(KeyLimitsTest, TheRateIsSharedAndOutlivesEachCoordinator) {
