@@ -143,3 +143,32 @@ outage that it waited through; `queues` now bounds that wait. And one `: computi
 though others were getting the earlier ones.
 
 Before that last fix, 34 of 35 trials passed, with 24,395 streams on 14 crowded cores. The other one found it. No run lost or changed a token or a logprob.
+
+## Guests, models and upgrades
+
+These trials were written from the design, before the code. A layer is now taken from every group at once, since otherwise another group stands in.
+With several models the reference is that of the model which the answer names, and a rule of its own says which names were possible.
+
+| Finding | Outcome |
+|---|---|
+| While two releases served, or just after a switch of models, a second attempt with one `Idempotency-Key` got 503. If each side won a claim, every attempt did, for up to 26 s | A claim stands for a stream's id |
+| After a storm, in step, one or two resumed streams of a restarted coordinator were silent for 2 to 3 s while its others ran, in about one storm of fifteen | Not traced. [A refused call that waited 5 s](bugs/refused-call-waits-five-seconds.md) is a candidate; after that fix the longest in 40 storms was 1.8 s. Replays that queue at one runner are another |
+
+The excuses for a key's line had been too wide: any 429 passed, as did any 503 of a request that had met an outage, and a 503 counted as the line moving. Each now needs its documented cause.
+
+Two alarms were the check's own. A flat tool is shown to the model without its `strict`, so the reference must get the tools in the form that was sent. And one model's token ids were quoted to another with a smaller vocabulary.
+Five runs broke only time limits, with 140 to 280 threads wanting the cores. Tokens then took 0.1 to 0.3 s in a whole cluster, or the check itself stood still for 40 to 60 s. No limit was raised.
+
+## Tests that fail by chance
+
+The suite ran in a loop on a crowded machine, and its newest cluster tests also with three clusters on three cores.
+
+| Test | Cause | Outcome |
+|---|---|---|
+| A lagging coordinator behind a gateway | It assumed where six streams would go | It opens streams until one is there |
+| Granite's tool tests, found by reading | Without a system message the prompt has the day's date, so the expected answers could change overnight | A fixed system message. `make chat` keeps its date and random seed: 150 samples of 150 named the right city |
+| A prefix that outlasts its workers, found by reading | Two sleeps of a second | It waits for the labels, and for a coordinator to vouch |
+| `wiped`, in the short trial | The check's own mix-up of files had copied the rows into another stream's slot | Those exact places are ignored |
+| A `DELETE` that races with follow-ups | The product's: [a restart lifted the bar](bugs/restart-lifts-the-bar-on-follow-ups.md) | Mended |
+| A key's limit while a coordinator dies | The product's: a key with three slots had four streams. It did not recur in 72 tries. Probably the deciding coordinator died before a new gateway's report had reached its heir | Open |
+| `limits`, in the short trial | Nodes got no processor for 3 s, with 200 threads waiting, which is a split | None |
