@@ -151,7 +151,7 @@ With several models the reference is that of the model which the answer names, a
 
 | Finding | Outcome |
 |---|---|
-| While two releases served, or just after a switch of models, a second attempt with one `Idempotency-Key` got 503. If each side won a claim, every attempt did, for up to 26 s | A claim stands for a stream's id |
+| While two releases served, or just after a switch of models, a second attempt with one `Idempotency-Key` got 503. If each side won a claim, every attempt did, for up to 26 s | A claim stands for a stream's id. Simultaneous attempts within a second of a switch can still get one 503, so `model-change` fails in some runs. Its rule was not loosened |
 | After a storm, in step, one or two resumed streams of a restarted coordinator were silent for 2 to 3 s while its others ran, in about one storm of fifteen | Not traced. [A refused call that waited 5 s](bugs/refused-call-waits-five-seconds.md) is a candidate; after that fix the longest in 40 storms was 1.8 s. Replays that queue at one runner are another |
 
 The excuses for a key's line had been too wide: any 429 passed, as did any 503 of a request that had met an outage, and a 503 counted as the line moving. Each now needs its documented cause.
