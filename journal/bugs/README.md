@@ -173,6 +173,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A new group that had served users stopped serving them when another group died](new-group-serves-and-then-stops-when-another-dies.md) |
 | 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](nfc-differs-from-transformers-for-newer-marks.md) |
 | 2 | Fixed | [A replaced file could come back after a power cut](no-folder-sync-after-rename.md) |
+| 2 | Fixed | [A stream was offered a younger one's room, and refused it, for ever](offered-room-is-refused-for-ever.md) |
 | 2 | Fixed | [The check for forged control tokens in old folders missed some templates, and refused the model's own words](old-folder-check-misses-and-overreaches.md) |
 | 2 | Fixed | [One cut link let a key have twice its limits](one-cut-link-doubles-a-keys-limits.md) |
 | 2 | Fixed | [One fast clock of three kept streams from expiring or meeting their deadline](one-fast-clock-stops-expiry-and-deadlines.md) |

@@ -307,6 +307,9 @@ Located CacheTable::locate(const Locate& question, Micros now) {
                                              .room = room_for(wish, {question.flex, question.stamp.driver}),
                                              .in_memory = starts_in(chain, false),
                                              .anywhere = starts_in(chain, disk_.can_be_read(now))});
+    // find_room() would refuse its step, and it would ask again at once.
+    if (offer.room == RoomOffer::kOfYoungerStreams && !cache && !question.has_waited)
+      offer.room = RoomOffer::kLater;
     if (cache) {
       offer.is_busy = cache->is_busy();
       offer.earliest = cache->earliest();

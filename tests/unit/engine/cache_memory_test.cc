@@ -7,6 +7,19 @@ namespace {
 
 using CacheMemory = DeskRig;
 
+TEST_F(CacheMemory, AStreamIsOfferedYoungerStreamsRoomOnlyIfItsStepWillGetIt) {
+  const Step older = first_step("ab");
+  const CachePtr younger = compute("cd");
+  holdings_.cache_capacity_bytes = holdings_.cache_leased_bytes;
+  Located located;
+  network_.on_send = [&](Address, const Envelope& envelope) { std::ignore = envelope.read(located); };
+  for (const bool has_waited : {false, true}) {
+    deliver(Locate{older.name(), older.stamp, older.capacity, names_of("ab"), has_waited});
+    EXPECT_EQ(located.offers.at(0).room, has_waited ? RoomOffer::kOfYoungerStreams : RoomOffer::kLater);
+    EXPECT_EQ(desk_->open(older, 0) != nullptr, has_waited);
+  }
+}
+
 TEST_F(CacheMemory, StreamsThatBeginAlikeHaveOneCopyAndPayForOne) {
   const std::string document(100, 'd');
   const CachePtr first = compute(document + "a");
