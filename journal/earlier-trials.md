@@ -371,3 +371,80 @@ workers: 362 streams there had lost both copies of a cache, and waited their tur
 was still waiting when the run ended 24.6 s after the loss.
 
 ![Throughput and gaps as 20 of 1,000 machines are lost](images/machines-lost.png)
+
+## 0.7.0 against 0.6.0
+
+These ran on one AMD EPYC of 32 virtual cores with AVX2. Machine B had AVX-512 VNNI. The 16 machines had 8 cores each with AVX-512 VNNI, and a round trip of at least 3 ms.
+They ran `moehub init --threads 8` with `max_expert_share=10/48` and plain HTTP, and four more sent the load.
+
+### The Fernhollow run
+
+    bench/compare.py OLD/moehub build/moehub --pairs 6
+
+This alternates fresh clusters of two builds in runs of 3 s, with 0.6.0's client for both, and checks an answer in each. A ratio is the geometric mean over the pairs, with its 95% interval.
+
+| | Pairs | Tokens/s in all | Ratio to 0.6.0 | p99 gap, ms | Ratio to 0.6.0 |
+|---|---|---|---|---|---|
+| Default | 6 | 36,700 to 45,200 | 1.06 (0.98 to 1.16) | 13.0 to 15.6 | 0.91 (0.84 to 0.98) |
+| Without [smoothing](../docs/architecture.md#even-gaps), `smoothing_s=0` | 4 | 42,200 to 52,700 | 1.08 (0.94 to 1.25) | 16.8 to 19.1 | 0.91 (0.84 to 0.99) |
+| 4 workers of 7 threads with `max_expert_share=1/2`, against 0.6.0's 15 | 3 | 49,900 to 57,700 | 1.22 (0.96 to 1.55) | 10.4 to 12.4 | 0.81 (0.59 to 1.10) |
+| `--layout per-layer` | 3 | 12,600 to 13,600 | 1.14 (1.01 to 1.29) | 40 to 42 | 0.92 (0.87 to 0.98) |
+| `medium` with 200 users, against `one_busy_copy=0`; answers not checked | 2 | 4,000 | 1.06 (0.58 to 1.93) | 66, 74 | 0.79 (0.35 to 1.81) |
+
+0.10.0 and 0.9.0 [run at one speed](cost-of-the-fixes.md#0100), within the noise. The default's p99 first token was 170 ms, against 280. A token took 2.5 packets and 7.9 system calls on the nodes, against 6.9 and 15. [The roofline](roofline.md) has the limits.
+The third copy of each cache and the checkpoints cost 5.3% of the rate (0 to 10%) and add 4.7% to the p99 gap (0 to 9%).
+That is over 18 pairs against `cache_copies=2` and `checkpoint_disk_mib=0`, whose answers were not checked.
+
+| 400 users on 16 machines, three pairs of 10 s | Tokens/s in all | 0.6.0 | p99 gap, ms | 0.6.0 |
+|---|---|---|---|---|
+| `fernhollow` | 44,200 to 46,500 | 35,700 to 36,000 | 11.8 to 12.5 | 15.2 to 15.7 |
+| `medium` | 16,000 to 16,400 | 14,500 to 14,800 | 31 to 35 | 35 to 38 |
+
+### Many streams
+
+A stream is **held** if it makes at least 25 tokens/s. Past what the cluster can hold, requests queue or get 429, as some did in all these runs.
+
+| | Streams held | p99 gap, ms | Tokens/s in all |
+|---|---|---|---|
+| Machine B, `--users 1600 --traffic overload --warmup 20 --seconds 15` | 1,656; 1,926 | 39; 39 | 52,600; 61,100 |
+| 0.6.0, between those | 1,227 | 32 | 55,500 |
+| 16 machines, 3,600 users, for 10 s from 45 s after the first | 3,153; 3,437 | 37; 38 | 111,000; 122,000 |
+| 0.6.0 with 2,400 users, in turn with those | 1,581; 1,553 | 29; 29 | 72,000; 72,000 |
+
+Gaps are longer while a crowd's first prompts are still queued.
+
+### Failures under load
+
+`bench/faults.py build/moehub CASE` runs each case of this section and the next on a fresh Fernhollow cluster. No stream failed.
+
+| Case | Fault | Longest pause | 0.6.0 |
+|---|---|---|---|
+| `one-worker` | A worker is killed | 22, 41 ms | 39, 38 ms |
+| `one-coordinator` | A coordinator is killed, reconnecting included | 75, 95 ms | 74, 82 ms |
+| `slow-worker` | A worker is frozen for 5 ms, a tenth of the time | 33, 25 ms | 34, 33 ms |
+| `two-holders` | Two of a span's three holders are killed, under 1,000 streams | 99, 88 ms; a third report was lost | |
+| `all-workers` | Every worker is killed, and restarted 0.5 s later, under 1,000 streams | 2.7, 3.1, 2.7 s | |
+| `long-contexts` | The same under 150 streams of over 16,000 tokens; answers not checked | 1.7, 1.9 s | |
+| | All 16 machines lose power under 400 users; counted from the first restart | 3.2, 3.1, 3.1 s | 19.6 s |
+
+A power loss drops unsynced checkpoints, so streams are replayed from their start.
+
+### Long prompts
+
+| Case | Measure | 0.7.0 | 0.6.0 |
+|---|---|---|---|
+| `long-prompt` | First token of a lone 28,000-token prompt; answers not checked | 1.5 to 1.7 s | 13 to 16 s |
+| | The same on 16 machines, checked | 0.9 to 1.0 s | 7.3 to 9.5 s |
+| `heavy-tail --seconds 30` | p99 first token, for seeds 21, 22 and 23 | 2.9, 6.4, 1.1 s | 10.0, 14.2, 4.3 s |
+| | p99 gap | 17, 17, 15 ms | 21, 22, 15 ms |
+
+### Through a gateway
+
+`bench/plain_clients.py build/moehub kill freeze upgrade` sends the Fernhollow load through a gateway from clients that never resume, 18 of them the stock `openai` SDK.
+In three runs of each case on machine B, none of 7,744 requests was lost and no SDK answer changed.
+
+| Case | Fault | Longest pause, ms |
+|---|---|---|
+| `kill` | A coordinator is killed | 221, 399, 245 |
+| `freeze` | One is frozen | 101, 82, 85 |
+| `upgrade` | Each is drained and restarted in turn | 78, 59, 68 |
