@@ -232,6 +232,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A streamed request with more choices than cache room got silence until whole answers had been computed](streamed-choices-silent-until-cache-room.md) |
 | 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](streamed-list-hangs-for-ever-after-outage.md) |
 | 2 | Fixed | [A streamed list that came at a busy moment ran one choice at a time on an idle cluster](streamed-list-stays-serial-until-its-deadline.md) |
+| 2 | Fixed | [A disk that had forgotten a keyed stream helped to make a second](suspect-disk-helps-make-a-second-stream.md) |
 | 2 | Fixed | [A suspect disk saves a follow-up of an erased turn](suspect-disk-saves-follow-up-of-erased-turn.md) |
 | 2 | Fixed | [A takeover note stopped every coordinator whose files had a mistake](takeover-note-stops-every-coordinator-if-file-has-mistake.md) |
 | 2 | Fixed | [A template's date is `unknown` with most kinds of `Idempotency-Key`](template-date-depends-on-key.md) |

@@ -183,6 +183,7 @@ struct RecordQuestion {
   OwnerId owner = 0;          // likewise
   Micros created_wall = 0;    // its date, which the answer may make later
   bool erased = false;        // the receiver answers only once its disk has an erasure of the record
+  bool may_be_older = false;  // so the receiver says that it lacks it only if it cannot have forgotten it
 };
 
 // Answered by DiskReports, unless the receiver cannot be trusted to say. A question with a number may be

@@ -223,13 +223,17 @@ void Opener::try_creating(const StreamId& id, Opening& opening) {
   const Request& request = opening.creation->origin.request;
   date_no_earlier(opening,
                   table_.pledges().earliest_date_for(id, request.owner, opening.creation->sent_wall));
+  // A key's second stream, once made, would replace a first that only an absent member remembers.
+  const bool may_be_older =
+      opening.creation->origin.keyed && opening.creation->boots_mark != group_.boots_mark();
   // This member may have missed a cut-off, or an earlier attempt, whose deadline saving this would move.
-  if (!may_create(opening)) {
+  if (!may_create(opening) || (may_be_older && !group_.remembers_every_stream())) {
     return exchange_.ask({.id = id,
                           .number = opening.number,
                           .sent_wall = opening.creation->sent_wall,
                           .owner = request.owner,
-                          .created_wall = request.created_wall});
+                          .created_wall = request.created_wall,
+                          .may_be_older = may_be_older});
   }
   if (Record* expired = table_.find(id)) {
     expired->watch = WatchState::kNone;

@@ -290,6 +290,20 @@ TEST_F(CatchUp, RecordsTooLargeForOneMessageAreFetchedInSeveral) {
   EXPECT_EQ(stored_lengths(c_.disk).size(), kStreams);
 }
 
+TEST_F(CatchUp, ADiskThatMayHaveForgottenAKeyHelpsMakeNoSecondStream) {
+  network_.isolate(b_.node);
+  create(a_, kId, /*keyed=*/true);
+  c_.crash();
+  wipe(a_);
+  network_.heal();
+  wait();
+  for (SimMember* member : {&a_, &b_}) {
+    (*member)->create(kId, make_request((*member)->wall(), kMaxTokens), true);
+    wait(ReplicaOptions{}.open_timeout + kSecond);
+    EXPECT_THAT(stored_lengths(member->disk), testing::IsEmpty());
+  }
+}
+
 TEST_F(CatchUp, RefusesAnotherMembersDiskAndAnotherFormat) {
   restart(a_, b_.disk.contents);
   c_.disk.contents.at(key_of(KeyKind::kVersion))[0] = 99;
