@@ -295,8 +295,10 @@ TEST_F(CatchUp, ADiskThatMayHaveForgottenAKeyHelpsMakeNoSecondStream) {
   create(a_, kId, /*keyed=*/true);
   c_.crash();
   wipe(a_);
+  wait(10 * kSecond);  // until the cut links have dropped what is on them
   network_.heal();
   wait();
+  ASSERT_FALSE(b_->holds(kId));
   for (SimMember* member : {&a_, &b_}) {
     (*member)->create(kId, make_request((*member)->wall(), kMaxTokens), true);
     wait(ReplicaOptions{}.open_timeout + kSecond);
