@@ -26,7 +26,7 @@ readers for up to `stall_timeout_s`.
 
 ## Power loss
 
-    MOEHUB_FULL_LOAD=1 pytest -s tests/cluster/test_power_loss.py    # as root; `make test` runs it with 12 users
+    MOEHUB_FULL_LOAD=1 pytest -s tests/cluster/saved_streams/test_power_loss.py    # as root; `make test` runs it with 12 users
 
 Each coordinator keeps its records on its own ext4 file system, which is shut down without a flush as the process is
 killed. Afterwards every stream is read again and the history is checked, with 32 answers against the reference. When

@@ -4,7 +4,7 @@
 
 ## The problem
 
-[Drivers counted](usage-and-status.md) into a file of their own every 5 s. The tests in `tests/cluster/test_usage_faults.py` gave this on 0.9.0:
+[Drivers counted](usage-and-status.md) into a file of their own every 5 s. The tests in `tests/cluster/access/test_usage_faults.py` gave this on 0.9.0:
 
 | What happened | Clients got | Usage |
 |---|---|---|

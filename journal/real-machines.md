@@ -17,7 +17,7 @@ machines were all refused. The methods below were built in that time, and [machi
 | QEMU guests in software emulation, killed with SIGKILL | The package, systemd, boot order, a lost page cache | Any timing | 28 to 34 tokens/s in all on `tiny`; two minutes to boot |
 | ext4 on a loop device, stopped by `EXT4_IOC_SHUTDOWN` without a journal flush | Lost unsynced writes under the real store | A drive that lies about its cache; torn sectors | Native: 400 users |
 
-The third became `tests/cluster/test_power_loss.py`, because it takes 20 s and needs only root.
+The third became `tests/cluster/saved_streams/test_power_loss.py`, because it takes 20 s and needs only root.
 
 - **Reading a stream again proves little.** A lost token is computed again with the same value, so the history checker
   notices only a lost request. The test therefore reads streams back before any worker runs.

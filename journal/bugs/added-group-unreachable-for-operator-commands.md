@@ -10,4 +10,4 @@ and `status` and `drain` print why a group did not answer. The tester's script l
 its control is today's procedure. Accepting another name in the commands would have hidden the mistake until a client
 met it.
 
-Test: `test_preflight_tells_of_a_coordinator_that_the_certificate_lacks` in `tests/cluster/test_operators_files.py`.
+Test: `test_preflight_tells_of_a_coordinator_that_the_certificate_lacks` in `tests/cluster/operator_tools/test_operators_files.py`.

@@ -7,4 +7,4 @@ Found by the operator tester, a model. `tar` stored only the link, and `find` di
 The backup now follows links and is checked before it counts, and the restore writes through them. The tester's script
 has its own copy of the old commands, so it still fails.
 
-Test: `test_linked_folders_are_backed_up_and_restored` in `tests/cluster/test_backup.py`.
+Test: `test_linked_folders_are_backed_up_and_restored` in `tests/cluster/saved_streams/test_backup.py`.

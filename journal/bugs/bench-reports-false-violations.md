@@ -8,4 +8,4 @@ reference used 0, and the hidden token of a scoring request was expected.
 A seed of -1 is now replaced like a missing one, and a scoring request expects no token. A line that asks for several
 choices is refused before any load is sent.
 
-Tests: `tests/cluster/test_bench_workloads.py`.
+Tests: `tests/cluster/operator_tools/test_bench_workloads.py`.

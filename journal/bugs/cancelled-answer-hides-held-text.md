@@ -9,4 +9,4 @@ A Response object now has that text, and the last `error` event has it as `held_
 simpler for clients, but one that resumed between that chunk and the error would get it twice. Half a character is still
 left out. A follow-up turn still gets only the text that came with tokens, because its prompt decides a keyed stream's id.
 
-Test: `test_a_cancelled_answer_shows_the_text_held_back_for_a_stop_string` in `tests/cluster/test_answer_edges.py`.
+Test: `test_a_cancelled_answer_shows_the_text_held_back_for_a_stop_string` in `tests/cluster/openai_api/test_answer_edges.py`.

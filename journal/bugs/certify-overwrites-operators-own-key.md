@@ -9,4 +9,4 @@ It never looked at what it replaced. It now refuses unless the certificate was s
 key belongs to it. A run that is killed between its two files therefore leaves a pair that the next run refuses, with
 the advice to move both away.
 
-Test: `test_certify_leaves_what_it_did_not_issue` in `tests/cluster/test_operators_files.py`.
+Test: `test_certify_leaves_what_it_did_not_issue` in `tests/cluster/operator_tools/test_operators_files.py`.

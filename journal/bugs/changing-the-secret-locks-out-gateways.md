@@ -8,4 +8,4 @@ Found by the operator tester, a model. Only `init` wrote `gateway-secret`, so af
 `moehub files --gateway`, which `push` runs, now writes it again if it differs. At first a warning about the
 secret's mode then landed in the list of files, so every command now logs to standard error.
 
-Test: `test_gateways_get_a_secret_that_follows_the_clusters` in `tests/cluster/test_operators_files.py`.
+Test: `test_gateways_get_a_secret_that_follows_the_clusters` in `tests/cluster/operator_tools/test_operators_files.py`.

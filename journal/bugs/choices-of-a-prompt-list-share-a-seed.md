@@ -8,4 +8,4 @@ The code is right: a prompt and a seed give the reference's answer, wherever the
 would change released answers and ids. The manual now says that each prompt's choices count up from `seed`. The tester's
 script checks the old sentence, and so still fails.
 
-Test: `test_each_prompts_choices_count_up_from_the_seed` in `tests/cluster/test_stated_limits.py`.
+Test: `test_each_prompts_choices_count_up_from_the_seed` in `tests/cluster/openai_api/test_stated_limits.py`.

@@ -8,4 +8,4 @@ original, the two clusters linked, and a `DELETE` at the copy erased the origina
 Letting a copy run on its own data had made this possible: it kept the names and the secret. A folder that `up` finds in
 a new place now gets a new secret. A gateway that runs from another file needs it too.
 
-Test: `test_a_copys_nodes_cannot_join_the_original` in `tests/cluster/test_up_folders.py`.
+Test: `test_a_copys_nodes_cannot_join_the_original` in `tests/cluster/operator_tools/test_up_folders.py`.

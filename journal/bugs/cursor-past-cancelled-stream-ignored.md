@@ -9,4 +9,4 @@ complete answer.
 Both now get what they get from a finished stream: `invalid_value`, and only `[DONE]`.
 
 Test: `test_a_cursor_past_a_cancelled_stream_is_treated_as_past_a_finished_one` in
-`tests/cluster/test_ended_answers.py`.
+`tests/cluster/one_ending/test_ended_answers.py`.

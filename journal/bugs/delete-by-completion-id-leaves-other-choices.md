@@ -9,4 +9,4 @@ The answer's id now ends in `-of-N`. The routes for one stream refuse it, and th
 choice's `stream_id`. An id that 0.7.0 gave out cannot be told from its first choice's, and still erases only that.
 
 Test: `test_the_id_of_several_choices_is_refused_and_each_choice_can_be_erased` in
-`tests/cluster/test_ended_answers.py`.
+`tests/cluster/one_ending/test_ended_answers.py`.

@@ -10,4 +10,4 @@ Found by the clients tester, a model.
 
 **Fix.** A choice whose id is taken hashes its number in. Other ids are unchanged, and a retry still finds the shared stream that 0.7.0 saved.
 
-**Test.** `test_equal_prompts_of_one_request_have_streams_of_their_own`, in `tests/cluster/test_keyed_retries.py`.
+**Test.** `test_equal_prompts_of_one_request_have_streams_of_their_own`, in `tests/cluster/one_ending/test_keyed_retries.py`.

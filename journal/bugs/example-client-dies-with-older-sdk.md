@@ -7,5 +7,5 @@ middle of a stream, and the example caught only the SDK's own.
 
 It now treats any other error from reading the stream as a broken connection.
 
-Test: `test_the_example_resumes_with_an_sdk_that_lets_transport_errors_through` in `tests/cluster/test_api_sdk.py`,
+Test: `test_the_example_resumes_with_an_sdk_that_lets_transport_errors_through` in `tests/cluster/openai_api/test_api_sdk.py`,
 which makes the pinned SDK behave so.

@@ -11,4 +11,4 @@ backup before, and starts the coordinator again whatever happens.
 
 It costs room on the first host for one more backup and an unpacked one.
 
-Test: `test_a_backup_that_fails_at_any_step_leaves_the_last_one` in `tests/cluster/test_backup.py`.
+Test: `test_a_backup_that_fails_at_any_step_leaves_the_last_one` in `tests/cluster/saved_streams/test_backup.py`.

@@ -8,5 +8,5 @@ Found by a tester of the fixes, a model. No release had it: [another fix](fast-g
 
 **Fix.** An undated request is sent back as it arrives.
 
-**Test.** `test_a_gateways_first_keyed_request_keeps_its_turn`, in `tests/cluster/test_keyed_retries.py`.
+**Test.** `test_a_gateways_first_keyed_request_keeps_its_turn`, in `tests/cluster/one_ending/test_keyed_retries.py`.
 At first the test waited for the status to count one queued request, and failed now and then, since that could be a stale count of the running one.

@@ -9,4 +9,4 @@ Always preferring `secret` would break the opposite case, a host that has lost i
 gateway goes by the newer file and logs that. A stale file that is touched or copied by hand thus wins, as the manual says. The
 coordinators then refuse the gateway, so the old secret opens nothing.
 
-Test: `test_a_gateway_passes_over_a_secret_that_is_left_over` in `tests/cluster/test_operators_tools.py`.
+Test: `test_a_gateway_passes_over_a_secret_that_is_left_over` in `tests/cluster/operator_tools/test_operators_tools.py`.

@@ -17,5 +17,5 @@ Reads, cancels and erasures do not wait, and `/health` fails only once a coordin
 
 Opening the port later would have held up reads, and missed jumps. Going by the monotonic clock after a jump is wrong after a suspension, which looks the same.
 
-**Tests.** `TellsTheCoordinatorsTimeWhileItsClockIsFarOff`, and `test_a_wrong_clock_dates_no_stream` in `tests/cluster/test_created.py`. For the second,
-`GatewayLane.ItsFirstRequestWaitsForTheTime`, the two after it, and `tests/cluster/test_gateway_time.py`.
+**Tests.** `TellsTheCoordinatorsTimeWhileItsClockIsFarOff`, and `test_a_wrong_clock_dates_no_stream` in `tests/cluster/one_ending/test_created.py`. For the second,
+`GatewayLane.ItsFirstRequestWaitsForTheTime`, the two after it, and `tests/cluster/one_ending/test_gateway_time.py`.

@@ -8,4 +8,4 @@ new stream.
 
 While that backend is empty, the routes for saved streams and `/usage` now go to the one that serves the status.
 
-Test: `test_saved_streams_are_read_and_erased_while_no_coordinator_takes_new_ones` in `tests/cluster/test_proxy.py`.
+Test: `test_saved_streams_are_read_and_erased_while_no_coordinator_takes_new_ones` in `tests/cluster/availability/test_proxy.py`.

@@ -10,4 +10,4 @@ This was a known limit. A user who could reach three coordinators got three time
 
 **Cost.** A round trip for each of a key's limits, and nothing for a key without any.
 
-**Tests.** `test_a_keys_limit_holds_across_coordinators`, `tests/cluster/test_keys_under_faults.py` and `tests/unit/api/key_limits_test.cc`.
+**Tests.** `test_a_keys_limit_holds_across_coordinators`, `tests/cluster/access/test_keys_under_faults.py` and `tests/unit/api/key_limits_test.cc`.

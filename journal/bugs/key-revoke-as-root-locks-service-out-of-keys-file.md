@@ -8,4 +8,4 @@ The file was always written with mode 0600, and its group was put back only alon
 gives the new file the old one's owner, group, mode and access list before the rename, or fails and changes nothing. The
 cluster file and certificates use it too.
 
-Test: `test_an_edited_file_keeps_its_group_and_mode` in `tests/cluster/test_operators_files.py`.
+Test: `test_an_edited_file_keeps_its_group_and_mode` in `tests/cluster/operator_tools/test_operators_files.py`.

@@ -5,4 +5,4 @@ Rank 2, fixed.
 Found by the operator tester, a model. The command and the node both locked that folder. The command now locks the file
 itself.
 
-Test: `test_keys_can_be_edited_in_a_running_nodes_folder` in `tests/cluster/test_node_folders.py`.
+Test: `test_keys_can_be_edited_in_a_running_nodes_folder` in `tests/cluster/saved_streams/test_node_folders.py`.

@@ -7,4 +7,4 @@ Found by the clients tester, a model. Changing a limit made the key a plain user
 CLI11 assigns 0 to a flag's `std::optional<bool>` when the flag is declared. The flags now use callbacks, which run only
 if they are given.
 
-Test: `test_key_set_changes_only_what_it_names` in `tests/cluster/test_operators_files.py`.
+Test: `test_key_set_changes_only_what_it_names` in `tests/cluster/operator_tools/test_operators_files.py`.

@@ -27,4 +27,4 @@ A stream that 0.7.0 saved has no digest, and neither its key nor its body. It do
 
 If the model changes within `deadline_s` plus `retention_s` of the upgrade, a user whose old keys had no time gets 409 for new keys of that kind too, until then. [What 0.7.0 erased](key-that-0-7-0-erased-runs-again-under-another-model.md) is not covered.
 
-**Test.** Old streams have `test_a_retry_of_a_released_key_is_refused_after_a_change_of_model`. The rest has `test_after_a_change_of_model` in `tests/cluster/test_keyed_retries.py`, and tests of the search in `tests/unit/groups/relay_test.cc`.
+**Test.** Old streams have `test_a_retry_of_a_released_key_is_refused_after_a_change_of_model`. The rest has `test_after_a_change_of_model` in `tests/cluster/one_ending/test_keyed_retries.py`, and tests of the search in `tests/unit/groups/relay_test.cc`.

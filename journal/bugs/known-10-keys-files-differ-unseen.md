@@ -14,4 +14,4 @@ group has saved it, and a node serves users only while a majority vouches for wh
 
 **Cost.** The command takes 2 s, and fails if a group is down. A revocation cannot be undone; the way back is `key add --same-user`.
 
-**Tests.** `tests/cluster/test_revocations.py`, `test_keys_under_faults.py` and `test_the_status_names_files_that_differ`.
+**Tests.** `tests/cluster/access/test_revocations.py`, `test_keys_under_faults.py` and `test_the_status_names_files_that_differ`.

@@ -14,5 +14,5 @@ out of later turns would silently answer another conversation.
 
 **Fix.** A `DELETE` gets 409 with the follow-ups' ids, unless `follow_ups` says to erase or to keep them. [The design](../erasing-follow-ups.md) has the options.
 
-**Tests.** `tests/cluster/test_follow_ups.py`, and `FollowUps` and `Deleting` among the unit tests.
+**Tests.** `tests/cluster/erasure/test_follow_ups.py`, and `FollowUps` and `Deleting` among the unit tests.
 `test_a_running_follow_up_needs_the_erased_turn_to_finish` shows why the copy must stay with `keep`.

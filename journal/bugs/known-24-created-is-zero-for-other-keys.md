@@ -22,5 +22,5 @@ The choices of one request are streams of their own, so they can differ in `crea
 found that (1 seed in 13,000), and excuses it as it does that disk's endings. It was already outside the [assumptions](../../docs/guarantees.md#what-they-assume), and the answer
 is the same. Those that are left cannot tell it from a new request, so only a time in the key avoids it.
 
-**Tests.** `tests/cluster/test_created.py`, and `Attempts` in `tests/unit/streams/attempts_test.cc`. In the simulator most keyed users now race attempts that
+**Tests.** `tests/cluster/one_ending/test_created.py`, and `Attempts` in `tests/unit/streams/attempts_test.cc`. In the simulator most keyed users now race attempts that
 differ, and every reader must get the same one, unless the first stream has expired unclaimed and left its key free; the planted bug `show-an-attempt-before-it-is-chosen` shows that this can fail.

@@ -12,4 +12,4 @@ Keeping the port open during the drain was rejected: under steady load the drain
 The tester's script sends SIGTERM and waits, as the old unit did, so it still shows the pause. The test takes the
 options and the signal from the unit file, but systemd itself was not run.
 
-Tests: `tests/cluster/test_units.py`.
+Tests: `tests/cluster/operator_tools/test_units.py`.

@@ -20,7 +20,7 @@ One more case has no cure: an erasure or a cancel that is on no disk and in no l
 refused, unless it has `--accept-undone-erasures`. Empty logs are taken at their word. Refusing them would stop the manual's block
 with every coordinator down, also where intact disks know everything, and would still pass logs that have been rotated.
 
-Tests, in `tests/cluster/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
+Tests, in `tests/cluster/saved_streams/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
 `test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk` and
 `test_a_restore_keeps_the_erasures_that_only_the_logs_know`. `test_a_restore_keeps_a_cancel_whose_every_disk_is_lost` passes
 with the logs, and is expected to fail without them. `test_an_erasure_is_logged_by_a_majority` has a file of its own.

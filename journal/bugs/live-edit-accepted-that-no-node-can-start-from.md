@@ -12,4 +12,4 @@ Found by the operator tester, a model.
 
 Where the cut is open, the planner must choose it, and cannot. Running nodes then ignore the edit and say why in the status. An edit that would change the chosen cut shows as awaiting a restart.
 
-**Test.** The first two in `tests/cluster/test_edits.py`.
+**Test.** The first two in `tests/cluster/availability/test_edits.py`.

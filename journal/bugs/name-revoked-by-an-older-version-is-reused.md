@@ -16,4 +16,4 @@ that was added without asking gets 401 if its name was another's.
 
 **Cost.** Adding a key while a group is down takes `--offline`.
 
-**Tests.** `test_a_name_that_an_older_version_revoked_is_not_given_to_another_user`, and `tests/cluster/test_keys_of_old_releases.py`.
+**Tests.** `test_a_name_that_an_older_version_revoked_is_not_given_to_another_user`, and `tests/cluster/access/test_keys_of_old_releases.py`.

@@ -7,4 +7,4 @@ certificates, manifest or usage file. Only the keys file had one.
 
 `write_file_atomically` now syncs the folder itself, which costs one more sync for each file.
 
-Test: `test_a_changed_cluster_file_stays_changed` in `tests/cluster/test_power_loss.py`.
+Test: `test_a_changed_cluster_file_stays_changed` in `tests/cluster/saved_streams/test_power_loss.py`.

@@ -8,4 +8,4 @@ refusal as final.
 They now ask for the status first, and go only to a coordinator that serves, or else to the one that sees the most
 nodes.
 
-Test: `test_commands_go_past_a_coordinator_that_is_cut_off` in `tests/cluster/test_operators_commands.py`.
+Test: `test_commands_go_past_a_coordinator_that_is_cut_off` in `tests/cluster/operator_tools/test_operators_commands.py`.

@@ -7,4 +7,4 @@ could choose another cut and be refused. It also kept the `spans` and `hub_lanes
 
 It now shares `up`'s rule: a new layout opens the rest, and what the planner chooses is written.
 
-Test: `test_a_new_layout_is_written_with_its_whole_cut` in `tests/cluster/test_operators_tools.py`.
+Test: `test_a_new_layout_is_written_with_its_whole_cut` in `tests/cluster/operator_tools/test_operators_tools.py`.

@@ -8,4 +8,4 @@ It now warns of files that are missing or have the wrong size, and of a certific
 the coordinator.
 
 Tests: `test_preflight_tells_of_missing_weights` and `test_preflight_tells_of_a_coordinator_that_the_certificate_lacks`
-in `tests/cluster/test_operators_files.py`.
+in `tests/cluster/operator_tools/test_operators_files.py`.

@@ -32,4 +32,4 @@ the two would have to wait for a worker's disk after every ordinary stop.
 
 With [`distrust_restarts`](known-2-disk-put-back-unseen.md) the two wait after every stop, and so here too.
 
-Test: `tests/cluster/test_returning_coordinators.py`. Its case with neither the note nor the setting is expected to fail.
+Test: `tests/cluster/saved_streams/test_returning_coordinators.py`. Its case with neither the note nor the setting is expected to fail.

@@ -8,4 +8,4 @@ missing one counted as a new one. A restore skipped a backup's counts in the sam
 Usage is now in the [ledger](../ledger.md), under no coordinator's name. Of the old files, a coordinator with none of its own imports the
 newest whole one in its folder, and a restore looks likewise.
 
-Test: `test_usage_counts_outlast_a_renaming` in `tests/cluster/test_renaming_and_going_back.py`.
+Test: `test_usage_counts_outlast_a_renaming` in `tests/cluster/operator_tools/test_renaming_and_going_back.py`.

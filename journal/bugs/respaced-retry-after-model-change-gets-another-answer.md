@@ -8,4 +8,4 @@ Found by a tester of the fixes, a model, as a gap in [the search for a key's str
 
 **Fix.** It is of the parsed fields, in order of name, and leaves out `stream`.
 
-**Test.** `test_after_a_change_of_model`, in `tests/cluster/test_keyed_retries.py`.
+**Test.** `test_after_a_change_of_model`, in `tests/cluster/one_ending/test_keyed_retries.py`.

@@ -10,4 +10,4 @@ Suspected by a tester of the fixes, a model, as a gap in [the search for a key's
 
 **Limit.** A body that adds a field with its default value is another body. The default may be another under the new model.
 
-**Test.** `test_after_a_change_of_model`, in `tests/cluster/test_keyed_retries.py`.
+**Test.** `test_after_a_change_of_model`, in `tests/cluster/one_ending/test_keyed_retries.py`.

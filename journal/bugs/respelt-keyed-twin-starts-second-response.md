@@ -15,4 +15,4 @@ Attempts that overlap on the two sides of a change of model or version cannot bo
 
 **Cost.** A keyed request with a null, or a number such as 1.0, in those fields is parsed three times.
 
-**Tests.** `GivesAResponseOneIdAndSeedHoweverItsEchoedFieldsAreSpelt`, and `test_attempts_that_race_with_another_spelling_make_one_response` in `tests/cluster/test_created.py`.
+**Tests.** `GivesAResponseOneIdAndSeedHoweverItsEchoedFieldsAreSpelt`, and `test_attempts_that_race_with_another_spelling_make_one_response` in `tests/cluster/one_ending/test_created.py`.

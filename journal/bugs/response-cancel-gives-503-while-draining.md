@@ -8,4 +8,4 @@ second step, which reads the stream to word the object, and a drain turned that 
 The second step is now a passive read, like a poll, and a drain lets those through. If it fails for another reason, the
 error says that the cancel was saved.
 
-Test: `test_a_draining_coordinator_shows_the_response_that_it_cancelled` in `tests/cluster/test_ended_answers.py`.
+Test: `test_a_draining_coordinator_shows_the_response_that_it_cancelled` in `tests/cluster/one_ending/test_ended_answers.py`.

@@ -9,4 +9,4 @@ so only a folder that was itself the backup was at risk.
 Both now open a copy inside the backup's folder, and remove it. It costs the room for that copy. Links to the tables would
 have saved that, but not every file system has them.
 
-Test: `test_checking_or_restoring_a_backup_leaves_it_as_it_was` in `tests/cluster/test_operators_tools.py`.
+Test: `test_checking_or_restoring_a_backup_leaves_it_as_it_was` in `tests/cluster/operator_tools/test_operators_tools.py`.

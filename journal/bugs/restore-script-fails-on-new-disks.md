@@ -8,5 +8,5 @@ exist yet.
 `moehub restore` now makes the folder, and works through a link or a mount point. The backup is unpacked and checked
 before anything is stopped.
 
-Tests, in `tests/cluster/test_backup.py`: `test_one_backup_restores_a_whole_group` and
+Tests, in `tests/cluster/saved_streams/test_backup.py`: `test_one_backup_restores_a_whole_group` and
 `test_a_restore_refuses_a_wrong_archive_before_it_stops_anything`.

@@ -9,4 +9,4 @@ It now takes names and hosts from the cluster file, through `moehub nodes`, so a
 mislead it either. `drain` and `wait` accept a spare that no group uses. The status lists every group's pending changes.
 Free spares report to nobody, so the status cannot check them, and says so.
 
-Test: `test_the_rolling_loop_restarts_every_group_and_spare` in `tests/cluster/test_operators_commands.py`.
+Test: `test_the_rolling_loop_restarts_every_group_and_spare` in `tests/cluster/operator_tools/test_operators_commands.py`.

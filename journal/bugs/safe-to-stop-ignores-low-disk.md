@@ -10,4 +10,4 @@ a coordinator does not stand in for another. If the group takes no new streams a
 could roll a lower reserve.
 
 Test: `ACoordinatorThatTakesNoNewStreamsDoesNotStandInForAnother` in `tests/unit/membership/liveness_test.cc`, and
-`test_a_coordinator_is_needed_while_another_is_low_on_disk` in `tests/cluster/test_operators_commands.py`.
+`test_a_coordinator_is_needed_while_another_is_low_on_disk` in `tests/cluster/operator_tools/test_operators_commands.py`.

@@ -10,4 +10,4 @@ A later choice of a chat with logprobs now opens with a chunk that has the role 
 first token. That costs one small chunk a choice. The merged answer also keeps `top_logprobs` in order of likelihood;
 they had been sorted by name.
 
-Test: `test_the_sdk_stream_helper_gets_each_logprob_of_each_choice_once` in `tests/cluster/test_answer_fields.py`.
+Test: `test_the_sdk_stream_helper_gets_each_logprob_of_each_choice_once` in `tests/cluster/openai_api/test_answer_fields.py`.

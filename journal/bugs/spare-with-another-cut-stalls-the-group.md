@@ -10,4 +10,4 @@ Found by the gateway tester, a model.
 
 **Fix.** It compares them whenever one side is a spare. That covers the shards and `hub_lanes` too, and both sides log the difference.
 
-**Test.** `test_a_spare_with_another_cut_is_refused`, in `tests/cluster/test_edits.py`.
+**Test.** `test_a_spare_with_another_cut_is_refused`, in `tests/cluster/availability/test_edits.py`.

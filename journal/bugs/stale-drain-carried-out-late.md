@@ -12,4 +12,4 @@ after 3 s on that node's own clock. So a drain can be at most a few seconds late
 request up.
 
 Tests: `test_a_drain_that_waited_at_a_frozen_coordinator_is_not_carried_out` and
-`test_a_drain_that_waited_at_a_frozen_worker_is_not_carried_out` in `tests/cluster/test_operators_commands.py`.
+`test_a_drain_that_waited_at_a_frozen_worker_is_not_carried_out` in `tests/cluster/operator_tools/test_operators_commands.py`.

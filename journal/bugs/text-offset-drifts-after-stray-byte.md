@@ -9,4 +9,4 @@ Offsets counted the bytes that start a character, while the text has a U+FFFD fo
 one decoding loop (`CharacterCounter`), which also starts afresh after an echoed prompt, as the text does. A character
 that is unfinished when a token comes counts as one, since that token's chunk cannot wait for the rest.
 
-Tests: the two tests of offsets in `tests/cluster/test_answer_fields.py`, which compare them with the text itself.
+Tests: the two tests of offsets in `tests/cluster/openai_api/test_answer_fields.py`, which compare them with the text itself.

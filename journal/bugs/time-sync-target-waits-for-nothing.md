@@ -8,5 +8,5 @@ Nodes now start after `moehub-clock.service`, which runs systemd's own wait once
 minutes, because a host with no time server would otherwise never serve. So a host that cannot set its clock by then
 still starts with a wrong one, and one that is never marked as synchronised starts two minutes late.
 
-Test: `test_a_node_starts_after_a_unit_that_waits_for_the_clock` in `tests/cluster/test_units.py`. `test_a_node_does_not_start_on_a_clock_that_was_never_set`
+Test: `test_a_node_starts_after_a_unit_that_waits_for_the_clock` in `tests/cluster/operator_tools/test_units.py`. `test_a_node_does_not_start_on_a_clock_that_was_never_set`
 is expected to fail. Both read the unit files; no boot was tried.

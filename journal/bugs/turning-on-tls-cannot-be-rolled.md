@@ -10,4 +10,4 @@ too, and `wait` asks a coordinator that has restarted. Falling back to HTTP woul
 clear, so the tester's script, which calls `status` and `drain` first, still fails. `--dir` now trusts the cluster's
 `tls_ca`.
 
-Test: `test_the_rolling_loop_turns_tls_on` in `tests/cluster/test_operators_commands.py`.
+Test: `test_the_rolling_loop_turns_tls_on` in `tests/cluster/operator_tools/test_operators_commands.py`.

@@ -10,4 +10,4 @@ is given. For a folder of 0.7.0, the secret's path says where that was. A copy w
 outside it, also through a link, is refused. Relative paths were tried first, but scripts copy `cluster.toml` out of the
 folder, and released folders would still have needed this.
 
-Tests: `tests/cluster/test_up_folders.py`.
+Tests: `tests/cluster/operator_tools/test_up_folders.py`.

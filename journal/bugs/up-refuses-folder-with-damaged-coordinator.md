@@ -6,4 +6,4 @@ Found by the operator tester, a model. It took every `failed` node for a worker 
 
 It now waits for a coordinator's repair, and says what a lone one needs.
 
-Test: `test_a_damaged_lone_coordinator_waits_for_the_operator` in `tests/cluster/test_up_folders.py`.
+Test: `test_a_damaged_lone_coordinator_waits_for_the_operator` in `tests/cluster/operator_tools/test_up_folders.py`.

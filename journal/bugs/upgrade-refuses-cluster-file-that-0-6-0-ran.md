@@ -8,4 +8,4 @@ A node whose file fixes the cut now logs the shortfall and starts. Only a coordi
 refuses, which stops a new cluster. `moehub up` does the same for a saved folder, and still refuses an option that
 changes it.
 
-Test: `test_a_saved_folder_with_too_little_room_still_starts` in `tests/cluster/test_up_folders.py`.
+Test: `test_a_saved_folder_with_too_little_room_still_starts` in `tests/cluster/operator_tools/test_up_folders.py`.

@@ -8,4 +8,4 @@ local one.
 `/usage` now names the group that it speaks for, and the command takes one answer from each. The status likewise
 refuses an answer from the wrong group.
 
-Test: `test_usage_counts_no_coordinator_twice` in `tests/cluster/test_operators_commands.py`.
+Test: `test_usage_counts_no_coordinator_twice` in `tests/cluster/operator_tools/test_operators_commands.py`.

@@ -14,4 +14,4 @@ stream whose driver dies.
 
 **Fix.** [Usage follows from the records](../exact-usage.md), and is kept in the replicated [ledger](../ledger.md).
 
-**Tests.** `test_usage_survives_a_crash`, `tests/cluster/test_usage_faults.py`, `Usages.*` and `RandomUsage.*`.
+**Tests.** `test_usage_survives_a_crash`, `tests/cluster/access/test_usage_faults.py`, `Usages.*` and `RandomUsage.*`.

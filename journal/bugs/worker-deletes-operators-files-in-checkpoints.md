@@ -10,4 +10,4 @@ and its salvage removed everything else in the folder. Each now looks at, and de
 own are.
 
 Tests: `test_a_worker_leaves_other_files_among_its_checkpoints` and
-`test_a_coordinator_leaves_other_files_among_its_records` in `tests/cluster/test_node_folders.py`.
+`test_a_coordinator_leaves_other_files_among_its_records` in `tests/cluster/saved_streams/test_node_folders.py`.

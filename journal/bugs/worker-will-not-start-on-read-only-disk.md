@@ -7,4 +7,4 @@ needs no disk.
 
 A worker now warns and keeps no checkpoints until its next start. Those of an earlier start stay on that disk.
 
-Test: `test_a_worker_serves_without_a_folder` in `tests/cluster/test_node_folders.py`.
+Test: `test_a_worker_serves_without_a_folder` in `tests/cluster/saved_streams/test_node_folders.py`.

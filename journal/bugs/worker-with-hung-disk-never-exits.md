@@ -16,4 +16,4 @@ With no wait for the list, a restarted worker was asked for its checkpoints befo
 
 **Cost.** None.
 
-**Tests.** `tests/cluster/test_hung_disk.py`.
+**Tests.** `tests/cluster/cached_prompts/test_hung_disk.py`.

@@ -8,7 +8,7 @@ from http.client import HTTPException
 import pytest
 from harness import Cluster, moehub, wait_until
 from random_checkpoints import write_checkpoint
-from test_power_loss import Disk, spare_disk  # noqa: F401 (a fixture)
+from saved_streams.test_power_loss import Disk, spare_disk  # noqa: F401 (a fixture)
 
 # A new prompt each second, and of another length, where a real template has one each day.
 TEMPLATE = (

@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from harness import Cluster, wait_until
-from test_old_stores import FIXTURES, stop_and_replace_stores
+from saved_streams.test_old_stores import FIXTURES, stop_and_replace_stores
 
 
 def main() -> None:

@@ -1,0 +1,1 @@
+"""Keys, their limits and their usage hold for the whole cluster."""

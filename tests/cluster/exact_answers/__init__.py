@@ -1,0 +1,1 @@
+"""An answer equals the reference, whichever nodes compute it and whichever fail."""

@@ -1,0 +1,1 @@
+"""A request has one stream, one date and one ending, for every reader."""

@@ -1,0 +1,1 @@
+"""OpenAI's clients work unchanged, and what is not supported is refused."""

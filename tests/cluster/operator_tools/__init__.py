@@ -1,0 +1,1 @@
+"""The operator's tools tell the truth and destroy nothing."""

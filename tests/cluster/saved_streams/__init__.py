@@ -1,0 +1,1 @@
+"""What a client has received outlasts crashes, lost disks and upgrades."""

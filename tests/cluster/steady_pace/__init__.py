@@ -1,0 +1,1 @@
+"""Neither a slow node nor another client holds up a stream."""
