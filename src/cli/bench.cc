@@ -70,7 +70,7 @@ void declare_load(CLI::App& app, BenchArguments& arguments) {
   app.add_option("--traffic", arguments.traffic_kinds, "Kinds of uneven traffic, which combine")
       ->delimiter(',')
       ->check(CLI::IsMember({"steady", "burst", "heavy-tail", "hot", "follow-up", "flaky", "overload",
-                             "conversations", "agents", "keyed"}));
+                             "conversations", "agents", "keyed", "schemas"}));
   add_seconds(app, "--pause", traffic.pause, "The median before a conversation's turn; half for agents [2]");
   app.add_option("--burst-size", arguments.burst_size, "Visitors in each burst [300]")->check(count);
   add_seconds(app, "--burst-every", clients.burst_period, "The time between bursts [5]", 1);
@@ -119,6 +119,7 @@ BenchOptions with_traffic_kinds(const BenchArguments& arguments) {
   options.traffic.hot = has("hot");
   options.traffic.follow_up = has("follow-up");
   options.traffic.flaky = has("flaky");
+  options.traffic.schemas = has("schemas");
   options.traffic.idempotent_share = has("keyed") ? 1 : 0;
   options.traffic.conversations = has("conversations");
   options.traffic.agents = has("agents");

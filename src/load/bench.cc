@@ -125,7 +125,8 @@ class Bench {
     if (traffic.has_dialogues() && (traffic.heavy_tail || traffic.hot || traffic.follow_up || traffic.flaky ||
                                     !options_.workload.empty()))
       return fail(
-          "conversations and agents combine only with each other, keyed, burst, overload and --visitors");
+          "conversations and agents combine only with each other, keyed, schemas, burst, overload and "
+          "--visitors");
     if (!options_.workload.empty()) {
       Result<std::vector<std::string>> workload = read_workload(options_.workload, traffic);
       if (!workload) return tl::unexpected(workload.error());

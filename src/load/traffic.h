@@ -29,6 +29,7 @@ struct TrafficMix {
   bool follow_up = false;  // conversations of several turns
   bool flaky = false;      // some clients drop, cancel and stall
   Micros longest_absence = 8 * kSecond;
+  bool schemas = false;  // a tenth of the answers follow a JSON schema
   double idempotent_share = 0;
   double background_share = 0;
   uint64_t distinct = 0;              // if not 0, only this many different requests, to bound the checking

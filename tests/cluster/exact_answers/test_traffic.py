@@ -68,6 +68,17 @@ def test_uneven_traffic_keeps_the_promises(start_cluster, tmp_path, kind):
     assert (report["failed"], report["violations"]) == (0, 0)
 
 
+def test_answers_under_a_schema_are_as_long_as_the_others(shared_cluster, tmp_path):
+    size = ["--requests", 80, "--users", 16, "--prompt-tokens", 20, "--max-tokens", 200, "--seed", 1]
+    report = shared_cluster.bench(
+        "--traffic", "schemas", *size, "--check", "all", "--history", tmp_path / "h"
+    )
+    history = (tmp_path / "h").read_text()
+    assert (report["checked_answers"], report["failed"], report["violations"]) == (80, 0, 0)
+    assert 4 <= history.count("response_format") <= 16
+    assert '"finish":"length"' in history and '"finish":"stop"' not in history
+
+
 def test_vanished_clients_free_compute_and_cache(start_cluster):
     cluster = start_cluster(layout="spans", rtt_ms=10, set=["reader_grace_s=0.5", "max_running_streams=40"])
     node = cluster.coordinators[0]
