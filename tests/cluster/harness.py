@@ -273,7 +273,7 @@ class Cluster:
     arguments are passed on. Leaving fails if a node died unasked or any log holds a sanitizer's report.
     """
 
-    def __init__(self, folder, *arguments, env=None, **options):
+    def __init__(self, folder, *arguments, env=None, program=MOEHUB, **options):
         self.folder = Path(folder)
         self.dir = self.folder / "up"
         self.nodes = []
@@ -285,7 +285,7 @@ class Cluster:
         # On so small a cluster the planner's choice is close, and would depend on the machine's cores.
         defaults = {"workers": 4, "port": 0, "layout": "spans"}
         defaults |= {} if "model" in options else {"preset": "tiny"}
-        self._argv = [MOEHUB, "up", "--dir", str(self.dir), *map(str, arguments)]
+        self._argv = [str(program), "up", "--dir", str(self.dir), *map(str, arguments)]
         for name, values in (defaults | options).items():
             for value in values if isinstance(values, list) else [values]:
                 if value is not None:

@@ -4,12 +4,18 @@ import json
 import os
 import signal
 
+import last_release
 import next_release
 import pytest
 from harness import MOEHUB, moehub, wait_until
 from stock_users import Users
 
 LENGTH = 200
+REBUILDS = pytest.mark.skipif(
+    not os.environ.get("MOEHUB_TEST_REBUILDS"),
+    reason="it builds everything again, so only `make test-rebuilds` runs it",
+)
+EACH_LAYOUT = pytest.mark.parametrize(("layout", "groups"), [("spans", 2), ("per-layer", 1), ("mixed", 1)])
 
 
 def install(node, program):
@@ -35,22 +41,59 @@ def roll(cluster, nodes, program, users):
         retry_those_with_keys(users, answers)
 
 
+def finish_and_check(cluster, program, users):
+    install(cluster.gateway, program)
+    wait_until(cluster.gateway.healthy)
+    retry_those_with_keys(users, users.answers)
+    expected = cluster.reference([answer.body for answer in users.answers])
+    assert [answer.tokens for answer in users.answers] == [answer["token_ids"] for answer in expected]
+    (usage,) = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["keys"].values()
+    assert (usage["requests"], usage["completion_tokens"]) == (len(expected), len(expected) * LENGTH)
+
+
+def versions_in(cluster):
+    return {node["version"] for node in cluster.coordinators[0].status()["nodes"]}
+
+
 def formats_of(cluster):
     return [node.status()["store_format"] for node in cluster.coordinators]
 
 
 @pytest.fixture(scope="module")
 def next_program(tmp_path_factory):
-    if not os.environ.get("MOEHUB_TEST_REBUILDS"):
-        pytest.skip("it builds everything again, so only `make test-rebuilds` runs it")
     return os.environ.get("MOEHUB_NEXT") or next_release.build_in(tmp_path_factory.mktemp("next") / "moehub")
+
+
+@pytest.fixture(scope="module")
+def last_program(tmp_path_factory):
+    if not last_release.is_in_history():
+        pytest.skip("the last release is not in this checkout's history: `git fetch --unshallow` gets it")
+    return os.environ.get("MOEHUB_LAST") or last_release.build_in(tmp_path_factory.mktemp("last"))
 
 
 def test_the_next_releases_changes_still_apply():
     assert next_release.STORED_MARK in next_release.changed_sources()["src/base/request.h"]
 
 
-@pytest.mark.parametrize(("layout", "groups"), [("spans", 2), ("per-layer", 1), ("mixed", 1)])
+@REBUILDS
+@EACH_LAYOUT
+def test_the_last_release_rolls_to_this_one_under_load(start_cluster, last_program, layout, groups):
+    cluster = start_cluster("--gateway", "--keys", program=last_program, layout=layout, groups=groups)
+    cluster.wait_calm()
+    nodes = cluster.coordinators[:2] + cluster.workers + cluster.coordinators[2:]
+    wait_until(lambda: None not in versions_in(cluster), "every node to report")
+    (before,) = versions_in(cluster)
+    with Users(cluster, max_tokens=LENGTH) as users:
+        roll(cluster, nodes[:3], MOEHUB, users)
+        roll(cluster, nodes[1:3], last_program, users)
+        roll(cluster, nodes[1:], MOEHUB, users)
+        users.next_answers()
+    wait_until(lambda: before not in versions_in(cluster), "every node to run this version")
+    finish_and_check(cluster, MOEHUB, users)
+
+
+@REBUILDS
+@EACH_LAYOUT
 def test_an_upgrade_rolls_through_a_cluster_under_load(start_cluster, next_program, layout, groups):
     cluster = start_cluster("--gateway", "--keys", layout=layout, groups=groups)
     cluster.wait_calm()
@@ -64,13 +107,7 @@ def test_an_upgrade_rolls_through_a_cluster_under_load(start_cluster, next_progr
         roll(cluster, [first[-1], *last, first[0]], next_program, users)
         wait_until(lambda: formats_of(cluster) == [old + 1 for old in before], "the next format")
         users.next_answers()
-    install(cluster.gateway, next_program)
-    wait_until(cluster.gateway.healthy)
-    retry_those_with_keys(users, users.answers)
-    expected = cluster.reference([answer.body for answer in users.answers])
-    assert [answer.tokens for answer in users.answers] == [answer["token_ids"] for answer in expected]
-    (usage,) = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["keys"].values()
-    assert (usage["requests"], usage["completion_tokens"]) == (len(expected), len(expected) * LENGTH)
+    finish_and_check(cluster, next_program, users)
 
     late = cluster.coordinators[0]
     late.kill()

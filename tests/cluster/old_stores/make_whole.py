@@ -10,6 +10,7 @@ import signal
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 from harness import Cluster, completion, moehub, wait_until
@@ -72,6 +73,7 @@ def conversation(cluster: Cluster, key: str) -> list[dict]:
 
 
 def settle(cluster: Cluster) -> None:
+    time.sleep(2)  # the status may not yet count the streams that have just begun
     wait_until(lambda: cluster.coordinators[0].status()["running_streams"] == 0)
     cluster.wait_calm()
 

@@ -16,7 +16,8 @@ from saved_streams.test_damage import health
 
 FIXTURES = Path(__file__).parents[1] / "old_stores"
 CONVERTED = ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"]
-RELEASES = [*CONVERTED, "1864137"]
+TAGGED = ["1864137", "532b09e"]
+RELEASES = CONVERTED + TAGGED
 
 
 def text_of(chunks):
@@ -137,7 +138,7 @@ def test_a_backup_is_restored_whole_and_stays_as_it_was(start_cluster, release):
     assert_has_every_stream(cluster, cluster.coordinators[1:2])
 
 
-@pytest.mark.parametrize("release", ["59caa6e", "1864137"])
+@pytest.mark.parametrize("release", ["59caa6e", *TAGGED])
 def test_what_was_erased_before_or_after_the_upgrade_leaves_the_disks(start_cluster, release):
     cluster = start_cluster("--keys", rtt_ms=2)
     stop_and_replace_stores(cluster, f"{release}-whole")
@@ -208,6 +209,7 @@ def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_clus
         ("952662b", True),
         ("59caa6e", True),
         ("1864137", True),
+        ("532b09e", True),
     ],
 )
 def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, release, changed):
@@ -265,9 +267,10 @@ def test_a_medium_folder_with_one_busy_copy_gets_even_threads_and_keeps_its_stre
         assert parked.tokens == cluster.expected(completion(2, max_tokens=60))
 
 
-def test_the_ledger_of_a_release_keeps_its_usage_and_revocations(start_cluster):
+@pytest.mark.parametrize("release", TAGGED)
+def test_the_ledger_of_a_release_keeps_its_usage_and_revocations(start_cluster, release):
     cluster = start_cluster("--keys", rtt_ms=2)
-    stop_and_replace_stores(cluster, "1864137-whole")
+    stop_and_replace_stores(cluster, f"{release}-whole")
     made = json.loads((cluster.dir / "made.json").read_text())
     cluster.api_key = made["admin"]
     for node in cluster.coordinators:
@@ -276,6 +279,6 @@ def test_the_ledger_of_a_release_keeps_its_usage_and_revocations(start_cluster):
     for node in cluster.coordinators:
         usage = node.get("/usage").json()["keys"]
         for user, counts in made["usage"]["keys"].items():
-            assert counts.items() <= usage[user].items()
+            assert counts.items() <= usage[user].items(), usage
         statuses = [node.get("/v1/models", key=made["keys"][user]).status for user in ("ana", "cy", "di")]
         assert statuses == [200, 401, 401]
