@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from .damage import files_in
-from .faults import Faults
+from .faults import Faults, tolerated
 from .nodes import Node
 from .prompts import COMPLETIONS, Request
 from .record import Period
@@ -131,14 +131,14 @@ class CacheFaults(Faults):
             with self.period("must-reuse") as period:
                 period.streams = [(await self.ask_about([*prompt, 5])).id]
 
+    @tolerated
     async def rotting_blocks(self) -> None:
         """Files go bad under running workers, and may get another worker's contents."""
-        with self.period("tolerated"):
-            for _ in range(10):
-                node = self.rng.choice(self.cluster.workers)
-                if files := self.blocks_of([node]):
-                    self.harm(node, self.rng.choice(files), self.blocks_of(self.cluster.workers))
-                await asyncio.sleep(0.2)
+        for _ in range(10):
+            node = self.rng.choice(self.cluster.workers)
+            if files := self.blocks_of([node]):
+                self.harm(node, self.rng.choice(files), self.blocks_of(self.cluster.workers))
+            await asyncio.sleep(0.2)
 
     async def hung_disks(self) -> None:
         """While this process has a lease on a file, a worker's open() of it waits."""

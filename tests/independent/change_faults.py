@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from .faults import tolerated, unnoticed
 from .group_faults import GroupFaults
 from .nodes import Node
 from .record import Period
@@ -30,34 +31,38 @@ class ChangeFaults(GroupFaults):
             period.note = list(MODELS)[coming]
             await self.edit_groups("switch", "--from", self.standby, "--to", coming)
 
+    @unnoticed
+    @tolerated
     async def change_of_model(self) -> None:
-        with self.period("tolerated"):
-            await self.switch()
-            await asyncio.sleep(2 * self.record.slack_s)
+        await self.switch()
+        await asyncio.sleep(2 * self.record.slack_s)
 
     async def change_in_a_storm(self) -> None:
         await self.switch()
         await self.rain_blows([self.cluster.entrances, self.cluster.all_workers])
 
+    @unnoticed
+    @tolerated
     async def removed_workers(self) -> None:
         """The command waits for the old model's unfinished streams, which may take deadline_s."""
-        with self.period("tolerated"):
-            await self.edit_groups("remove", self.standby)
-            leaving = [node for node in self.cluster.all_workers if node.group == self.standby]
-            await self.strike(leaving, "dead")
-            self.cluster.forget(leaving)
+        await self.edit_groups("remove", self.standby)
+        leaving = [node for node in self.cluster.all_workers if node.group == self.standby]
+        await self.strike(leaving, "dead")
+        self.cluster.forget(leaving)
 
     async def upgrade(self, nodes: list[Node]) -> None:
         for node in self.rng.sample(nodes, len(nodes)):
             node.argv[0] = self.cluster.successor
             await self.restart_in_turn([node])
 
+    @unnoticed
     async def half_an_upgrade(self) -> None:
         """Leaves each release a coordinator and a worker of group 0, at least, for the faults that follow."""
         cluster = self.cluster
         for nodes in (cluster.coordinators, cluster.workers, self.abroad(list(cluster.nodes.values()))):
             await self.upgrade(nodes and self.rng.sample(nodes, self.rng.randint(1, len(nodes) - 1)))
 
+    @unnoticed
     async def rest_of_an_upgrade(self) -> None:
         cluster = self.cluster
         await self.upgrade([node for node in cluster.nodes.values() if node.argv[0] != cluster.successor])

@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import random
-from pathlib import Path
 
 from .calls import CALLER, call_a_tool
-from .nodes import add_key
 from .prompts import COMPLETIONS, Request
 from .reading import read_choices
 from .tenants import BLOCK
@@ -20,8 +18,8 @@ SALTS = (None, "x", "team")
 
 
 class Dialogues:
-    def __init__(self, admin: Users, folder: Path, rng: random.Random):
-        self.admin, self.prompts, self.folder, self.rng = admin, admin.prompts, folder, rng
+    def __init__(self, admin: Users, rng: random.Random):
+        self.admin, self.prompts, self.rng = admin, admin.prompts, rng
         self.users: dict[str, Users] = {}
         self.leaving = False
 
@@ -33,10 +31,8 @@ class Dialogues:
             terms[RANKED] = ["--max-streams", "1"]
         if callers:
             terms[CALLER] = []
-        cluster, recorder = self.admin.cluster, self.admin.recorder
         for name, options in terms.items():
-            recorder.keys[name] = add_key(cluster.program, self.folder, name, *options)
-            self.users[name] = Users(cluster, recorder, self.prompts, self.rng, name)
+            self.users[name] = self.admin.with_new_key(name, options, self.prompts, self.rng)
         habits = talkers * [self.discussing] + callers * [lambda: call_a_tool(self.users[CALLER])]
         return habits + waiters * [self.flexing, self.queueing] + waiters // 8 * [self.ranking]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -56,36 +57,23 @@ PLAIN_FAULTS = (
     "upgrade_coordinators",
     "replace_gateway",
 )
-# Only the clients of a struck node may notice these.
-UNNOTICED = (
-    "one_worker",
-    "one_coordinator",
-    "cut_coordinator",
-    "lost_disk",
-    "damaged_store",
-    "drain",
-    "stutter",
-    "upgrade_coordinators",
-    "rolling_restart",
-    "lagging_workers",
-    "lagging_coordinator",
-    "lost_site",
-    "cut_site",
-    "destroyed_site",
-    "lost_workers",
-    "cut_workers",
-    "lost_layer",
-    "lost_keeper",
-    "lost_host",
-    "cut_host",
-    "lost_hosts_worker",
-    "workers_in_turn",
-    "flickering_workers",
-    "change_of_model",
-    "removed_workers",
-    "half_an_upgrade",
-    "rest_of_an_upgrade",
-)
+
+
+def tolerated(fault):
+    """Marks a fault throughout which clients of the other nodes get no error."""
+
+    @functools.wraps(fault)
+    async def inflict(faults: "Faults", *arguments) -> None:
+        with faults.period("tolerated"):
+            await fault(faults, *arguments)
+
+    return inflict
+
+
+def unnoticed(fault):
+    """Marks one that only a struck node's own clients may notice, until its repair is over."""
+    fault.is_unnoticed = True
+    return fault
 
 
 class Faults:
@@ -104,10 +92,10 @@ class Faults:
             period.end = min(period.end, time.monotonic())
 
     @contextlib.asynccontextmanager
-    async def patiently(self):
+    async def patiently(self, seconds: float | None = None):
         """Gives up quietly: the rules judge what was missed."""
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self.patience_s):
+            async with asyncio.timeout(seconds or self.patience_s):
                 yield
 
     async def inflict(self, fault: str) -> None:
@@ -116,7 +104,7 @@ class Faults:
             await getattr(self, fault)()
             await self.heal()
             await self.expect_answers(sent_before=period.start)
-        if fault in UNNOTICED:
+        if hasattr(getattr(self, fault), "is_unnoticed"):
             self.record.periods.append(replace(period, kind="unnoticed"))
 
     async def strike(self, nodes: list[Node], kind: str | None = None) -> None:
@@ -124,6 +112,12 @@ class Faults:
             node.strike(kind or self.rng.choice(["dead", "frozen"]))
         if not await until(lambda: all(node.is_still() for node in nodes), self.patience_s):
             raise RuntimeError(f"{self.current}: a node outlived its signal")
+
+    async def freeze_for(self, seconds: float, nodes: list[Node]) -> None:
+        await self.strike(nodes, "frozen")
+        await asyncio.sleep(seconds)
+        for node in nodes:
+            node.revive()
 
     def working(self) -> list[Node]:
         return [node for node in self.cluster.coordinators if not node.fault]
@@ -172,6 +166,10 @@ class Faults:
             await until(lambda: not stuck(), self.patience_s)
             period.streams = [id for id in followed if users.streams[id].heard >= since] + stuck()
 
+    async def go_on_for(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        await self.expect_service()
+
     async def expect_answers(self, sent_before: float) -> None:
         """Waits for unstreamed and plain POSTs, before a later kill can excuse one that hangs."""
         owed = [e for e in self.record.exchanges if e.awaited and not e.closed and e.sent < sent_before]
@@ -211,12 +209,13 @@ class Faults:
             async with self.patiently():
                 await asyncio.gather(*(users.follow(s, s.reach - 1, s.reach) for s in latest))
 
+    @unnoticed
+    @tolerated
     async def one_worker(self) -> None:
-        with self.period("tolerated"):
-            await self.strike([self.rng.choice(self.cluster.workers)])
-            await asyncio.sleep(self.rng.uniform(0, 1.5))
-            await self.expect_service()
+        await self.strike([self.rng.choice(self.cluster.workers)])
+        await self.go_on_for(self.rng.uniform(0, 1.5))
 
+    @unnoticed
     async def one_coordinator(self) -> None:
         victims = self.some_coordinators(majority=False)
         with self.period("tolerated"):
@@ -224,8 +223,7 @@ class Faults:
             for node in victims:
                 if node.exited():
                     node.copy_disk()
-            await asyncio.sleep(self.rng.uniform(0, 1.5))
-            await self.expect_service()
+            await self.go_on_for(self.rng.uniform(0, 1.5))
 
     async def no_majority(self) -> None:
         await self.strike(self.some_coordinators(majority=True))
@@ -258,6 +256,7 @@ class Faults:
         await self.strike(victims)
         await self.outage(kind, self.record.settings["stall_timeout_s"] + self.record.slack_s + 0.5)
 
+    @unnoticed
     async def lost_disk(self) -> None:
         victim = self.rng.choice(self.cluster.coordinators)
         await self.strike([victim], "dead")
@@ -289,24 +288,29 @@ class Faults:
         lonely.lose_disk(roll_back=False)
         await self.recall()
 
-    async def wiped_witness(self) -> None:
-        """A bare majority saves a cancel. One forgets, the rest leave, and the client repeats its key."""
-        users = self.users
+    @contextlib.asynccontextmanager
+    async def forgetful_witness(self):
+        """Gives one of a bare majority. Afterwards it forgets, the rest leave, and the unaware return."""
         unaware = self.some_coordinators(majority=False)
         await self.strike(unaware, "dead")
         wiped, *others = self.rng.sample(self.working(), len(self.working()))
-        request = replace(users.prompts.request(endless=True), key=users.prompts.key())
-        request.body["max_tokens" if "max_tokens" in request.body else "max_output_tokens"] = 400
         async with self.patiently():
-            stream, _ = await users.post(request, 1, wiped)
-            await users.ask("POST", f"/v1/streams/{stream.id}/cancel", wiped)
+            yield wiped
         await self.strike([wiped, *others], "dead")
         self.wipe_or_damage(wiped)
         for node in [wiped, *unaware]:
             node.revive()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(3):  # long enough for them to go on without the others
-                await users.complete(request)
+
+    async def wiped_witness(self) -> None:
+        """A cancel is forgotten, and the client repeats its key."""
+        users = self.users
+        async with self.forgetful_witness() as witness:
+            request = replace(users.prompts.request(endless=True), key=users.prompts.key())
+            request.body["max_tokens" if "max_tokens" in request.body else "max_output_tokens"] = 400
+            stream, _ = await users.post(request, 1, witness)
+            await users.ask("POST", f"/v1/streams/{stream.id}/cancel", witness)
+        async with self.patiently(3):  # long enough for them to go on without the others
+            await users.complete(request)
 
     async def bare_majority(self) -> None:
         """Coordinators die one after another, and only the first returns, with a disk that lags."""
@@ -331,6 +335,7 @@ class Faults:
                     other.revive()
             await asyncio.sleep(self.rng.uniform(0, 0.25))
 
+    @unnoticed
     async def drain(self) -> None:
         await self.strike(
             [self.rng.choice(self.cluster.coordinators), self.rng.choice(self.cluster.workers)], "draining"
@@ -361,14 +366,13 @@ class Faults:
         else:
             await self.strike(victims, "dead")
 
+    @unnoticed
     async def stutter(self) -> None:
         """Short freezes, after which a runner and its standby have both begun the same steps."""
         victim, *_ = await self.holders()
         with self.period("tolerated"):
             for _ in range(12):
-                await self.strike([victim], "frozen")
-                await asyncio.sleep(self.rng.choice([0.005, 0.02, 0.06, 0.2]))
-                victim.revive()
+                await self.freeze_for(self.rng.choice([0.005, 0.02, 0.06, 0.2]), [victim])
                 await asyncio.sleep(self.rng.uniform(0, 0.1))
 
     async def succession(self) -> None:
@@ -410,6 +414,7 @@ class Faults:
                 if self.rng.random() < 0.7:
                     self.harm(node, path, files)
 
+    @unnoticed
     async def damaged_store(self) -> None:
         """One of a coordinator's files goes bad, while it runs or while it is stopped."""
         victim = self.rng.choice(self.cluster.coordinators)
@@ -437,24 +442,17 @@ class Faults:
         await self.recall()
 
     async def forgotten_erasure(self) -> None:
-        """A bare majority saves an erasure. One forgets, the rest leave, and the others have the stream."""
+        """An erasure is forgotten, and the other coordinators have the stream."""
         users = self.users
         stream, _ = await users.post(replace(users.prompts.request(), key=users.prompts.key()))
-        unaware = self.some_coordinators(majority=False)
-        await self.strike(unaware, "dead")
-        wiped, *others = self.rng.sample(self.working(), len(self.working()))
-        async with self.patiently():
-            await users.erase(stream, wiped)
-        await self.strike([wiped, *others], "dead")
-        self.wipe_or_damage(wiped)
-        for node in [wiped, *unaware]:
-            node.revive()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(5):
-                while True:
-                    await users.seek_erased(stream)
-                    await asyncio.sleep(0.1)
+        async with self.forgetful_witness() as witness:
+            await users.erase(stream, witness)
+        async with self.patiently(5):
+            while True:
+                await users.seek_erased(stream)
+                await asyncio.sleep(0.1)
 
+    @unnoticed
     async def cut_coordinator(self) -> None:
         sides = self.rng.choice([["nodes"], ["gateway"], ["nodes", "gateway"]])
         with self.period("tolerated"):
@@ -495,9 +493,11 @@ class Faults:
             self.record.periods.append(Period("earlier", 0, time.monotonic()))
         await self.recall()
 
+    @unnoticed
     async def rolling_restart(self) -> None:
         await self.restart_in_turn(list(self.cluster.nodes.values()))
 
+    @unnoticed
     async def upgrade_coordinators(self) -> None:
         await self.restart_in_turn(self.cluster.coordinators)
 

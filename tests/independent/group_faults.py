@@ -3,6 +3,7 @@
 import asyncio
 
 from .cache_faults import CacheFaults
+from .faults import tolerated, unnoticed
 from .nodes import Node
 
 GROUP_FAULTS = (
@@ -23,8 +24,7 @@ GROUP_FAULTS = (
 
 class GroupFaults(CacheFaults):
     async def go_on(self) -> None:
-        await asyncio.sleep(self.rng.choice([0, 0.3, 1.5, 4]))
-        await self.expect_service()
+        await self.go_on_for(self.rng.choice([0, 0.3, 1.5, 4]))
 
     async def lose_workers(self) -> None:
         await self.strike(self.cluster.workers, self.rng.choice(["dead", "frozen", None]))
@@ -32,63 +32,69 @@ class GroupFaults(CacheFaults):
     def abroad(self, nodes: list[Node]) -> list[Node]:
         return [node for node in nodes if node.group != 0]
 
+    @unnoticed
+    @tolerated
     async def lost_workers(self) -> None:
-        with self.period("tolerated"):
-            await self.lose_workers()
-            await self.go_on()
+        await self.lose_workers()
+        await self.go_on()
 
+    @unnoticed
+    @tolerated
     async def cut_workers(self) -> None:
-        with self.period("tolerated"):
-            for node in self.cluster.workers:
-                node.cut_off(["nodes"])
-            await self.go_on()
+        for node in self.cluster.workers:
+            node.cut_off(["nodes"])
+        await self.go_on()
 
+    @unnoticed
+    @tolerated
     async def lost_layer(self) -> None:
-        with self.period("tolerated"):
-            await self.strike(await self.holders())
-            await self.go_on()
+        await self.strike(await self.holders())
+        await self.go_on()
 
+    @tolerated
     async def lose_workers_and_then(self, candidates: list[Node]) -> None:
-        with self.period("tolerated"):
-            await self.lose_workers()
-            await asyncio.sleep(self.rng.choice([0, 0.4, 1, 2]))
-            await self.strike([self.rng.choice(candidates)])
-            await self.go_on()
+        await self.lose_workers()
+        await asyncio.sleep(self.rng.choice([0, 0.4, 1, 2]))
+        await self.strike([self.rng.choice(candidates)])
+        await self.go_on()
 
+    @unnoticed
     async def lost_keeper(self) -> None:
         await self.lose_workers_and_then(self.cluster.coordinators)
 
+    @unnoticed
     async def lost_host(self) -> None:
         await self.lose_workers_and_then(self.abroad(self.cluster.entrances))
 
+    @unnoticed
     async def lost_hosts_worker(self) -> None:
         await self.lose_workers_and_then(self.abroad(self.cluster.all_workers))
 
+    @unnoticed
+    @tolerated
     async def cut_host(self) -> None:
-        with self.period("tolerated"):
-            await self.lose_workers()
-            await self.go_on()
-            self.rng.choice(self.abroad(self.cluster.entrances)).cut_off(["nodes"])
-            await self.go_on()
+        await self.lose_workers()
+        await self.go_on()
+        self.rng.choice(self.abroad(self.cluster.entrances)).cut_off(["nodes"])
+        await self.go_on()
 
+    @unnoticed
+    @tolerated
     async def workers_in_turn(self) -> None:
         """Guests must go home again, and their hosts' own streams with them."""
-        with self.period("tolerated"):
-            await self.lose_workers()
-            await asyncio.sleep(1)
-            await self.heal()
-            await self.strike(self.abroad(self.cluster.all_workers))
-            await self.go_on()
+        await self.lose_workers()
+        await asyncio.sleep(1)
+        await self.heal()
+        await self.strike(self.abroad(self.cluster.all_workers))
+        await self.go_on()
 
+    @unnoticed
+    @tolerated
     async def flickering_workers(self) -> None:
         """They return about when their streams leave, so that two groups compute the same steps."""
-        with self.period("tolerated"):
-            for _ in range(6):
-                await self.strike(self.cluster.workers, "frozen")
-                await asyncio.sleep(self.rng.uniform(0.2, 0.8))
-                for node in self.cluster.workers:
-                    node.revive()
-                await asyncio.sleep(self.rng.uniform(0, 0.4))
+        for _ in range(6):
+            await self.freeze_for(self.rng.uniform(0.2, 0.8), self.cluster.workers)
+            await asyncio.sleep(self.rng.uniform(0, 0.4))
 
     async def storm_among_guests(self) -> None:
         await self.lose_workers()

@@ -4,7 +4,7 @@ import asyncio
 import signal
 import time
 
-from .faults import Faults
+from .faults import Faults, tolerated, unnoticed
 from .nodes import Node
 
 LAG_FAULTS = (
@@ -29,13 +29,15 @@ class PlaceFaults(Faults):
                         node.signal_carriers(list(node.carriers), number)
                     await asyncio.sleep(wait_s)
 
+    @unnoticed
+    @tolerated
     async def lagging_workers(self) -> None:
-        with self.period("tolerated"):
-            await self.lag((await self.holders())[:1], self.rng.uniform(1, 5))
+        await self.lag((await self.holders())[:1], self.rng.uniform(1, 5))
 
+    @unnoticed
+    @tolerated
     async def lagging_coordinator(self) -> None:
-        with self.period("tolerated"):
-            await self.lag([self.rng.choice(self.cluster.coordinators)], self.rng.uniform(1, 6))
+        await self.lag([self.rng.choice(self.cluster.coordinators)], self.rng.uniform(1, 6))
 
     async def loss_beside_a_laggard(self) -> None:
         """The node that has taken over a laggard's work is lost."""
@@ -50,25 +52,27 @@ class PlaceFaults(Faults):
         return [node for node in self.cluster.nodes.values() if node.site == site]
 
     async def do_without(self) -> None:
-        await asyncio.sleep(self.rng.choice([0, 1, 2 * self.record.settings["restore_after_s"]]))
-        await self.expect_service()
+        await self.go_on_for(self.rng.choice([0, 1, 2 * self.record.settings["restore_after_s"]]))
 
+    @unnoticed
+    @tolerated
     async def lost_site(self) -> None:
-        with self.period("tolerated"):
-            await self.strike(self.site(), self.rng.choice(["dead", "frozen"]))
-            await self.do_without()
+        await self.strike(self.site(), self.rng.choice(["dead", "frozen"]))
+        await self.do_without()
 
+    @unnoticed
+    @tolerated
     async def cut_site(self) -> None:
         """Its nodes still reach each other, and its coordinators their own clients."""
-        with self.period("tolerated"):
-            sides = self.rng.choice([["nodes"], ["nodes", "gateway"]])
-            for node in self.site():
-                node.cut_off(sides)
-            await self.do_without()
+        sides = self.rng.choice([["nodes"], ["nodes", "gateway"]])
+        for node in self.site():
+            node.cut_off(sides)
+        await self.do_without()
 
+    @unnoticed
+    @tolerated
     async def destroyed_site(self) -> None:
-        with self.period("tolerated"):
-            await self.strike(site := self.site(), "dead")
-            for node in site:
-                node.lose_disk(roll_back=False)
-            await self.do_without()
+        await self.strike(site := self.site(), "dead")
+        for node in site:
+            node.lose_disk(roll_back=False)
+        await self.do_without()

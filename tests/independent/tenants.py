@@ -6,7 +6,6 @@ import shutil
 import time
 from pathlib import Path
 
-from .nodes import add_key
 from .prompts import COMPLETIONS, RESPONSES, Prompts
 from .record import Period
 from .users import Users
@@ -35,10 +34,8 @@ class Tenants:
         terms["narrow"] = ["--max-streams", str(MAX_STREAMS)]
         terms["slow"] = ["--requests-per-minute", str(REQUESTS_PER_MINUTE)]
         terms |= {name: ["--admin"] for name in self.leavers}
-        cluster, recorder = self.admin.cluster, self.admin.recorder
         for name, options in terms.items():
-            recorder.keys[name] = add_key(cluster.program, self.folder, name, *options)
-            self.users[name] = Users(cluster, recorder, self.prompts, self.rng, name)
+            self.users[name] = self.admin.with_new_key(name, options, self.prompts, self.rng)
         # No node reads this copy, so only the cluster itself can remember what is done with it.
         shutil.copy(self.folder / "keys.toml", self.folder / "unpushed.toml")
         habits = [self.auditing, self.dismissing, self.hurrying] + [self.relying] * len(cluster.gateways)

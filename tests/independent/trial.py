@@ -115,7 +115,7 @@ class Trial:
             prompts.models = tenants.prompts.models = tuple(MODELS) * self.has_models
             cluster.successor = self.successor
             habits = tenants.move_in() if self.tenants else []
-            dialogues = Dialogues(users, folder / "cluster", random.Random(f"dialogues {seed}"))
+            dialogues = Dialogues(users, random.Random(f"dialogues {seed}"))
             talks = dialogues.move_in(self.talkers, self.waiters, 4 * (CALL in self.constraints))
             for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):
                 node.environment["MOEHUB_ISA"] = name

@@ -7,7 +7,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 from . import sdk
-from .nodes import Cluster, Node
+from .nodes import Cluster, Node, add_key
 from .prompts import CHAT, COMPLETIONS, RESPONSES, Prompts, Request
 from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, PROMPT_PATHS, Reading, read, read_choices
 from .record import Exchange
@@ -33,6 +33,10 @@ class Users:
         self.streams: dict[str, Stream] = {}
         self.followers: Counter[str] = Counter()
         self.unattended: list[Stream] = []
+
+    def with_new_key(self, name: str, terms: list[str], prompts: Prompts, rng: random.Random) -> "Users":
+        self.recorder.keys[name] = add_key(self.cluster.program, self.cluster.folder, name, *terms)
+        return Users(self.cluster, self.recorder, prompts, rng, name)
 
     def entrance(self) -> Node:
         """A gateway half of the time, if there is one."""
