@@ -82,8 +82,9 @@ TWO_MODELS = {
 }
 UPGRADE = {
     "opening": ("half_an_upgrade",),
-    "closing": ("rest_of_an_upgrade", "replace_gateway", "everything"),
+    "closing": ("rest_of_an_upgrade", "upgraded_gateway", "everything"),
 }
+NEW_CUT = {"opening": ("calm", "added_group"), "faults": (*CHANGE_FAULTS, "lost_workers", "lost_host")}
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     # Enough streams for batches of many rows.
@@ -162,7 +163,9 @@ TRIALS = {
     "talks": Trial(SMALL, **ROOMY_TALKS),
     "talks-mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 1", **ROOMY_TALKS),
     "talks-per-layer": Trial(
-        "--layout per-layer --preset tiny --workers 4 --rtt-ms 0.5", **TALKS | {"faults": FAULTS}
+        "--layout per-layer --preset tiny --workers 4 --rtt-ms 0.5",
+        **TALKS | {"faults": (*FAULTS, "erased_rows", "rotting_blocks", "hung_disks")},
+        opening=("erased_rows",),
     ),
     "talks-groups": Trial(
         "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4 --gateway", **TALKS
@@ -234,14 +237,37 @@ TRIALS = {
         "--layout spans --workers 8 --rtt-ms 4",
         deadline_s=40,
         faults=CHANGE_FAULTS,
-        closing=("change_of_model", "removed_workers", "everything"),
+        closing=("switch_of_groups", "removed_workers", "everything"),
         **TWO_MODELS,
+    ),
+    "cut-change": Trial(
+        SMALL,
+        **NEW_CUT | {"users": 8, "sdk_users": 6, "talkers": 1, "longest_prompt": 600, "longest_answer": 150},
+        closing=("switch_to_the_added_group", "removed_workers", "everything"),
+    ),
+    # Only the added group is left to remember the revocations.
+    "cut-change-tenants": Trial(
+        "--layout mixed --preset tiny --workers 4 --rtt-ms 1 --gateway",
+        **TENANTS | NEW_CUT | {"users": 0},
+        deadline_s=15,
+        retention_s=10,
+        closing=("switch_to_the_added_group", "removed_workers", "removed_coordinators", "everything"),
     ),
     "upgrade": Trial(SMALL, talkers=1, **PLAIN, **UPGRADE),
     "upgrade-groups": Trial(
         "--layout mixed --preset tiny --groups 2 --workers 8 --rtt-ms 1 --gateway",
         **TENANTS | {"faults": (*TENANTS["faults"], "lost_workers", "lost_keeper", "lost_host")},
         **UPGRADE,
+    ),
+    "upgrade-split": Trial(f"--layout mixed --workers 5 --set spans=1 {THREADED}", **SPLIT | UPGRADE),
+    "upgrade-back": Trial(
+        "--layout per-layer --preset tiny --workers 4 --rtt-ms 0.5 --gateway",
+        **TENANTS | {"talkers": 1, "waiters": 2, "longest_prompt": 600, "longest_answer": 150},
+        opening=("half_an_upgrade",),
+        closing=(
+            *("going_back", "everything", "rest_of_an_upgrade", "upgraded_gateway", "calm"),
+            *("gateway_put_back", "going_back", "everything"),
+        ),
     ),
     "racks": Trial(
         "--layout per-layer --preset tiny --workers 6 --racks 3 --rtt-ms 1", faults=SITE_FAULTS, **FAR
@@ -299,17 +325,15 @@ def run(name: str, arguments: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"moehub-independent-{name}-"))
     seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
     earlier = arguments.upgrade_from if name == "cold" else None
-    trial = replace(
-        TRIALS[name],
-        earlier=earlier,
-        referee=arguments.upgrade_from,
-        successor=(arguments.upgrade_to or arguments.moehub).resolve(),
-    )
+    program = arguments.moehub.resolve()
+    trial = replace(TRIALS[name], earlier=earlier, referee=arguments.upgrade_from, successor=program)
+    if "half_an_upgrade" in trial.opening:
+        program = arguments.upgrade_from or program
     if name == "any-shape":
         trial = with_random_shape(trial, random.Random(seed))
     if arguments.faults:
         trial = replace(trial, faults=tuple(arguments.faults))
-    record = trial.run(arguments.moehub.resolve(), folder, seed, arguments.seconds)
+    record = trial.run(program, folder, seed, arguments.seconds)
     if judge(name, record):
         shutil.rmtree(folder)
         return True
@@ -325,13 +349,7 @@ def main() -> int:
         "--upgrade-from",
         type=lambda path: Path(path).resolve(),
         metavar="MOEHUB",
-        help="an earlier release, whose reference gives every answer, and with which the trial `cold` begins",
-    )
-    parser.add_argument(
-        "--upgrade-to",
-        type=Path,
-        metavar="MOEHUB",
-        help="the next release, for the trials `upgrade`",
+        help="an earlier release, whose reference gives every answer. `cold` and `upgrade` begin with it",
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")

@@ -1,4 +1,4 @@
-"""Faults that aim at the rows which workers keep."""
+"""Faults that aim at the rows which workers keep, or coordinators in `per-layer`."""
 
 import asyncio
 import contextlib
@@ -59,12 +59,19 @@ class CacheFaults(Faults):
         return period
 
     @staticmethod
-    def blocks_of(workers: list[Node]) -> list[Path]:
-        return [path for node in workers for path in files_in(node.data_dir / "checkpoints")]
+    def blocks_of(nodes: list[Node]) -> list[Path]:
+        folders = (folder for node in nodes for folder in sorted(node.data_dir.glob("checkpoints*")))
+        return [path for folder in folders for path in files_in(folder)]
 
-    def on_disks(self, workers: list[Node]) -> bytes:
+    def all_runners(self) -> list[Node]:
+        return self.cluster.entrances if self.cluster.layout == "per-layer" else self.cluster.all_workers
+
+    def runners(self) -> list[Node]:
+        return [node for node in self.all_runners() if node.group == 0]
+
+    def on_disks(self) -> bytes:
         contents = []
-        for path in self.blocks_of(workers):
+        for path in self.blocks_of(self.all_runners()):
             with contextlib.suppress(FileNotFoundError):
                 contents.append(path.read_bytes())
         return b"".join(contents)
@@ -76,12 +83,12 @@ class CacheFaults(Faults):
     async def plant_documents(self, count: int) -> None:
         """In an idle cluster, whatever is new on the disks is the latest prompt's. That needs no format."""
         for _ in range(count):
-            before, marks = self.on_disks(self.cluster.all_workers), set()
+            before, marks = self.on_disks(), set()
             stream = await self.ask_about(self.users.prompts.ids(520))
             async with asyncio.timeout(self.patience_s):
                 while not marks:
                     await asyncio.sleep(1)
-                    after = self.on_disks(self.cluster.all_workers)
+                    after = self.on_disks()
                     pieces = (
                         after[at : at + MARK_BYTES] for at in range(0, len(after), len(after) // 200 + 1)
                     )
@@ -109,7 +116,7 @@ class CacheFaults(Faults):
 
     async def await_wipes(self) -> None:
         for erased_at, marks in self.erased:
-            for node in self.cluster.all_workers:
+            for node in self.all_runners():
                 period = Period("rows-kept", erased_at, erased_at, node.name)
                 self.record.periods.append(period)
                 while period.end - erased_at <= ERASURE_LIMIT_S:
@@ -133,18 +140,18 @@ class CacheFaults(Faults):
 
     @tolerated
     async def rotting_blocks(self) -> None:
-        """Files go bad under running workers, and may get another worker's contents."""
+        """Files go bad under running nodes, and may get another node's contents."""
         for _ in range(10):
-            node = self.rng.choice(self.cluster.workers)
+            node = self.rng.choice(self.runners())
             if files := self.blocks_of([node]):
-                self.harm(node, self.rng.choice(files), self.blocks_of(self.cluster.workers))
+                self.harm(node, self.rng.choice(files), self.blocks_of(self.runners()))
             await asyncio.sleep(0.2)
 
     async def hung_disks(self) -> None:
         """While this process has a lease on a file, a worker's open() of it waits."""
         signal.signal(signal.SIGIO, signal.SIG_IGN)
         with contextlib.ExitStack() as leases:
-            for path in self.blocks_of(self.cluster.workers):
+            for path in self.blocks_of(self.runners()):
                 with contextlib.suppress(FileNotFoundError, BlockingIOError):  # or it is open just now
                     fcntl.fcntl(leases.enter_context(path.open("rb")), fcntl.F_SETLEASE, fcntl.F_WRLCK)
             with self.period("tolerated"):

@@ -6,7 +6,7 @@ from .tenants import BLOCK
 
 
 def wiped(history: History):
-    """An erased or expired stream's rows leave every worker's disk within five minutes."""
+    """An erased or expired stream's rows leave every node's disk within five minutes."""
     for period in history.record.periods_of("rows-kept"):
         if period.end - period.start > ERASURE_LIMIT_S:
             yield f"{period.node} still had rows {period.end - period.start:.0f} s after their erasure"

@@ -20,9 +20,36 @@ def events_of(reading: Reading) -> dict[int, dict]:
 
 
 async def call_a_tool(user: Users) -> None:
+    """Sends each call's result back, with the turns before it by their id or as items."""
+    items = [{"role": "user", "content": user.prompts.text(8)}]
+    fields = {"input": items}
+    for _ in range(3):
+        stream, output = await _read_a_call(user, fields)
+        if [item["type"] for item in output or []] != ["function_call"]:
+            return
+        call = output[0]
+        result = {"type": "function_call_output", "call_id": call["call_id"], "output": user.prompts.text(4)}
+        items = [*items, call, result]
+        fields = user.rng.choice(
+            [{"input": items}, {"input": [result], "previous_response_id": f"resp_{stream}"}]
+        )
+
+
+def as_message(item: dict) -> dict:
+    """In the form of a chat, which the reference takes."""
+    if item.get("type") == "function_call":
+        function = {"name": item["name"], "arguments": item["arguments"]}
+        call = {"id": item["call_id"], "type": "function", "function": function}
+        return {"role": "assistant", "content": "", "tool_calls": [call]}
+    if item.get("type") == "function_call_output":
+        return {"role": "tool", "tool_call_id": item["call_id"], "content": item["output"]}
+    return item
+
+
+async def _read_a_call(user: Users, fields: dict) -> tuple[str, list[dict] | None]:
     """Reads a forced call a few tokens at a time, then again in one piece, and then unstreamed."""
     request = user.prompts.request(RESPONSES)
-    request.body |= RESPONSE_CALL | {"ignore_eos": False, "stop": None}
+    request.body |= RESPONSE_CALL | {"ignore_eos": False, "stop": None} | fields
     stream, reading = await user.post(request, 1)
     path = f"/v1/responses/resp_{stream.id}"
     for after, tokens in ((max(events_of(reading), default=0), user.rng.randint(1, 20)), (0, FOREVER)):
@@ -34,6 +61,7 @@ async def call_a_tool(user: Users) -> None:
             after = max(events_of(reading), default=after)
             await asyncio.sleep(0.01 if reading.numbered else 0.1)
     await user.ask("GET", path)
+    return stream.id, reading.output
 
 
 def _wrong_in(events: list[dict], answer: dict):

@@ -1,11 +1,12 @@
-"""Changes of model and of release, which should go unnoticed, and faults in the middle of them."""
+"""The steps of docs/changing-the-model.md, which should go unnoticed, and faults in the middle of them."""
 
 import asyncio
+import os
 import time
 
 from .faults import tolerated, unnoticed
 from .group_faults import GroupFaults
-from .nodes import Node
+from .nodes import until
 from .record import Period
 
 # Each one's preset, and changes to it. Their tokenizers differ.
@@ -14,16 +15,21 @@ MODELS = {
     "first": ("tiny", {}),
     "second": ("slice", SHRUNK | {"num_attention_heads": 2, "num_key_value_heads": 1}),
 }
-CHANGE_FAULTS = ("change_of_model", "change_of_model", "change_in_a_storm", "one_coordinator", "everything")
+NEXT_LAYOUT = {"spans": "per-layer", "per-layer": "mixed", "mixed": "spans"}
+CHANGE_FAULTS = ("switch_of_groups", "switch_of_groups", "change_in_a_storm", "one_coordinator", "everything")
 
 
 class ChangeFaults(GroupFaults):
-    standby = 1  # group N has the Nth of MODELS
+    standby = 1  # with several models, group N has the Nth of MODELS
 
-    async def edit_groups(self, *arguments: object) -> None:
-        config = ["--config", self.cluster.folder / "cluster.toml", "--wait", round(3 * self.patience_s)]
-        if complaint := await self.command("group", *arguments, *config):
+    async def insist_on(self, *arguments: object) -> None:
+        if complaint := await self.command(*arguments):
             self.record.periods.append(Period("unhealed", time.monotonic(), note=complaint))
+            raise TimeoutError
+
+    async def edit_groups(self, action: str, *arguments: object) -> None:
+        wait = [] if action == "add" else ["--wait", round(3 * self.patience_s)]
+        await self.insist_on("group", action, *arguments, "--config", self.cluster.config, *wait)
 
     async def switch(self) -> None:
         coming, self.standby = self.standby, 1 - self.standby
@@ -33,7 +39,7 @@ class ChangeFaults(GroupFaults):
 
     @unnoticed
     @tolerated
-    async def change_of_model(self) -> None:
+    async def switch_of_groups(self) -> None:
         await self.switch()
         await asyncio.sleep(2 * self.record.slack_s)
 
@@ -50,21 +56,53 @@ class ChangeFaults(GroupFaults):
         await self.strike(leaving, "dead")
         self.cluster.forget(leaving)
 
-    async def upgrade(self, nodes: list[Node]) -> None:
-        for node in self.rng.sample(nodes, len(nodes)):
-            node.argv[0] = self.cluster.successor
-            await self.restart_in_turn([node])
+    @unnoticed
+    @tolerated
+    async def added_group(self) -> None:
+        """It has the same model in the next layout, on loopback addresses that no other process uses."""
+        cluster, hosts = self.cluster, self.cluster.folder / "new-hosts.txt"
+        network = f"127.{os.getpid() // 256 % 255 + 1}.{os.getpid() % 256}"
+        hosts.write_text("".join(f"{network}.{host}\n" for host in range(1, 6)))
+        options = "--memory 8GiB --plain-http --port 18000 --link-port 17000"
+        options += f" --set layout={NEXT_LAYOUT[cluster.layout]}"
+        with self.period("unstarted"):
+            await self.edit_groups(
+                "add",
+                "--hosts",
+                hosts,
+                "--model",
+                cluster.model,
+                "--data-dir",
+                cluster.folder,
+                *options.split(),
+            )
+            await asyncio.sleep(self.rng.choice([0, 3]))  # the others may know of it well before it runs
+            nodes = cluster.start_new_nodes()
+            async with asyncio.timeout(self.patience_s):
+                for node in (node for node in nodes if node.url):
+                    self.users.recorder.urls[node.name] = node.url
+                    await self.insist_on("wait", node.name, "--url", node.url)
+        for node in nodes:
+            cluster.admit(node)
+
+    async def switch_to_the_added_group(self) -> None:
+        if self.standby != 0:
+            await self.switch_of_groups()
 
     @unnoticed
-    async def half_an_upgrade(self) -> None:
-        """Leaves each release a coordinator and a worker of group 0, at least, for the faults that follow."""
-        cluster = self.cluster
-        for nodes in (cluster.coordinators, cluster.workers, self.abroad(list(cluster.nodes.values()))):
-            await self.upgrade(nodes and self.rng.sample(nodes, self.rng.randint(1, len(nodes) - 1)))
-
-    @unnoticed
-    async def rest_of_an_upgrade(self) -> None:
-        cluster = self.cluster
-        await self.upgrade([node for node in cluster.nodes.values() if node.argv[0] != cluster.successor])
-        for gateway in cluster.gateways:
-            gateway.argv[0] = cluster.successor
+    @tolerated
+    async def removed_coordinators(self) -> None:
+        """Once their streams have expired, their usage has been read and their clients have left."""
+        settings, leaving = self.record.settings, list(self.cluster.coordinators)
+        await asyncio.sleep(settings["deadline_s"] + settings["retention_s"])
+        await self.users.ask("GET", "/usage", leaving[0])
+        self.cluster.forget(leaving)
+        names = {node.name for node in leaving}
+        await asyncio.sleep(1)
+        callers = [e for e in self.record.exchanges if e.node in names and not e.closed]
+        await until(lambda: all(e.closed for e in callers), self.patience_s)
+        self.record.periods += [Period("removed", time.monotonic(), node=name) for name in names]
+        await self.edit_groups("remove", self.standby, "--and-saved-streams")
+        await asyncio.sleep(2)
+        await self.strike(leaving, "draining")
+        await self.go_on_for(8)

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -43,7 +44,15 @@ class Node:
         self.site: str | None = None
         self.environment = dict(os.environ)  # for its next start
         self.child: subprocess.Popen | None = None
-        self._watch(entry["pid"])
+        if "pid" in entry:
+            self._watch(entry["pid"])
+        else:
+            self._start()
+
+    def _start(self) -> None:
+        with self.log.open("ab") as log:
+            self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, cwd="/", env=self.environment)
+        self._watch(self.child.pid)
 
     def _watch(self, pid: int) -> None:
         self.pid = pid
@@ -102,11 +111,7 @@ class Node:
             self._signal(signal.SIGCONT)
         elif self.fault:
             self.end()
-            with self.log.open("ab") as log:
-                self.child = subprocess.Popen(
-                    self.argv, stdout=log, stderr=log, cwd="/", env=self.environment
-                )
-            self._watch(self.child.pid)
+            self._start()
         self._enter(None)
 
     def end(self) -> None:
@@ -150,12 +155,40 @@ class Cluster:
             self.gateways.append(Node(entry, record, program))
         self.processes = [*self.nodes.values(), *self.gateways]
         self.folder = self.entrances[0].data_dir.parent
+        self.record, self.config = record, self.folder / "cluster.toml"
+        self.layout = tomllib.loads(self.config.read_text()).get("layout")
         self.successor: Path | None = None  # the next release
+        self.ever_started = list(self.processes)
 
-    def forget(self, workers: list[Node]) -> None:
-        for nodes in (self.processes, self.all_workers, self.workers):
-            nodes[:] = [node for node in nodes if node not in workers]
-        self.nodes = {name: node for name, node in self.nodes.items() if node not in workers}
+    def start_new_nodes(self) -> list[Node]:
+        """Those that the cluster file has gained. No client calls them until admit()."""
+        started = []
+        for table in tomllib.loads(self.config.read_text())["node"]:
+            if (name := table["name"]) not in self.nodes:
+                argv = [self.program, "node", "--config", self.config, "--name", name]
+                url = f"http://{table['api']}" if table["role"] == "coordinator" else None
+                entry = table | {"argv": argv, "url": url, "log": self.folder / f"logs/{name}.log"}
+                started.append(Node(entry, self.record, self.program))
+                self.ever_started.append(started[-1])
+        return started
+
+    def admit(self, node: Node) -> None:
+        self.nodes[node.name] = node
+        self.processes.append(node)
+        (self.entrances if node.url else self.all_workers).append(node)
+        if node.url:
+            self.groups[node.name] = node.group
+
+    def forget(self, leaving: list[Node]) -> None:
+        for nodes in (self.processes, self.all_workers, self.workers, self.entrances, self.coordinators):
+            nodes[:] = [node for node in nodes if node not in leaving]
+        self.nodes = {name: node for name, node in self.nodes.items() if node not in leaving}
+        if not self.coordinators:  # faults now strike the group that is left
+            self.coordinators, self.workers = list(self.entrances), list(self.all_workers)
+
+    def end(self) -> None:
+        for node in self.ever_started:
+            node.end()
 
 
 @contextlib.asynccontextmanager
@@ -174,8 +207,7 @@ async def running_cluster(first: Path, program: Path, folder: Path, options: lis
             raise RuntimeError(f"the cluster did not start: {log.read_text()}")
         strangers_key = add_key(first, folder, "stranger")
         cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program, first != program)
-        for node in cluster.processes:
-            cleanup.callback(node.end)
+        cleanup.callback(cluster.end)
         yield cluster
         for node in cluster.processes:
             node.note_crash()

@@ -5,7 +5,7 @@ import subprocess
 from collections import defaultdict
 from pathlib import Path
 
-from .calls import CALLER
+from .calls import CALLER, as_message
 from .prompts import ADJUSTMENTS, CALL, CHAT, COMPLETIONS
 from .reading import COMPLETE, read_choices
 from .record import Record
@@ -16,28 +16,28 @@ SETTINGS += ("logprobs", "response_format")
 
 async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
     """The /v1/completions body for each stream. `tokenize` turns a chat and its time into fields of it."""
-    requests, chats, texts = {}, {}, {}
+    requests, chats, texts, outputs = {}, {}, {}, {}
     readings = [r for e in record.exchanges if e.ordinary or e.user == CALLER for r in read_choices(e)]
     created = defaultdict(int, {r.stream: time for r in readings for time in r.created})
     for reading in readings:
         stream, body, path = reading.stream, reading.exchange.body, reading.exchange.path
         if reading.ending in COMPLETE and reading.text is not None:
-            texts[stream] = reading.text
+            texts[stream], outputs[stream] = reading.text, reading.output
         if not reading.creates or not stream or stream in requests or body["seed"] is None:
             continue
         request = {name: body.get(name) for name in SETTINGS}
         request["max_tokens"] = body.get("max_output_tokens", request["max_tokens"])
+        earlier = body.get("previous_response_id", "").removeprefix("resp_")
         if path == COMPLETIONS:
             request["prompt"] = body["prompt"]
         elif "tools" in body:
-            request |= CALL | {
-                "messages": body.get("messages") or [{"role": "user", "content": body["input"]}]
-            }
+            history = chats[earlier] + outputs[earlier] if earlier else []
+            chats[stream] = body.get("messages") or history + body["input"]
+            request |= CALL | {"messages": [as_message(item) for item in chats[stream]]}
             request |= {"tools": body["tools"], "chat_template_kwargs": {"now": created[stream]}}
         elif path == CHAT:
             request |= await tokenize(body["messages"], created[stream])
         else:
-            earlier = body.get("previous_response_id", "").removeprefix("resp_")
             history = [*chats[earlier], {"role": "assistant", "content": texts[earlier]}] if earlier else []
             chats[stream] = [*history, {"role": "user", "content": body["input"]}]
             request |= await tokenize(chats[stream], created[stream])

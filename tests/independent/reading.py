@@ -45,6 +45,7 @@ class Reading:
     )  # the prompt's stated length, and cached tokens
     models: set[str] = field(default_factory=set)  # the names stated
     arguments: str = ""  # of a chat's tool call
+    output: list[dict] | None = None  # a finished response's items
     error: dict | None = None
     done: bool = False
     flaws: list[str] = field(default_factory=list)
@@ -200,7 +201,7 @@ def _take_response(reading: Reading, response: dict) -> None:
     status = response["status"]
     if status in ("completed", "incomplete"):
         reading.ending = "stop" if status == "completed" else "length"
-        reading.length = response["usage"]["output_tokens"]
+        reading.length, reading.output = response["usage"]["output_tokens"], response["output"]
         reading.text = "".join(
             part["text"] for item in response["output"] for part in item.get("content", [])
         )

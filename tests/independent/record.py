@@ -73,6 +73,8 @@ class Period:
     must-reuse               the prompts of `streams` were computed before, and there was room to keep them
     rows-kept                from an erasure to the last sight of its rows on the disk of `node`
     starved                  flex or queued requests still waited, long after everybody else had left
+    unstarted                the cluster file has a new group, which does not serve yet
+    removed                  the coordinator `node` has been taken out of the cluster file
     crashed                  `node` exited unasked
     """
 

@@ -38,7 +38,8 @@ class Tenants:
             self.users[name] = self.admin.with_new_key(name, options, self.prompts, self.rng)
         # No node reads this copy, so only the cluster itself can remember what is done with it.
         shutil.copy(self.folder / "keys.toml", self.folder / "unpushed.toml")
-        habits = [self.auditing, self.dismissing, self.hurrying] + [self.relying] * len(cluster.gateways)
+        habits = [self.auditing, self.dismissing, self.hurrying]
+        habits += [self.relying] * len(self.admin.cluster.gateways)
         return habits + 2 * [self.paying, self.erasing_turns, self.trespassing] + 4 * [self.hogging]
 
     async def live(self, habit) -> None:

@@ -23,6 +23,7 @@ from .reading import read_choices
 from .record import Period, Record
 from .recorder import Recorder
 from .tenants import Tenants
+from .upgrade_faults import UpgradeFaults
 from .users import Stream, Users
 
 # Each second is another date. The reference gets the prompt of the stream's `created`, by way of `now`.
@@ -30,10 +31,15 @@ DATED_TEMPLATE = (
     "{{ now if now is defined else strftime_now('%s') }};"
     "{% for m in messages %}{{ m.role }}:{{ m.content }};{% endfor %}assistant:"
 )
-TOOLS_TEMPLATE = '{% if tools %}{{ tools | tojson }}<tool_call>"arguments"</tool_call>{% endif %}'
+TOOLS_TEMPLATE = (
+    '{% if tools %}{{ tools | tojson }}<tool_call>"arguments"</tool_call>{% endif %}'
+    "{% for m in messages %}{% for call in m.tool_calls or [] %}"
+    "{{ call.id }}:{{ call.function.name }}{{ call.function.arguments | tojson }};"
+    "{% endfor %}{{ m.tool_call_id }}{% endfor %}"
+)
 
 
-class AllFaults(ChangeFaults, PlaceFaults):
+class AllFaults(ChangeFaults, PlaceFaults, UpgradeFaults):
     pass
 
 
@@ -119,10 +125,10 @@ class Trial:
             talks = dialogues.move_in(self.talkers, self.waiters, 4 * (CALL in self.constraints))
             for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):
                 node.environment["MOEHUB_ISA"] = name
-            if cluster.gateways and "change_of_model" not in self.faults:  # that needs one file for all
+            if cluster.gateways and "switch_of_groups" not in self.faults:  # that needs one file for all
                 await faults.strike(cluster.processes, "dead")
                 carried = list(cluster.nodes.values()) if self.carries_workers else cluster.entrances
-                Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute(carried)
+                Links(cluster, cluster.config, cleanup).reroute(carried)
                 await faults.heal()
             if {"erased_rows", "lost_workers"} <= set(self.faults):
                 await faults.plant_documents_abroad(1)

@@ -112,6 +112,7 @@ def usage(history: History):
         yield from _falls(of_group)
     for period in record.periods_of("settled"):
         answered = {e.node for of_group in audits.values() for e, _ in of_group if e.sent > period.start}
+        answered |= {removal.node for removal in record.periods_of("removed")}
         yield from (f"{node} gave no usage in a whole cluster" for node in record.groups.keys() - answered)
     for user, readings in list(history.by_user.items()) if audits else []:
         name, served = user or ADMIN, defaultdict(list)
