@@ -95,6 +95,13 @@ def turned_away(story: Tenancy, seconds: float, waiting: int = 0, begun: int = 0
         in_line(story, sent, answered).node = "c0" if waiting else "c1"
 
 
+def refused_beside_a_new_group(story: Tenancy, method: str, sent: float) -> None:
+    story.during("unnoticed", 20, end=30)
+    story.during("unstarted", 20, end=25)
+    reply = {"error": {"code": "unavailable", "resumable": True}}
+    story.add("payer-a", "0000a", method, "/v1/streams/0000a", sent, [], reply, 503)
+
+
 def failed_after_an_outage(story: Tenancy, seconds: float, status: int) -> None:
     story.during("fault", 90, end=100)
     story.during("unnoticed", 101)
@@ -146,6 +153,8 @@ CASES = [
     ],
     ("unnoticed", failed_after_an_outage, [10, 503], [11, 503]),
     ("unnoticed", failed_after_an_outage, [10, 503], [10, 200]),
+    ("unnoticed", refused_beside_a_new_group, ["DELETE", 21], ["DELETE", 26]),
+    ("unnoticed", refused_beside_a_new_group, ["DELETE", 21], ["GET", 21]),
     ("models", answered_by, ["first", "first"], ["first", "second"]),
     ("models", answered_by, ["second", "second", 0.9], ["second", "second", 1.1]),
     ("models", answered_by, ["first", "first", 0.6], ["first", "first", 0.4]),
