@@ -97,6 +97,7 @@ struct FindOutcome {
   bool may_be_unmarked = false;  // these are as in KeyedFound
   bool epochs_differ = false;
   bool has_rival = false;
+  std::vector<GroupId> other_groups;
 };
 using FindDone = std::function<void(FindOutcome)>;
 
