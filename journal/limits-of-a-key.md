@@ -13,7 +13,7 @@ Each coordinator and gateway counted by itself. With a limit of one prompt a min
 | Count in the group's records | None | Three racing requests can each see only one other, and groups do not see each other |
 | A majority's vote for each request | A round trip and a write | Racing requests split the vote, and nothing here needs to survive a power cut |
 | One home for each key, and counting alone if it is silent | A round trip | Each failure of the home forgets the counts, and triples the limit meanwhile |
-| **One coordinator decides, and the next two keep the same counts** | A round trip | Chosen |
+| **One coordinator decides, and the next two keep the same counts** | A round trip, and [one for their consent](bugs/heir-of-a-counter-grants-too-soon.md) | Chosen |
 
 The order comes from hashing the owner with each coordinator, so nobody agrees on anything. Each API lane reports all that it
 holds every 400 ms, and a report replaces the last. So a lost message mends itself, a lease needs no timer of its own, and a slot is only a

@@ -36,6 +36,8 @@ struct KeyWant {
   bool insists = false;         // every counter has passed, so this one must decide on what it knows
   SlotTurn turn;
   bool waits = false;  // for kRecountPatience, in case slots come free
+  // Another counter has granted it, and the lane waits for this one's consent. Its prompts are the KeyUse's.
+  bool is_granted = false;
 };
 
 // All that one lane holds for one key. It replaces the lane's last, and lapses unless it is repeated.

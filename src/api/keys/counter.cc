@@ -34,10 +34,17 @@ void UseCounter::on_message(const Envelope& envelope) {
 
 void UseCounter::on_use(Address from, KeyUse& use) {
   Account& account = note(from, use);
+  const bool is_overdrawn = use.prompts > 0 && debt_of(account) > kMostDebt;
+  account.paid_until = std::min(account.paid_until, clock_.now() + kMostDebt);
   settle_waiting(use.owner, account);
   if (use.wants_sign_of_life) account.passes_until = clock_.now() + kWarmUp;
   if (!use.want) {
     if (use.wants_sign_of_life) multipath_.answer(from, UseCounted{use.owner});
+  } else if (use.want->is_granted) {
+    // A debt that is only copied can be too high.
+    if (!is_overdrawn || clock_.now() >= account.contests_prompts_until)
+      return consider(use.owner, account, from, std::move(*use.want));
+    multipath_.answer(from, UseCounted{use.owner, use.want->number, UseVerdict::kTooManyPrompts, kMostDebt});
   } else if (use.want->insists || may_decide(account)) {
     account.passes_until = 0;
     for (auto& [lane, holder] : account.holders) holder.passed.clear();
@@ -63,15 +70,14 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   holder.recounted = std::max(holder.recounted, use.recount);
   holder.lapses_at = now + kSlotLease;
   const auto is_awaited = [&](uint64_t want) { return std::ranges::count(use.awaited, want) > 0; };
-  const bool has_asked_the_others =
-      std::erase_if(holder.passed, std::not_fn(is_awaited)) > 0 || (use.want && use.want->insists);
+  const bool has_asked_the_others = std::erase_if(holder.passed, std::not_fn(is_awaited)) > 0 ||
+                                    (use.want && (use.want->insists || use.want->is_granted));
 
   account.paid_until = std::max(account.paid_until, now);
   if (!is_new) account.paid_until += cost_of_prompts(use.prompts, use.requests_per_minute);
   // Not otherwise, since another lane may have given prompts back after this one last heard.
   if (is_new || !is_warm() || use.wants_sign_of_life || use.is_first || account.may_lack_debt)
     account.paid_until = std::max(account.paid_until, now + use.debt);
-  account.paid_until = std::min(account.paid_until, now + kMostDebt);
   account.may_lack_debt &= !has_asked_the_others;
 
   std::erase_if(holder.granted, [&](const auto& grant) { return !is_awaited(grant.first); });
@@ -120,6 +126,7 @@ void UseCounter::decide(OwnerId owner, Account& account, Address from, const Key
     account.paid_until = now + debt;
     account.holders[from].granted[want.number] = want.streams;
     if (want.waits) account.slots_granted_at = now;
+    if (want.prompts > 0) account.contests_prompts_until = now + kSlotLease;
   }
   multipath_.answer(from, UseCounted{owner, want.number, verdict, debt_of(account),
                                      account.slots_granted_at ? now - *account.slots_granted_at : kNever});

@@ -43,6 +43,7 @@ class UseCounter final : public Actor {
     uint32_t requests_per_minute = 0;
     Micros paid_until = 0;
     std::optional<Micros> slots_granted_at;
+    Micros contests_prompts_until = 0;  // it has granted some, which another counter may not have heard of
     bool may_lack_debt = false;  // from before this counter started, so it leaves one want to the others
     Micros passes_until = 0;     // some lane has lately been asking the next counter, so all should
     std::map<Address, Holder> holders;

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kCounters = 3;
 constexpr Micros kCounterSilence = 2 * kRecountPatience;
 constexpr Micros kLongestWait = (kCounters + 1) * kCounterSilence;
-// For the last grants of a counter that has died to reach the next one.
+// For the last grants of a counter that has died to reach the next one, so that few are taken back.
 constexpr Micros kHandOver = 50 * kMillisecond;
 // So long after a key was used, the lane still looks out for the return of its counters.
 constexpr Micros kLongestLookOut = 60 * kSecond;
@@ -24,6 +24,11 @@ constexpr Micros kLookForFreedSlots = 5 * kMillisecond;
 
 // A request that is passed to another group stays the same stream.
 StreamId counted_as(const StreamId& id) { return id.in_group(0); }
+
+// A counter that passes decides nothing until it has heard how the want ended.
+bool is_refusal(UseVerdict verdict) {
+  return verdict != UseVerdict::kGranted && verdict != UseVerdict::kPass;
+}
 
 ApiError refusal_of(const UseCounted& counted, uint32_t prompts, const KeyHolder& holder) {
   ApiError error{503, "unavailable", "the coordinator that counts this key's requests does not accept it"};
@@ -153,12 +158,14 @@ void KeyLimits::send(const Account& account, NodeId counter, KeyUse& use) {
   });
 }
 
-// `but` has counted the prompts itself.
-void KeyLimits::report(Account& account, int32_t prompts, NodeId but) {
+// The granter has counted the prompts and the grant itself.
+void KeyLimits::report(Account& account, int32_t prompts, NodeId granter,
+                       const std::optional<KeyWant>& grant) {
   KeyUse use = use_of(account);
   std::vector<NodeId> counters = counters_of(use.owner);
   for (const NodeId counter : counters) {
-    use.prompts = counter == but ? 0 : prompts;
+    use.prompts = counter == granter ? 0 : prompts;
+    use.want = counter == granter ? std::nullopt : grant;
     use.wants_sign_of_life = silent_.contains(counter);
     send(account, counter, use);
   }
@@ -180,16 +187,21 @@ void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
     poll_by(from);
   }
   if (asking.asked == 0) return;
-  KeyWant& want = use.want.emplace(KeyWant{.number = number,
-                                           .prompts = asking.prompts,
-                                           .insists = asking.insisted,
-                                           .turn = asking.turn,
-                                           .waits = asking.waits});
-  if (use.max_streams != 0 && !asking.streams.empty()) {
+  KeyWant& want = use.want.emplace(want_of(account, number, asking));
+  want.prompts = asking.prompts;
+  want.insists = asking.insisted;
+  want.turn = asking.turn;
+  want.waits = asking.waits;
+  send(account, asking.asked, use);
+}
+
+KeyWant KeyLimits::want_of(const Account& account, uint64_t number, const Asking& asking) {
+  KeyWant want{.number = number};
+  if (account.caller->holder().max_streams != 0 && !asking.streams.empty()) {
     std::ranges::transform(asking.streams, std::back_inserter(want.streams), counted_as);
     std::ranges::transform(account.caller->lately_ended(), std::back_inserter(want.ended), counted_as);
   }
-  send(account, asking.asked, use);
+  return want;
 }
 
 void KeyLimits::on_message(const Envelope& envelope) {
@@ -212,32 +224,73 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
   if (found == accounts_.end()) return;
   Account& account = found->second;
   const auto awaited = account.asking.find(counted.want);
-  if (awaited == account.asking.end() || awaited->second.asked != counter) return;
+  if (awaited == account.asking.end()) return;
+  Asking& asking = awaited->second;
+  if (!asking.yet_to_consent) {
+    if (asking.asked == counter) on_decided(account, asking, counted);
+  } else if (std::erase(*asking.yet_to_consent, counter) > 0 && is_refusal(counted.verdict)) {
+    MOEHUB_PROBE("api.grant_taken_back");
+    turn_down(account, counted);
+  }
+  use_grants(account);
+}
+
+void KeyLimits::on_decided(Account& account, Asking& asking, const UseCounted& counted) {
   account.line_moved_at =
       std::max(account.line_moved_at, clock_.now() - std::max<Micros>(counted.slots_granted_ago, 0));
   // From the question, or the debt would grow by its time on the wire with each telling.
-  const Micros paid_until = awaited->second.asked_at + counted.debt;
+  const Micros paid_until = asking.asked_at + counted.debt;
   account.paid_until =
       counted.verdict == UseVerdict::kPass ? std::max(account.paid_until, paid_until) : paid_until;
-  if (counted.verdict == UseVerdict::kPass && !awaited->second.insisted) {
-    awaited->second.passed.insert(counter);
-    return ask(account, counted.want, awaited->second);
+  if (counted.verdict == UseVerdict::kPass && !asking.insisted) {
+    asking.passed.insert(asking.asked);
+    return ask(account, counted.want, asking);
   }
-  const Asking asking = std::move(account.asking.extract(awaited).mapped());
-  const KeyHolder terms = account.caller->holder();
-  if (counted.verdict != UseVerdict::kGranted) {
-    if (!asking.passed.empty()) report(account, 0);
-    return asking.then(tl::unexpected(refusal_of(counted, asking.prompts, terms)));
+  if (counted.verdict != UseVerdict::kGranted) return turn_down(account, counted);
+  KeyWant grant = want_of(account, counted.want, asking);
+  grant.is_granted = true;
+  report(account, static_cast<int32_t>(asking.prompts), asking.asked, grant);
+  std::erase_if(asking.yet_to_consent.emplace(account.reported_to),
+                [&](NodeId node) { return node == asking.asked || silent_.contains(node); });
+  asking.asked_at = clock_.now();
+  asking.give_up_at = kNever;  // each of them answers or falls silent
+}
+
+bool KeyLimits::has_consent(const Asking& asking) const {
+  return asking.yet_to_consent &&
+         std::ranges::all_of(*asking.yet_to_consent, [this](NodeId node) { return silent_.contains(node); });
+}
+
+void KeyLimits::use_grants(Account& account) {
+  for (auto at = account.asking.begin(); at != account.asking.end();) {
+    if (!has_consent(at->second)) {
+      ++at;
+      continue;
+    }
+    const Asking asking = std::move(account.asking.extract(at++).mapped());
+    std::vector<Slot> slots(asking.streams.size());
+    const bool is_limited = account.caller->holder().max_streams != 0;
+    for (size_t i = 0; i < slots.size() && is_limited; ++i) {
+      account.caller->note_begun(asking.streams[i]);
+      account.slots.emplace_back(slots[i] = std::make_shared<StreamId>(asking.streams[i]));
+    }
+    // After a wait the report must name the next request in line, or a later one could take its slot.
+    if (asking.waits) asking.then(std::exchange(slots, {}));
+    report(account, 0);
+    if (!asking.waits) asking.then(std::move(slots));
   }
-  std::vector<Slot> slots(asking.streams.size());
-  for (size_t i = 0; i < slots.size() && terms.max_streams != 0; ++i) {
-    account.caller->note_begun(asking.streams[i]);
-    account.slots.emplace_back(slots[i] = std::make_shared<StreamId>(asking.streams[i]));
+}
+
+void KeyLimits::turn_down(Account& account, const UseCounted& counted) {
+  const Asking asking = std::move(account.asking.extract(counted.want).mapped());
+  if (asking.yet_to_consent || !asking.passed.empty()) {
+    // Prompts beyond the limit were never added to the debt.
+    const bool is_charged = asking.yet_to_consent && counted.verdict == UseVerdict::kTooManyStreams;
+    const int32_t prompts = is_charged ? -static_cast<int32_t>(asking.prompts) : 0;
+    account.paid_until += cost_of_prompts(prompts, account.caller->holder().requests_per_minute);
+    report(account, prompts);
   }
-  // After a wait the report must name the next request in line, or a later one could take its slot.
-  if (asking.waits) asking.then(std::exchange(slots, {}));
-  report(account, static_cast<int32_t>(asking.prompts), counter);
-  if (!asking.waits) asking.then(std::move(slots));
+  asking.then(tl::unexpected(refusal_of(counted, asking.prompts, account.caller->holder())));
 }
 
 void KeyLimits::on_link_down(Address peer) { on_counters_lost(multipath_.on_link_down(peer)); }
@@ -278,12 +331,15 @@ void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
     }
     if (asking.asked != 0 && now >= asking.asked_at + kCounterSilence) {
       MOEHUB_PROBE("api.counter_silent");
-      note_silence(asking.asked, true);
+      for (const NodeId node : asking.yet_to_consent.value_or(std::vector{asking.asked}))
+        note_silence(node, true);
     }
-    if (asking.asked == 0 || silent_.contains(asking.asked)) ask(account, number, asking);
+    if (!asking.yet_to_consent && (asking.asked == 0 || silent_.contains(asking.asked)))
+      ask(account, number, asking);
     poll_by(asking.asked_at + kCounterSilence);
     ++at;
   }
+  use_grants(account);
 }
 
 Micros KeyLimits::poll() {

@@ -14,8 +14,8 @@
 namespace moehub {
 
 // One API lane's share of its keys' limits, which hold for the whole cluster. A key is counted by the first
-// three coordinators that answer, in an order that follows from its owner: the first decides, and the others
-// are ready to. A key with no limits costs nothing.
+// three coordinators that answer, in an order that follows from its owner: the first decides, and a grant is
+// used once the others have counted it too. A key with no limits costs nothing.
 class KeyLimits final : public Actor {
  public:
   static constexpr const char* kTooManyStreams = "too_many_streams";
@@ -57,6 +57,7 @@ class KeyLimits final : public Actor {
     Micros asked_at = 0;
     bool insisted = false;
     std::set<NodeId> passed;
+    std::optional<std::vector<NodeId>> yet_to_consent;  // once `asked` has granted it
   };
   struct Account {
     std::shared_ptr<Caller> caller;
@@ -78,9 +79,15 @@ class KeyLimits final : public Actor {
   std::vector<NodeId> relays_to(NodeId counter) const;
   KeyUse use_of(Account& account) const;
   void send(const Account& account, NodeId counter, KeyUse& use);
-  void report(Account& account, int32_t prompts, NodeId but = 0);
+  void report(Account& account, int32_t prompts, NodeId granter = 0,
+              const std::optional<KeyWant>& grant = {});
   void ask(Account& account, uint64_t number, Asking& asking);
+  static KeyWant want_of(const Account& account, uint64_t number, const Asking& asking);
   void on_counted(NodeId counter, const UseCounted& counted);
+  void on_decided(Account& account, Asking& asking, const UseCounted& counted);
+  bool has_consent(const Asking& asking) const;
+  void use_grants(Account& account);
+  void turn_down(Account& account, const UseCounted& counted);
   void on_counters_lost(const std::vector<Address>& counters);
   void note_silence(NodeId node, bool silent);
   bool is_idle(const Account& account) const;

@@ -1,6 +1,5 @@
 // A key's limits on simulated time: coordinators that count, and API lanes that ask.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "api/keys/counter.h"
@@ -69,6 +68,28 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
     EXPECT_EQ(held.size(), 5);
     network_.run_for(20 * kMillisecond);
   }
+  // A far lane is granted a request, its counter dies, and a near lane asks the next. Returns how many win.
+  int race_with_a_grant_on_its_way(uint32_t prompts) {
+    network_.run_for(kMostDebt);
+    for (NodeId node = 1; node <= kCoordinators; ++node)
+      network_.set_delay(kFirstAsker, node, {200 * kMillisecond, 0});
+    NodeId granter = 0;
+    network_.on_send = [&](Address, const Envelope& envelope) {
+      if (envelope.kind == UseCounted::kKind) granter = envelope.from.node();
+    };
+    std::vector<Slots> won;
+    const auto keep = [&](const ApiResult<Slots>& slots) {
+      if (slots) won.push_back(*slots);
+    };
+    begin_take(0, {new_stream()}, prompts, keep);
+    network_.run_until([&] { return granter != 0; });
+    network_.on_send = nullptr;
+    network_.run_for(20 * kMillisecond);
+    network_.crash(granter);
+    begin_take(1, {new_stream()}, prompts, keep);
+    network_.run_for(5 * kSecond);
+    return static_cast<int>(won.size());
+  }
   // One coordinator at a time dies, freezes or is cut off, and is back a while before the next.
   void inflict_a_fault(const std::function<void()>& meanwhile) {
     const NodeId node = 1 + draw(kCoordinators);
@@ -110,7 +131,7 @@ TEST_P(KeyLimitsTest, RequestsThatWaitedWhileEveryCoordinatorWasDownGetOnlyTheFr
   EXPECT_EQ(held.size(), 2);
 }
 
-TEST_P(KeyLimitsTest, AGrantWhoseReportIsLateShouldOutliveItsCounter) {
+TEST_P(KeyLimitsTest, AGrantWhoseReportIsLateOutlivesItsCounter) {
   limit({.max_streams = 1});
   int too_many = 0;
   for (NodeId node = 1; node <= kCoordinators; ++node) {
@@ -122,7 +143,24 @@ TEST_P(KeyLimitsTest, AGrantWhoseReportIsLateShouldOutliveItsCounter) {
     network_.heal();
     start_counter(node);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(too_many, 0), "too_many");
+  EXPECT_EQ(too_many, 0);
+}
+
+TEST_P(KeyLimitsTest, ASlotThatIsOnItsWayWhenItsCounterDiesIsNotGivenTwice) {
+  limit({.max_streams = 1});
+  EXPECT_EQ(race_with_a_grant_on_its_way(0), 1);
+}
+
+TEST_P(KeyLimitsTest, NorIsAPrompt) {
+  limit({.requests_per_minute = 1});
+  EXPECT_EQ(race_with_a_grant_on_its_way(1), 1);
+}
+
+TEST_P(KeyLimitsTest, ThePromptOfAGrantThatIsTakenBackDoesNotCount) {
+  limit({.max_streams = 1, .requests_per_minute = 2});
+  EXPECT_EQ(race_with_a_grant_on_its_way(1), 1);
+  EXPECT_TRUE(take(2, {}, 1));
+  EXPECT_FALSE(take(2, {}, 1));
 }
 
 TEST_P(KeyLimitsTest, TheRateIsSharedAndOutlivesEachCoordinator) {
