@@ -417,7 +417,7 @@ class Cluster:
         """The reference's token_ids, text and finish_reason for each body."""
         lines = "".join(json.dumps(body) + "\n" for body in bodies)
         done = moehub("reference", "--model", model or self.model, input=lines)
-        return [json.loads(line) for line in done.stdout.splitlines()]
+        return [json.loads(line) for line in done.stdout.split("\n")[:-1]]
 
     def expected(self, body, model=None):
         return self.reference([body], model)[0]["token_ids"]
