@@ -164,13 +164,20 @@ Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<js
   return {};
 }
 
-void remove_coordinators(const std::vector<GroupId>& groups, ClusterConfig& config) {
+Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<json>& statuses, ClusterConfig& config) {
+  for (const GroupId group : groups) {
+    const Result<json> status = status_of(group, statuses);
+    if (!status) return tl::unexpected(status.error());
+    if (const int streams = status->value("streams_away", 0); streams > 0)
+      return fail(fmt::format("group {} is saving {} streams that other groups compute", group, streams));
+  }
   std::set<std::string> unused;
   for (const GroupId group : groups) unused.insert(config.model_of(group));
   std::erase_if(config.nodes, [&](const NodeConfig& node) { return !node.spare && has(groups, node.group); });
   std::erase_if(config.group_tables, [&](const GroupConfig& table) { return has(groups, table.number); });
   for (const GroupId group : config.groups()) unused.erase(config.model_of(group));
   std::erase_if(config.models, [&](const ListedModel& model) { return has(unused, model.path); });
+  return {};
 }
 
 }  // namespace moehub

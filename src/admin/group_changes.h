@@ -15,7 +15,7 @@ namespace moehub {
 // names.
 Result<> add_standby_groups(const ClusterConfig& design, ClusterConfig& config);
 
-// These two fail, and change nothing, until the cluster is ready for the edit.
+// These three fail, and change nothing, until the cluster is ready for the edit.
 
 // Puts `from` on standby and `to` in service. The names of a model that leaves service go to the first of
 // `to`.
@@ -28,6 +28,6 @@ Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<nl
                         ClusterConfig& config);
 
 // For groups without workers. Their models go too, unless another group has them.
-void remove_coordinators(const std::vector<GroupId>& groups, ClusterConfig& config);
+Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<nlohmann::json>& statuses, ClusterConfig& config);
 
 }  // namespace moehub

@@ -27,35 +27,82 @@ TableRow row_of(const std::string& name, const json& counts) {
   return row;
 }
 
-}  // namespace
+// By each group's number and start. While a group still answers, what it has handed over is only a copy.
+std::map<json, json> counts_among(const std::vector<json>& answers) {
+  std::map<json, json> counts;
+  const auto take_higher = [&](const json& one) {
+    json& known = counts[{one.at("group"), one.at("since")}];
+    known.update({{"group", one["group"]}, {"since", one["since"]}});
+    json& keys = *known.emplace("keys", json::object()).first;
+    for (const auto& [name, of_key] : one.at("keys").items()) {
+      for (const auto& [counter, count] : of_key.items())
+        keys[name][counter] = std::max(keys[name][counter], count);
+    }
+  };
+  for (const json& answer : answers) {
+    if (answer.contains("group")) take_higher(answer);
+    std::ranges::for_each(answer.value("removed_groups", json::array()), take_higher);
+  }
+  return counts;
+}
 
-json sum_usage(const std::vector<json>& answers) {
-  std::map<int, const json*> by_group;
+json missing_among(const std::vector<json>& answers) {
+  std::map<int, bool> has_answered;
   std::vector<std::string> failures;
   for (const json& answer : answers) {
     if (!answer.contains("group")) {
       failures.push_back(answer.value("error", "a coordinator runs an older version"));
       continue;
     }
-    for (const json& group : answer.at("groups")) by_group.try_emplace(group);
-    by_group[answer["group"]] = &answer;
+    for (const json& group : answer.at("groups")) has_answered.try_emplace(group);
+    has_answered[answer["group"]] = true;
   }
-  json sum{{"since", nullptr}, {"keys", json::object()}, {"missing", json::array()}};
+  json missing = json::array();
+  for (const auto& [group, answered] : has_answered) {
+    if (!answered) missing.push_back(fmt::format("no coordinator of group {} gave its counts", group));
+  }
+  if (has_answered.empty() || !missing.empty()) std::ranges::copy(failures, std::back_inserter(missing));
+  return missing;
+}
+
+}  // namespace
+
+json sum_usage(const std::vector<json>& answers) {
+  json sum{{"since", nullptr}, {"keys", json::object()}, {"missing", missing_among(answers)}};
   for (const char* name : kCounts) sum["total"][name] = 0;
-  for (const auto& [group, answer] : by_group) {
-    if (answer == nullptr) {
-      sum["missing"].push_back(fmt::format("no coordinator of group {} gave its counts", group));
-      continue;
-    }
-    if (sum["since"].is_null() || answer->at("since") < sum["since"]) sum["since"] = answer->at("since");
-    for (const auto& [name, counts] : answer->at("keys").items()) {
+  for (const auto& [identity, group] : counts_among(answers)) {
+    if (sum["since"].is_null() || group["since"] < sum["since"]) sum["since"] = group["since"];
+    for (const auto& [name, counts] : group["keys"].items()) {
       add_counts(counts, sum["keys"][name]);
       add_counts(counts, sum["total"]);
     }
   }
-  if (by_group.empty() || !sum["missing"].empty())
-    std::ranges::copy(failures, std::back_inserter(sum["missing"]));
   return sum;
+}
+
+Result<> hand_over_usage(const std::vector<GroupId>& leaving, const ClusterClient& cluster) {
+  // One answer from each group that leaves, or from each that stays.
+  const auto post = [&](const json& body, bool to_leaving) {
+    return cluster.post_to_every_group("/admin/usage", body, "")
+        .and_then([&](const auto& groups) -> Result<std::vector<json>> {
+          std::vector<json> answers;
+          for (const auto& [group, replies] : groups) {
+            if ((std::ranges::count(leaving, group) > 0) != to_leaving) continue;
+            const auto reply = std::ranges::find_if(replies, &Result<json>::has_value);
+            if (reply == replies.end()) {
+              return fail(fmt::format("group {} cannot {} usage counts: {}", group, to_leaving ? "give" : "take over",
+                                      replies.at(0).error().message));
+            }
+            answers.push_back(**reply);
+          }
+          return answers;
+        });
+  };
+  return post(json::array(), true).and_then([&](const std::vector<json>& answers) {
+    json removed = json::array();
+    for (const auto& [identity, group] : counts_among(answers)) removed.push_back(group);
+    return post(removed, false).map([](const auto&) {});
+  });
 }
 
 std::string describe_usage(const json& usage) {

@@ -78,24 +78,6 @@ ApiResult<> ApiServer::get_status(Call& call) {
   return {};
 }
 
-ApiResult<> ApiServer::get_usage(Call& call) {
-  if (front_->options.coordinator.empty())
-    return refuse(404, "not_found", "only coordinators count usage; `moehub usage` asks them");
-  usage_.ask(/*hurried=*/false, [this, exchange = call.exchange, caller = call.caller](const auto& reading) {
-    if (!reading) {
-      return front_->send_error(
-          *exchange,
-          {503, "unavailable", "no majority of this group's coordinators can vouch for its usage"});
-    }
-    nlohmann::json usage = usage_json(*reading, *caller);
-    usage["coordinator"] = front_->options.coordinator;
-    usage["group"] = front_->options.groups.home;
-    usage["groups"] = readers_.groups();
-    readers_.respond({.exchange = exchange, .caller = caller}, {.body = json_text(usage)});
-  });
-  return {};
-}
-
 // Rendering takes a millisecond or more, so it is done off the lane.
 ApiResult<> ApiServer::get_metrics(Call& call) {
   if (!call.caller)

@@ -109,6 +109,7 @@ class ApiServer final : public Actor, public HttpHandler {
   ApiResult<> get_status(Call& call);
   ApiResult<> get_metrics(Call& call);
   ApiResult<> get_usage(Call& call);
+  ApiResult<> keep_removed_usage(Call& call);
   ApiResult<> get_page(Call& call);
   ApiResult<> get_description(Call& call);
   template <AdminAction action>

@@ -28,6 +28,26 @@ auto shown_to(const Caller& caller, const UsageReading& reading) {
                                 const OwnersUsage& usage) { return sees_all || usage.owner == own; });
 }
 
+nlohmann::json counts_json(Micros since_wall, auto&& owners) {
+  nlohmann::json keys = nlohmann::json::object();
+  for (const OwnersUsage& usage : owners) {
+    for (size_t counter = 0; counter < kUsageCounters; ++counter)
+      keys[usage.name][kCounterNames[counter].field] = usage.counts[counter];
+  }
+  return {{"since", since_wall / kSecond}, {"keys", keys}};
+}
+
+RemovedGroup removed_group_in(const nlohmann::json& given) {
+  const Micros since_s = std::clamp<Micros>(given.at("since"), 0, kNever / kSecond);
+  RemovedGroup removed{given.at("group"), since_s * kSecond};
+  for (const auto& [name, counts] : given.at("keys").items()) {
+    OwnersUsage& usage = removed.owners.emplace_back(OwnersUsage{.name = name});
+    for (size_t counter = 0; counter < kUsageCounters; ++counter)
+      usage.counts[counter] = counts.at(kCounterNames[counter].field).get_ref<const uint64_t&>();
+  }
+  return removed;
+}
+
 }  // namespace
 
 void UsageQueries::ask(bool hurried, Done done) {
@@ -89,14 +109,27 @@ std::string UsageQueries::name_of(OwnerId owner, const std::string& saved) {
 }
 
 nlohmann::json usage_json(const UsageReading& reading, const Caller& caller) {
-  nlohmann::json keys = nlohmann::json::object();
-  for (const OwnersUsage& usage : shown_to(caller, reading)) {
-    for (size_t counter = 0; counter < kUsageCounters; ++counter)
-      keys[usage.name][kCounterNames[counter].field] = usage.counts[counter];
+  const KeyHolder holder = caller.holder();
+  const auto is_shown = [&](const OwnersUsage& usage) {
+    return holder.sees_all_usage() || usage.name == holder.name;
+  };
+  nlohmann::json shown = counts_json(reading.since_wall, shown_to(caller, reading));
+  shown["only_own_key"] = !holder.sees_all_usage();
+  nlohmann::json& removed = shown["removed_groups"] = nlohmann::json::array();
+  for (const auto& [group, since_wall, owners] : reading.removed)
+    removed.emplace_back(counts_json(since_wall, owners | std::views::filter(is_shown)))["group"] = group;
+  return shown;
+}
+
+ApiResult<GroupsRemoved> parse_removed_groups(const std::string& body) {
+  try {
+    GroupsRemoved removed;
+    for (const nlohmann::json& given : nlohmann::json::parse(body).get<nlohmann::json::array_t>())
+      removed.groups.push_back(removed_group_in(given));
+    return removed;
+  } catch (const nlohmann::json::exception&) {
+    return refuse(400, "invalid_value", "the body must be a list like the `removed_groups` of GET /usage");
   }
-  return {{"since", reading.since_wall / kSecond},
-          {"keys", keys},
-          {"only_own_key", !caller.holder().sees_all_usage()}};
 }
 
 std::vector<MetricSample> usage_samples(const UsageReading& reading, const Caller& caller, GroupId group) {

@@ -9,6 +9,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "api/http/error.h"
 #include "api/keyring.h"
 #include "api/monitor.h"
 #include "protocol/usage.h"
@@ -48,5 +49,7 @@ class UsageQueries {
 // Admins and monitors are shown every key, and others their own.
 nlohmann::json usage_json(const UsageReading& reading, const Caller& caller);
 std::vector<MetricSample> usage_samples(const UsageReading& reading, const Caller& caller, GroupId group);
+// From a list like the `removed_groups` of usage_json().
+ApiResult<GroupsRemoved> parse_removed_groups(const std::string& body);
 
 }  // namespace moehub

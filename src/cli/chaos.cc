@@ -15,7 +15,7 @@ struct ChaosArguments {
   ChaosOptions options;
   std::map<std::string, std::string> up_flags = {{"--preset", "tiny"},    {"--workers", "6"},
                                                  {"--coordinators", "3"}, {"--groups", "1"},
-                                                 {"--layout", "auto"},    {"--rtt-ms", "2"}};
+                                                 {"--layout", "auto"},    {"--rtt-ms", "2"}, {"--sites", ""}, {"--racks", ""}};
   std::string model;
   std::vector<std::string> settings;
 };
@@ -28,6 +28,8 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--seed", options.seed, "Repeats the faults and requests, though not their timing [fresh]");
   app.add_option("--dir", options.dir, "An empty folder for the cluster and its logs [a temporary one]");
   app.add_option("--history", options.history, "Write the history here, for `moehub check`");
+  app.add_option("--other-program", options.other_program,
+                 "A neighbouring release with the same store format, to which nodes roll and back")->check(CLI::ExistingFile);
   app.add_option("--only", options.only, "Only these kinds of fault")
       ->delimiter(',')
       ->check(CLI::IsMember(chaos_fault_names()));
@@ -49,7 +51,9 @@ CommandAction declare(CLI::App& app) {
       arguments->up_flags.erase("--preset");
       arguments->up_flags["--model"] = arguments->model;
     }
-    for (const auto& [flag, value] : arguments->up_flags) up.insert(up.end(), {flag, value});
+    for (const auto& [flag, value] : arguments->up_flags) {
+ if (!value.empty()) up.insert(up.end(), {flag, value});
+}
     for (const std::string& setting : arguments->settings) up.insert(up.end(), {"--set", setting});
     return run_chaos(arguments->options);
   };

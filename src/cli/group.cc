@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/group_changes.h"
+#include "admin/usage_report.h"
 #include "base/edit_lock.h"
 #include "cli/command.h"
 #include "cli/deployment_options.h"
@@ -78,9 +79,10 @@ Result<> switch_or_remove(const GroupArguments& arguments, const ClusterClient& 
   const auto edit = [&](const std::vector<nlohmann::json>& statuses, ClusterConfig& config) {
     if (!arguments.coming.empty())
       return switch_groups(arguments.leaving, arguments.coming, statuses, config);
-    return remove_workers(arguments.leaving, statuses, config).map([&] {
-      if (arguments.coordinators_too) remove_coordinators(arguments.leaving, config);
-    });
+    Result<> removed = remove_workers(arguments.leaving, statuses, config);
+    if (!arguments.coordinators_too) return removed;
+    return removed.and_then([&] { return remove_coordinators(arguments.leaving, statuses, config); })
+        .and_then([&] { return hand_over_usage(arguments.leaving, cluster); });
   };
   const auto attempt = [&] {
     return cluster.status().and_then([&](const nlohmann::json& status) {
@@ -109,7 +111,7 @@ CommandAction declare(CLI::App& app) {
       "remove", "Wait until no stream needs standby groups' workers, and remove and list them");
   removing->add_option("groups", arguments->leaving, "Their numbers")->required();
   removing->add_flag("--and-saved-streams", arguments->coordinators_too,
-                     "Remove their coordinators too, with the streams and usage that those have saved");
+                     "Remove their coordinators too, with their saved streams. Other groups keep their usage");
   std::map<const CLI::App*, std::shared_ptr<ClusterAddress>> addresses;
   for (CLI::App* verb : {switching, removing}) {
     addresses[verb] = add_cluster_options(*verb);

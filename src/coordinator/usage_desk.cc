@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/removed_groups.h"
+
 namespace moehub {
 namespace {
 
@@ -12,9 +14,18 @@ constexpr Micros kReadingGap = 100 * kMillisecond;
 
 }  // namespace
 
+UsageDesk::UsageDesk(Replica& replica, const Clock& clock, Transport& transport, std::vector<OldUsage> old_files)
+    : replica_(replica), clock_(clock), transport_(transport) {
+  for (OldUsage& file : old_files)
+    to_import_.emplace_back(std::bind_front(&Usage::import, &replica.usage(), std::move(file)));
+}
+
 void UsageDesk::on_message(const Envelope& envelope) {
   if (envelope.from.node() != transport_.self().node()) return;
   envelope.handle<UsageQuery>([&](const UsageQuery& query) { on_query(envelope.from, query); });
+  envelope.handle<GroupsRemoved>([&](const GroupsRemoved& removed) {
+    to_import_.emplace_back(std::bind_front(&LedgerExchange::save, &replica_.ledger(), rows_of(removed.groups)));
+  });
   envelope.handle<OwnerNamed>(
       [&](const OwnerNamed& named) { replica_.usage().name(named.owner, named.name); });
 }
@@ -51,15 +62,18 @@ Micros UsageDesk::poll() {
 }
 
 void UsageDesk::read() {
-  replica_.usage().read([this, numbers = std::exchange(unread_, {})](const auto& reading) {
+  replica_.usage().read([this, numbers = std::exchange(unread_, {})](auto reading) {
     busy_ = false;
-    if (reading) last_ = reading;
+    if (reading) {
+      reading->removed = removed_groups_in(replica_.ledger().rows());
+      last_ = reading;
+    }
     for (const uint64_t number : numbers) answer(number, reading);
   });
 }
 
 void UsageDesk::import_next() {
-  replica_.usage().import(to_import_.front(), [this](bool saved) {
+  to_import_.front()([this](bool saved) {
     busy_ = false;
     if (saved) {
       to_import_.erase(to_import_.begin());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -9,11 +10,10 @@
 
 namespace moehub {
 
-// The control lane's side of protocol/usage.h. It also brings the counts of earlier releases into the ledger.
+// The control lane's side of protocol/usage.h. It also brings the counts of earlier releases and removed groups into the ledger.
 class UsageDesk final : public Actor {
  public:
-  UsageDesk(Replica& replica, const Clock& clock, Transport& transport, std::vector<OldUsage> to_import)
-      : replica_(replica), clock_(clock), transport_(transport), to_import_(std::move(to_import)) {}
+  UsageDesk(Replica& replica, const Clock& clock, Transport& transport, std::vector<OldUsage> old_files);
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
@@ -33,7 +33,7 @@ class UsageDesk final : public Actor {
   Replica& replica_;
   const Clock& clock_;
   Transport& transport_;
-  std::vector<OldUsage> to_import_;  // in order
+  std::vector<std::function<void(Usage::SaveDone)>> to_import_;  // in order
   bool busy_ = false;                // with an import or a reading
   Micros began_at_ = 0;
   std::map<uint64_t, Asked> asked_;

@@ -14,6 +14,7 @@ namespace moehub {
 struct ChaosOptions {
   std::filesystem::path dir;
   std::vector<std::string> up_arguments;
+  std::filesystem::path other_program;
   uint64_t seed = 0;
   uint32_t faults = 50;
   std::vector<std::string> only;

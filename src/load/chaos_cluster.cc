@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "load/run_clock.h"
+#include "plan/cluster_config.h"
 
 namespace moehub {
 namespace {
@@ -18,6 +19,8 @@ T or_throw(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
+std::filesystem::path own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
 bool is_calm(const json& status) {
   return status.at("caught_up") && status.at("health").at("serving") &&
          status.at("coverage").at("complete") &&
@@ -27,12 +30,12 @@ bool is_calm(const json& status) {
 }  // namespace
 
 ChaosCluster::ChaosCluster(const std::filesystem::path& dir, const std::vector<std::string>& up_arguments,
-                           Micros patience)
-    : patience_(patience) {
+                           std::filesystem::path other_program, Micros patience)
+    : other_program_(std::move(other_program)), patience_(patience) {
   // Nodes inherit this, so that a write past the file size limit fails and does not kill.
   std::signal(SIGXFSZ, SIG_IGN);
   const std::filesystem::path cluster_dir = dir / "cluster";
-  std::vector<std::string> argv = {std::filesystem::read_symlink("/proc/self/exe"),
+  std::vector<std::string> argv = {own_program(),
                                    "up",
                                    "--dir",
                                    cluster_dir,
@@ -46,6 +49,7 @@ ChaosCluster::ChaosCluster(const std::filesystem::path& dir, const std::vector<s
     if (!up_.alive())
       throw ChaosFailure(fmt::format("the cluster did not start; see {}/up.log", dir.string()));
     local_ = or_throw(LocalNodes::open(cluster_dir));
+    find_sites();
   } catch (...) {
     stop();
     throw;
@@ -61,6 +65,14 @@ void ChaosCluster::stop() {
   for (const LocalNode& node : local_.nodes) kill_node(node);
   up_.signal(SIGINT);
   up_.wait(patience_);
+}
+
+void ChaosCluster::find_sites() {
+  const ClusterConfig config = or_throw(read_cluster_config(cluster_file()));
+  std::map<std::string, NodeList> by_name;
+  for (const NodeConfig& node : config.nodes)
+    by_name[node.site.empty() ? node.machine : node.site].push_back(or_throw(local_.find(node.name)));
+  for (auto& [name, nodes] : by_name) sites_.push_back(std::move(nodes));
 }
 
 NodeList ChaosCluster::everyone() const {
@@ -87,6 +99,27 @@ void ChaosCluster::restart(const NodeList& nodes) {
   for (LocalNode* node : nodes) {
     or_throw(local_.restart(*node));
     killed_.erase(node);
+  }
+}
+
+void ChaosCluster::restart_with_other_program(LocalNode& node) {
+  kill({&node}, SIGTERM);
+  node.argv[0] = node.argv[0] == other_program_ ? own_program() : other_program_;
+  restart({&node});
+  // A status can be half a second old.
+  sleep_for(600 * kMillisecond);
+  await_calm();
+}
+
+void ChaosCluster::set_standby(bool standby) {
+  ClusterConfig config = or_throw(read_cluster_config(cluster_file(), Paths::kAsWritten));
+  config.group_table(kStruckGroup).standby = standby;
+  or_throw(write_cluster_config(config, cluster_file()));
+  for (size_t endpoint = 0; endpoint < local_.target.endpoints.size(); ++endpoint) {
+    await("every coordinator to follow the cluster file", [&] {
+      const Result<json> status = fetch_json(local_.target, endpoint, "/status");
+      return status && status->at("groups").at(kStruckGroup).at("standby") == standby;
+    });
   }
 }
 

@@ -26,7 +26,7 @@ class ChaosCluster {
   static constexpr GroupId kStruckGroup = 0;
 
   ChaosCluster(const std::filesystem::path& dir, const std::vector<std::string>& up_arguments,
-               Micros patience);
+               std::filesystem::path other_program, Micros patience);
   ChaosCluster(const ChaosCluster&) = delete;
   ~ChaosCluster();
 
@@ -36,9 +36,16 @@ class ChaosCluster {
   LocalNode& gateway() { return local_.nodes.back(); }
   NodeList everyone() const;
   size_t groups() const;
+  // The nodes of every group by their sites or, if the file names none, by their racks.
+  const std::vector<NodeList>& sites() const { return sites_; }
+  const std::filesystem::path& other_program() const { return other_program_; }
 
   void kill(const NodeList& nodes, int signal = SIGKILL);
   void restart(const NodeList& nodes);
+  // Lets the node drain, starts it with the program that it did not run, and waits until it is seen again.
+  void restart_with_other_program(LocalNode& node);
+  // Edits the cluster file, and waits until every coordinator follows.
+  void set_standby(bool standby);
   static void freeze(const NodeList& nodes);
   static void wake(const NodeList& nodes);
   // While on, every write to a file fails, as on a full disk.
@@ -58,13 +65,17 @@ class ChaosCluster {
 
  private:
   void stop();
+  std::filesystem::path cluster_file() const { return local_.dir / "cluster.toml"; }
+  void find_sites();
   NodeList holders_of(uint32_t layer, bool of_experts) const;
 
+  std::filesystem::path other_program_;
   Micros patience_;
   ProcessHandle up_;
   LocalNodes local_;
   NodeList coordinators_;
   NodeList workers_;
+  std::vector<NodeList> sites_;
   std::set<const LocalNode*> killed_;
 };
 

@@ -20,9 +20,9 @@ void await_answers(const ChaosStage& stage, const LoadRun& plain, uint32_t answe
   stage.cluster.await(what, [&] { return state.completed >= enough || state.failed > 0; });
 }
 
-// `hold` returns when the victims may come back.
-void strike_under_plain_clients(ChaosStage& stage, const NodeList& victims, double keyed_share,
-                                const std::function<void(const LoadRun&)>& hold) {
+using Disturbance = std::function<void(const LoadRun& plain)>;
+
+void under_plain_clients(ChaosStage& stage, double keyed_share, const Disturbance& disturb) {
   ChaosCluster& cluster = stage.cluster;
   cluster.await_calm();
   const LocalNodes& local = cluster.local();
@@ -40,10 +40,7 @@ void strike_under_plain_clients(ChaosStage& stage, const NodeList& victims, doub
                 run_time());
   cluster.await("plain clients' first tokens", [&] { return plain.under_way(); });
 
-  const int signal = std::array{SIGKILL, SIGTERM, SIGSTOP}[stage.random() % 3];
-  signal == SIGSTOP ? ChaosCluster::freeze(victims) : cluster.kill(victims, signal);
-  hold(plain);
-  signal == SIGSTOP ? ChaosCluster::wake(victims) : cluster.restart(victims);
+  disturb(plain);
   await_answers(stage, plain, kPlainUsers, "plain clients' answers after all came back");
 
   const Figures figures = plain.finish();
@@ -53,6 +50,16 @@ void strike_under_plain_clients(ChaosStage& stage, const NodeList& victims, doub
   }
   const Result<> judged = verify_history(plain.take_history(), stage.model, SIZE_MAX).and_then(judge);
   if (!judged) throw ChaosFailure(judged.error().message);
+}
+
+// `hold` returns when the victims may come back.
+void strike_under_plain_clients(ChaosStage& stage, const NodeList& victims, double keyed_share, const Disturbance& hold) {
+  under_plain_clients(stage, keyed_share, [&](const LoadRun& plain) {
+    const int signal = std::array{SIGKILL, SIGTERM, SIGSTOP}[stage.random() % 3];
+    signal == SIGSTOP ? ChaosCluster::freeze(victims) : stage.cluster.kill(victims, signal);
+    hold(plain);
+    signal == SIGSTOP ? ChaosCluster::wake(victims) : stage.cluster.restart(victims);
+  });
 }
 
 }  // namespace
@@ -71,6 +78,34 @@ void lose_workers_behind_gateway(ChaosStage& stage) {
   strike_under_plain_clients(stage, stage.cluster.workers(), 0.5, [&](const LoadRun& plain) {
     await_answers(stage, plain, 4 * stage.cluster.groups() * kPlainUsers,
                   "plain clients' answers without a group's workers");
+  });
+}
+
+void lose_site_behind_gateway(ChaosStage& stage) {
+  const std::vector<NodeList>& sites = stage.cluster.sites();
+  strike_under_plain_clients(stage, sites[stage.random() % sites.size()], 0.5, [&](const LoadRun& plain) {
+    await_answers(stage, plain, 4 * kPlainUsers, "plain clients' answers without a site");
+  });
+}
+
+void roll_behind_gateway(ChaosStage& stage) {
+  under_plain_clients(stage, 0.5, [&](const LoadRun& plain) {
+    NodeList nodes = stage.cluster.everyone();
+    std::ranges::shuffle(nodes, stage.random);
+    // It may stop part-way, so that later faults meet both programs.
+    nodes.resize(1 + stage.random() % nodes.size());
+    for (LocalNode* node : nodes) {
+      stage.cluster.restart_with_other_program(*node);
+      await_answers(stage, plain, kPlainUsers, "plain clients' answers during an upgrade");
+    }
+  });
+}
+
+void switch_group_behind_gateway(ChaosStage& stage) {
+  under_plain_clients(stage, 0.5, [&](const LoadRun& plain) {
+    stage.cluster.set_standby(true);
+    await_answers(stage, plain, 2 * kPlainUsers, "plain clients' answers after a switch of groups");
+    stage.cluster.set_standby(false);
   });
 }
 

@@ -8,6 +8,11 @@ namespace moehub {
 void strike_behind_gateway(ChaosStage& stage);
 // The same while every worker of one group is dead or frozen.
 void lose_workers_behind_gateway(ChaosStage& stage);
+// The same for every node of a site or rack.
+void lose_site_behind_gateway(ChaosStage& stage);
+// Nor may they notice an upgrade or its undoing, or a group that goes on standby and returns.
+void roll_behind_gateway(ChaosStage& stage);
+void switch_group_behind_gateway(ChaosStage& stage);
 void kill_gateway(ChaosStage& stage);
 
 }  // namespace moehub

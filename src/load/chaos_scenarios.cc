@@ -248,33 +248,41 @@ void terminate(ChaosStage& stage) {
   stage.cluster.restart(victim);
 }
 
+bool can_spare_a_coordinator(const ChaosCluster& cluster) { return cluster.coordinators().size() >= 3; }
+bool has_groups(const ChaosCluster& cluster) { return cluster.groups() > 1; }
+bool has_sites(const ChaosCluster& cluster) { return cluster.sites().size() >= 3 && can_spare_a_coordinator(cluster); }
+bool has_other_program(const ChaosCluster& cluster) { return !cluster.other_program().empty() && can_spare_a_coordinator(cluster); }
+
 constexpr auto kScenarios = std::to_array<ChaosScenario>({
-    {"kill-worker", 22, 1, kill_worker},
-    {"freeze-worker", 18, 1, freeze_worker},
-    {"kill-coordinator", 14, 1, kill_coordinator},
-    {"freeze-coordinator", 14, 1, freeze_coordinator},
-    {"kill-several", 6, 1, kill_several},
-    {"freeze-several", 8, 1, freeze_several},
-    {"kill-all", 2, 1, kill_all},
-    {"kill-all-twice", 2, 1, kill_all_twice},
-    {"lose-majority", 2, 1, lose_majority},
-    {"lose-layer", 2, 1, lose_layer},
-    {"kill-two-holders", 4, 1, kill_two_holders},
-    {"kill-all-workers", 2, 1, kill_all_workers},
-    {"damage-checkpoints", 2, 1, damage_checkpoints},
-    {"roll-back-checkpoints", 1, 1, roll_back_checkpoints},
-    {"wipe-coordinator", 1, 3, wipe_coordinator},
-    {"wipe-beside-laggard", 2, 3, wipe_beside_laggard},
-    {"roll-back-coordinator", 1, 3, roll_back_coordinator},
-    {"flip-bit", 2, 3, flip_bit},
-    {"truncate-file", 2, 3, truncate_file},
-    {"overwrite-file", 2, 3, overwrite_file},
-    {"fill-disk", 2, 1, fill_disk},
-    {"drain", 2, 1, drain},
-    {"terminate", 2, 1, terminate},
-    {"behind-gateway", 6, 3, strike_behind_gateway},
-    {"lose-workers", 3, 1, lose_workers_behind_gateway, 2},
-    {"kill-gateway", 2, 1, kill_gateway},
+    {"kill-worker", 22, kill_worker},
+    {"freeze-worker", 18, freeze_worker},
+    {"kill-coordinator", 14, kill_coordinator},
+    {"freeze-coordinator", 14, freeze_coordinator},
+    {"kill-several", 6, kill_several},
+    {"freeze-several", 8, freeze_several},
+    {"kill-all", 2, kill_all},
+    {"kill-all-twice", 2, kill_all_twice},
+    {"lose-majority", 2, lose_majority},
+    {"lose-layer", 2, lose_layer},
+    {"kill-two-holders", 4, kill_two_holders},
+    {"kill-all-workers", 2, kill_all_workers},
+    {"damage-checkpoints", 2, damage_checkpoints},
+    {"roll-back-checkpoints", 1, roll_back_checkpoints},
+    {"wipe-coordinator", 1, wipe_coordinator, can_spare_a_coordinator},
+    {"wipe-beside-laggard", 2, wipe_beside_laggard, can_spare_a_coordinator},
+    {"roll-back-coordinator", 1, roll_back_coordinator, can_spare_a_coordinator},
+    {"flip-bit", 2, flip_bit, can_spare_a_coordinator},
+    {"truncate-file", 2, truncate_file, can_spare_a_coordinator},
+    {"overwrite-file", 2, overwrite_file, can_spare_a_coordinator},
+    {"fill-disk", 2, fill_disk},
+    {"drain", 2, drain},
+    {"terminate", 2, terminate},
+    {"behind-gateway", 6, strike_behind_gateway, can_spare_a_coordinator},
+    {"lose-workers", 3, lose_workers_behind_gateway, has_groups},
+    {"switch-group", 3, switch_group_behind_gateway, has_groups},
+    {"lose-site", 6, lose_site_behind_gateway, has_sites},
+    {"upgrade", 6, roll_behind_gateway, has_other_program},
+    {"kill-gateway", 2, kill_gateway},
 });
 
 }  // namespace

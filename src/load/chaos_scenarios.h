@@ -25,9 +25,8 @@ struct ChaosStage {
 struct ChaosScenario {
   std::string_view name;
   uint32_t weight = 1;
-  uint32_t least_coordinators = 1;
   void (*play)(ChaosStage&) = nullptr;
-  uint32_t least_groups = 1;
+  bool (*fits)(const ChaosCluster&) = [](const ChaosCluster&) { return true; };
 };
 
 std::span<const ChaosScenario> chaos_scenarios();

@@ -19,6 +19,7 @@ enum class RowKind : uint8_t {
   kEarlierUsage = 3,
   kUsageMark = 4,
   kOwnerName = 5,
+  kRemovedUsage = 6,
   kKeyFact = 16,
 };
 

@@ -31,10 +31,23 @@ struct OwnersUsage {
   UsageCounts counts{};
 };
 
+// A group's last counts, by the keys' names alone. Its number can be used again, but with another start.
+struct RemovedGroup {
+  GroupId group = 0;
+  Micros since_wall = 0;
+  std::vector<OwnersUsage> owners;
+};
+
 // Of one group. No later reading, at any member, has a lower count.
 struct UsageReading {
   Micros since_wall = 0;
   std::vector<OwnersUsage> owners;
+  std::vector<RemovedGroup> removed;  // which the counts above leave out
+};
+
+struct GroupsRemoved {
+  static constexpr MessageKind kKind = 0x0534;
+  std::vector<RemovedGroup> groups;
 };
 
 struct UsageQuery {

@@ -1,5 +1,6 @@
 """The change while serving of docs/changing-the-model.md, run as written under load through a gateway."""
 
+import json
 import os
 import shutil
 import time
@@ -49,6 +50,12 @@ def fingerprint_at(node, name):
 
 def references(cluster, answers, model):
     return [line["token_ids"] for line in cluster.reference([answer.body for answer in answers], model)]
+
+
+def usage_total(cluster, operator):
+    done = moehub("usage", "--config", operator.file, "--api-key", cluster.api_key, "--json")
+    total = json.loads(done.stdout)["total"]
+    return total["requests"], total["completion_tokens"]
 
 
 def check_goes_on_until_cancelled(cluster, response, body):
@@ -128,3 +135,46 @@ def test_a_change_of_cut(start_cluster, tmp_path):
         users.next_answers()
     assert [answer.tokens for answer in users.answers] == references(cluster, users.answers, cluster.model)
     assert cluster.node("c3").status()["layout"]["kind"] == "per-layer"
+    tokens = sum(len(answer.tokens) for answer in [*users.answers, running])
+    assert usage_total(cluster, operator) == (len(users.answers) + 1, tokens)
+
+
+def test_a_removed_groups_usage_counts_once_and_outlasts_its_heir(start_cluster):
+    cluster = start_cluster("--keys", groups=3, workers=6)
+    file = cluster.dir / "cluster.toml"
+    cluster.wait_calm()
+    ana = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ana").stdout.strip()
+    for number, node in enumerate(cluster.coordinators):
+        assert len(node.stream(completion(number, max_tokens=7)).read().tokens) == 7
+
+    def run(*arguments, config=file):
+        return moehub(*arguments, "--config", config, "--api-key", cluster.api_key).stdout
+
+    def usage():
+        return json.loads(run("usage", "--json"))
+
+    before = usage()
+    assert (before["total"]["requests"], before["total"]["completion_tokens"]) == (9, 63)
+    heirs = cluster.coordinators[6:]
+    for group in (0, 1):
+        run("group", "switch", "--from", group, "--to", 2)
+        unpushed = shutil.copy(file, cluster.dir / "unpushed.toml")
+        run("group", "remove", group, "--and-saved-streams", config=unpushed)
+        assert usage() == before
+        run("group", "remove", group, "--and-saved-streams")
+        for node in cluster.coordinators[3 * group : 3 * group + 3]:
+            node.kill()
+        for node in cluster.coordinators[3 * group + 3 :]:
+            wait_until(lambda node=node, group=group: group not in node.get("/usage").json()["groups"])
+        assert usage() == before
+
+    for node in heirs:
+        node.kill()
+    for node in heirs:
+        node.restart()
+    wait_until(lambda: all(node.healthy() and node.get("/usage").status == 200 for node in heirs))
+    assert usage() == before
+    shown = heirs[0].get("/usage", key=ana).json()["removed_groups"]
+    assert len(shown) == 2 and {name for group in shown for name in group["keys"]} <= {"ana"}
+    assert heirs[0].post("/admin/usage", [], key=ana).status == 403
+    assert heirs[0].post("/admin/usage", [{"group": 0}]).status == 400

@@ -3,11 +3,12 @@
 import json
 import os
 import signal
+import subprocess
 
 import last_release
 import next_release
 import pytest
-from harness import MOEHUB, moehub, wait_until
+from harness import MOEHUB, PATIENCE, moehub, wait_until
 from stock_users import Users
 
 LENGTH = 200
@@ -117,3 +118,12 @@ def test_an_upgrade_rolls_through_a_cluster_under_load(start_cluster, next_progr
     log = cluster.folder / f"{late.name}-restarted.log"
     wait_until(lambda: f"has format version {before[0] + 1}" in log.read_text(), "the old program's refusal")
     assert not late.healthy()
+
+
+@REBUILDS
+def test_chaos_strikes_a_cluster_that_rolls_between_two_releases(tmp_path, last_program):
+    faults = ["--only", "upgrade,kill-worker,kill-coordinator", "--faults", 5, "--other-program", last_program]
+    done = moehub("chaos", "--dir", tmp_path, *faults, "--users", 30, "--distinct", 100, timeout=5 * PATIENCE)
+    assert "0 failed streams, 0 violations" in done.stdout
+    last = subprocess.check_output([last_program, "--version"], text=True).strip()
+    assert any(last in log.read_text() for log in tmp_path.rglob("*.log"))
