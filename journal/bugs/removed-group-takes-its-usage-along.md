@@ -1,6 +1,6 @@
 # A removed group took its usage with it
 
-Rank 1. Fixed.
+Rank 1, fixed.
 
 Each group keeps the usage of the streams that it saved. The last step of a change of model removes the old group's coordinators, so `moehub usage` then fell by all that they had
 counted. The manual said to save the counts first, which is a warning and no cure.

@@ -164,7 +164,8 @@ Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<js
   return {};
 }
 
-Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<json>& statuses, ClusterConfig& config) {
+Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<json>& statuses,
+                             ClusterConfig& config) {
   for (const GroupId group : groups) {
     const Result<json> status = status_of(group, statuses);
     if (!status) return tl::unexpected(status.error());

@@ -28,6 +28,7 @@ Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<nl
                         ClusterConfig& config);
 
 // For groups without workers. Their models go too, unless another group has them.
-Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<nlohmann::json>& statuses, ClusterConfig& config);
+Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<nlohmann::json>& statuses,
+                             ClusterConfig& config);
 
 }  // namespace moehub

@@ -90,8 +90,8 @@ Result<> hand_over_usage(const std::vector<GroupId>& leaving, const ClusterClien
             if ((std::ranges::count(leaving, group) > 0) != to_leaving) continue;
             const auto reply = std::ranges::find_if(replies, &Result<json>::has_value);
             if (reply == replies.end()) {
-              return fail(fmt::format("group {} cannot {} usage counts: {}", group, to_leaving ? "give" : "take over",
-                                      replies.at(0).error().message));
+              return fail(fmt::format("group {} cannot {} usage counts: {}", group,
+                                      to_leaving ? "give" : "take over", replies.at(0).error().message));
             }
             answers.push_back(**reply);
           }

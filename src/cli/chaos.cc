@@ -13,9 +13,9 @@ namespace {
 
 struct ChaosArguments {
   ChaosOptions options;
-  std::map<std::string, std::string> up_flags = {{"--preset", "tiny"},    {"--workers", "6"},
-                                                 {"--coordinators", "3"}, {"--groups", "1"},
-                                                 {"--layout", "auto"},    {"--rtt-ms", "2"}, {"--sites", ""}, {"--racks", ""}};
+  std::map<std::string, std::string> up_flags = {
+      {"--preset", "tiny"}, {"--workers", "6"}, {"--coordinators", "3"}, {"--groups", "1"},
+      {"--layout", "auto"}, {"--rtt-ms", "2"},  {"--sites", ""},         {"--racks", ""}};
   std::string model;
   std::vector<std::string> settings;
 };
@@ -29,7 +29,8 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--dir", options.dir, "An empty folder for the cluster and its logs [a temporary one]");
   app.add_option("--history", options.history, "Write the history here, for `moehub check`");
   app.add_option("--other-program", options.other_program,
-                 "A neighbouring release with the same store format, to which nodes roll and back")->check(CLI::ExistingFile);
+                 "A neighbouring release with the same store format, to which nodes roll and back")
+      ->check(CLI::ExistingFile);
   app.add_option("--only", options.only, "Only these kinds of fault")
       ->delimiter(',')
       ->check(CLI::IsMember(chaos_fault_names()));
@@ -52,8 +53,8 @@ CommandAction declare(CLI::App& app) {
       arguments->up_flags["--model"] = arguments->model;
     }
     for (const auto& [flag, value] : arguments->up_flags) {
- if (!value.empty()) up.insert(up.end(), {flag, value});
-}
+      if (!value.empty()) up.insert(up.end(), {flag, value});
+    }
     for (const std::string& setting : arguments->settings) up.insert(up.end(), {"--set", setting});
     return run_chaos(arguments->options);
   };

@@ -110,8 +110,9 @@ CommandAction declare(CLI::App& app) {
   CLI::App* removing = app.add_subcommand(
       "remove", "Wait until no stream needs standby groups' workers, and remove and list them");
   removing->add_option("groups", arguments->leaving, "Their numbers")->required();
-  removing->add_flag("--and-saved-streams", arguments->coordinators_too,
-                     "Remove their coordinators too, with their saved streams. Other groups keep their usage");
+  removing->add_flag(
+      "--and-saved-streams", arguments->coordinators_too,
+      "Remove their coordinators too, with their saved streams. Other groups keep their usage");
   std::map<const CLI::App*, std::shared_ptr<ClusterAddress>> addresses;
   for (CLI::App* verb : {switching, removing}) {
     addresses[verb] = add_cluster_options(*verb);

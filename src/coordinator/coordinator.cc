@@ -17,9 +17,11 @@ namespace {
 constexpr Micros kAssessmentInterval = 100 * kMillisecond;
 
 StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& model, NodeId self,
-                             uint64_t model_fingerprint, uint64_t takeover) {
-  StreamOptions options{
-      .settings = config.settings, .model_fingerprint = model_fingerprint, .takeover = takeover};
+                             uint64_t model_fingerprint, uint64_t takeover, uint32_t newest_format) {
+  StreamOptions options{.settings = config.settings,
+                        .model_fingerprint = model_fingerprint,
+                        .takeover = takeover,
+                        .newest_format = newest_format};
   const GroupId group = config.find(self)->group;
   for (const NodeConfig* member : config.coordinators(group)) options.members.push_back(member->id());
   options.models = {{model_fingerprint, model}};
@@ -32,13 +34,14 @@ StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& mod
 
 Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, uint64_t model_fingerprint,
                          const Clock& clock, Transport& transport, Store& store, Membership& membership,
-                         uint64_t seed, uint64_t takeover)
+                         uint64_t seed, uint64_t takeover, uint32_t newest_format)
     : clock_(clock),
       transport_(transport),
       membership_(membership),
       api_lanes_(config.settings.api_lanes),
-      streams_(stream_options(config, model, transport.self().node(), model_fingerprint, takeover), clock,
-               transport, store, seed) {
+      streams_(
+          stream_options(config, model, transport.self().node(), model_fingerprint, takeover, newest_format),
+          clock, transport, store, seed) {
   membership.keep_links_to(std::bind_front(&StreamService::has_session_with, &streams_));
   streams_.set_workers(membership.groups(), coverage_);
 }

@@ -6,6 +6,7 @@
 #include "membership/membership.h"
 #include "model/config.h"
 #include "plan/cluster_config.h"
+#include "streams/store/formats.h"
 
 namespace moehub {
 
@@ -15,10 +16,10 @@ namespace moehub {
 class Coordinator final : public Actor {
  public:
   // `config` has been through settle_layout and lists transport.self(). `seed` differs at each start. The
-  // other references must outlive this object. `takeover` is as in ReplicaOptions.
+  // other references must outlive this object. The last two are as in ReplicaOptions.
   Coordinator(const ClusterConfig& config, const ModelConfig& model, uint64_t model_fingerprint,
               const Clock& clock, Transport& transport, Store& store, Membership& membership, uint64_t seed,
-              uint64_t takeover = 0);
+              uint64_t takeover = 0, uint32_t newest_format = kNewestFormat);
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;

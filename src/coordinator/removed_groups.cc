@@ -31,7 +31,8 @@ std::vector<RemovedGroup> removed_groups_in(const LedgerCopy& ledger) {
   for (const LedgerRow& row : ledger.rows_of(RowKind::kRemovedUsage)) {
     RemovedAccount account;
     if (!wire::decode(Bytes(row.key.name.begin(), row.key.name.end()), account)) continue;
-    if (groups.empty() || groups.back().group != account.group || groups.back().since_wall != account.since_wall)
+    if (groups.empty() || groups.back().group != account.group ||
+        groups.back().since_wall != account.since_wall)
       groups.push_back({account.group, account.since_wall});
     groups.back().owners.push_back({.name = account.key_name, .counts = counts_in(row.counts)});
   }

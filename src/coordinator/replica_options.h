@@ -9,7 +9,7 @@
 namespace moehub {
 
 inline ReplicaOptions replica_options(const Settings& settings, std::vector<NodeId> members,
-                                      uint64_t takeover = 0) {
+                                      uint64_t takeover = 0, uint32_t newest_format = kNewestFormat) {
   return {.members = std::move(members),
           .retention = settings.retention,
           .longest_deadline = settings.deadline,
@@ -20,7 +20,8 @@ inline ReplicaOptions replica_options(const Settings& settings, std::vector<Node
           .most_request_bytes = uint64_t{settings.max_unfinished_mib} << 20,
           .save_period = save_period_of(settings.smoothing),
           .takeover = takeover,
-          .distrusts_restarts = settings.distrust_restarts != 0};
+          .distrusts_restarts = settings.distrust_restarts != 0,
+          .newest_format = newest_format};
 }
 
 }  // namespace moehub

@@ -11,6 +11,7 @@
 #include "coordinator/reader.h"
 #include "plan/settings.h"
 #include "protocol/time_limits.h"
+#include "streams/store/formats.h"
 #include "text/token_limits.h"
 
 namespace moehub {
@@ -20,9 +21,10 @@ using ServedModels = std::map<uint64_t, TokenLimits>;
 
 struct StreamOptions {
   Settings settings;
-  uint64_t model_fingerprint = 0;  // of this group's workers
-  std::vector<NodeId> members;     // the group's coordinators, in the same order on each
-  uint64_t takeover = 0;           // as in ReplicaOptions
+  uint64_t model_fingerprint = 0;          // of this group's workers
+  std::vector<NodeId> members;             // the group's coordinators, in the same order on each
+  uint64_t takeover = 0;                   // as in ReplicaOptions
+  uint32_t newest_format = kNewestFormat;  // likewise
   // Of the prompts under way at one coordinator, so that all are done well within their deadline.
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
   uint64_t positions_per_second = std::numeric_limits<uint64_t>::max();  // of prompts, by this group

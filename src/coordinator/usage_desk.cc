@@ -14,7 +14,8 @@ constexpr Micros kReadingGap = 100 * kMillisecond;
 
 }  // namespace
 
-UsageDesk::UsageDesk(Replica& replica, const Clock& clock, Transport& transport, std::vector<OldUsage> old_files)
+UsageDesk::UsageDesk(Replica& replica, const Clock& clock, Transport& transport,
+                     std::vector<OldUsage> old_files)
     : replica_(replica), clock_(clock), transport_(transport) {
   for (OldUsage& file : old_files)
     to_import_.emplace_back(std::bind_front(&Usage::import, &replica.usage(), std::move(file)));
@@ -24,7 +25,8 @@ void UsageDesk::on_message(const Envelope& envelope) {
   if (envelope.from.node() != transport_.self().node()) return;
   envelope.handle<UsageQuery>([&](const UsageQuery& query) { on_query(envelope.from, query); });
   envelope.handle<GroupsRemoved>([&](const GroupsRemoved& removed) {
-    to_import_.emplace_back(std::bind_front(&LedgerExchange::save, &replica_.ledger(), rows_of(removed.groups)));
+    to_import_.emplace_back(
+        std::bind_front(&LedgerExchange::save, &replica_.ledger(), rows_of(removed.groups)));
   });
   envelope.handle<OwnerNamed>(
       [&](const OwnerNamed& named) { replica_.usage().name(named.owner, named.name); });

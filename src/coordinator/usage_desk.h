@@ -10,7 +10,8 @@
 
 namespace moehub {
 
-// The control lane's side of protocol/usage.h. It also brings the counts of earlier releases and removed groups into the ledger.
+// The control lane's side of protocol/usage.h. It also brings the counts of earlier releases and removed
+// groups into the ledger.
 class UsageDesk final : public Actor {
  public:
   UsageDesk(Replica& replica, const Clock& clock, Transport& transport, std::vector<OldUsage> old_files);
@@ -34,7 +35,7 @@ class UsageDesk final : public Actor {
   const Clock& clock_;
   Transport& transport_;
   std::vector<std::function<void(Usage::SaveDone)>> to_import_;  // in order
-  bool busy_ = false;                // with an import or a reading
+  bool busy_ = false;                                            // with an import or a reading
   Micros began_at_ = 0;
   std::map<uint64_t, Asked> asked_;
   uint64_t numbers_ = 0;

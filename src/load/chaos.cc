@@ -36,7 +36,8 @@ Result<std::vector<ChaosScenario>> draw_faults(const ChaosOptions& options, cons
     kinds.push_back(kind);
     weights.push_back(kind.weight);
   }
-  if (kinds.empty()) return fail("those faults need three coordinators, two groups, three sites or racks, or --other-program");
+  if (kinds.empty())
+    return fail("those faults need three coordinators, two groups, three sites or racks, or --other-program");
   std::mt19937_64 random(options.seed);
   std::discrete_distribution<size_t> by_weight(weights.begin(), weights.end());
   std::vector<ChaosScenario> faults = kinds;
@@ -92,7 +93,8 @@ Result<> inflict(const std::vector<ChaosScenario>& faults, ChaosStage& stage, co
 Result<> run_in(const fs::path& dir, const ChaosOptions& options) {
   std::vector<std::string> arguments(kQuickSettings.begin(), kQuickSettings.end());
   arguments.insert(arguments.end(), options.up_arguments.begin(), options.up_arguments.end());
-  std::optional<ChaosCluster> cluster(std::in_place, dir, arguments, options.other_program, options.patience_s * kSecond);
+  std::optional<ChaosCluster> cluster(std::in_place, dir, arguments, options.other_program,
+                                      options.patience_s * kSecond);
   const Result<ModelFolder> model = open_model(cluster->local().model);
   if (!model) return tl::unexpected(model.error());
   const Result<std::vector<ChaosScenario>> faults = draw_faults(options, *cluster);

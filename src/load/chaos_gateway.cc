@@ -53,7 +53,8 @@ void under_plain_clients(ChaosStage& stage, double keyed_share, const Disturbanc
 }
 
 // `hold` returns when the victims may come back.
-void strike_under_plain_clients(ChaosStage& stage, const NodeList& victims, double keyed_share, const Disturbance& hold) {
+void strike_under_plain_clients(ChaosStage& stage, const NodeList& victims, double keyed_share,
+                                const Disturbance& hold) {
   under_plain_clients(stage, keyed_share, [&](const LoadRun& plain) {
     const int signal = std::array{SIGKILL, SIGTERM, SIGSTOP}[stage.random() % 3];
     signal == SIGSTOP ? ChaosCluster::freeze(victims) : stage.cluster.kill(victims, signal);

@@ -250,8 +250,12 @@ void terminate(ChaosStage& stage) {
 
 bool can_spare_a_coordinator(const ChaosCluster& cluster) { return cluster.coordinators().size() >= 3; }
 bool has_groups(const ChaosCluster& cluster) { return cluster.groups() > 1; }
-bool has_sites(const ChaosCluster& cluster) { return cluster.sites().size() >= 3 && can_spare_a_coordinator(cluster); }
-bool has_other_program(const ChaosCluster& cluster) { return !cluster.other_program().empty() && can_spare_a_coordinator(cluster); }
+bool has_sites(const ChaosCluster& cluster) {
+  return cluster.sites().size() >= 3 && can_spare_a_coordinator(cluster);
+}
+bool has_other_program(const ChaosCluster& cluster) {
+  return !cluster.other_program().empty() && can_spare_a_coordinator(cluster);
+}
 
 constexpr auto kScenarios = std::to_array<ChaosScenario>({
     {"kill-worker", 22, kill_worker},

@@ -122,6 +122,6 @@ ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& tran
     : membership_(spec.config, spec.model, spec.layout, clock, transport, seed_for(spec, transport, 1),
                   spec.link_bytes),
       coordinator_(spec.config, spec.model, spec.model_fingerprint, clock, transport, store, membership_,
-                   seed_for(spec, transport, 2), spec.takeover) {}
+                   seed_for(spec, transport, 2), spec.takeover, spec.newest_format) {}
 
 }  // namespace moehub

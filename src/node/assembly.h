@@ -29,6 +29,7 @@ struct NodeSpec {
   std::string model_folder;
   // Written to other nodes so far.
   std::function<uint64_t()> link_bytes = [] { return uint64_t{0}; };
+  uint32_t newest_format = kNewestFormat;  // of the stream store; the simulator's upgrades raise it
 
   const NodeConfig& self() const { return *config.find(name); }
 };

@@ -74,6 +74,7 @@ void SimCluster::start(SimNode& node) {
   node.process = std::make_unique<SimProcess>();
   SimProcess& process = *node.process;
   process.spec = {scenario.config, scenario.layout, workload.model(), 1, node.name, dice.bits()};
+  process.spec.newest_format = installed_format;
   if (scenario.changing_settings && node.is_coordinator) {
     Settings& settings = process.spec.config.settings;
     for (Micros* setting : {&settings.deadline, &settings.retention})
@@ -167,16 +168,18 @@ void SimCluster::add_worker() {
   NodeConfig config = *scenario.config.workers(0).front();
   config.name = config.machine = fmt::format("added{}", nodes.size());
   scenario.config.nodes.push_back(config);
-  for (SimNode& node : nodes) {
-    if (!node.process) continue;
-    if (node.is_coordinator) {
-      node.process->control->membership().reconfigure(scenario.config);
-    } else {
-      node.process->worker->agent().reconfigure(scenario.config);
-    }
-    network.lane(Address::of(node.id)).wake();
-  }
+  for (SimNode& node : nodes) push_file_to(node);
   start(add_node(config));
+}
+
+void SimCluster::push_file_to(SimNode& node) {
+  if (!node.process) return;
+  if (node.is_coordinator) {
+    node.process->control->membership().reconfigure(scenario.config);
+  } else {
+    node.process->worker->agent().reconfigure(scenario.config);
+  }
+  network.lane(Address::of(node.id)).wake();
 }
 
 SimNode& SimCluster::any_coordinator_of(GroupId group) {

@@ -105,6 +105,8 @@ class SimCluster {
   void suspend(SimNode& node);
   void resume(SimNode& node);
   void add_worker();
+  // Lets a running node read the scenario's cluster file again.
+  void push_file_to(SimNode& node);
 
   SimNode& node(NodeId id) { return *std::ranges::find(nodes, id, &SimNode::id); }
   SimNode& any_coordinator_of(GroupId group);
@@ -133,6 +135,7 @@ class SimCluster {
   Dice dice;
   Scenario scenario;
   SimNetwork network;
+  uint32_t installed_format = kNewestFormat;  // of the program that starts from now on
   std::deque<SimNode> nodes;
   std::vector<SimNode*> coordinators;  // of the home group
   std::vector<SimNode*> neighbours;    // the other groups' coordinators

@@ -122,7 +122,14 @@ def test_an_upgrade_rolls_through_a_cluster_under_load(start_cluster, next_progr
 
 @REBUILDS
 def test_chaos_strikes_a_cluster_that_rolls_between_two_releases(tmp_path, last_program):
-    faults = ["--only", "upgrade,kill-worker,kill-coordinator", "--faults", 5, "--other-program", last_program]
+    faults = [
+        "--only",
+        "upgrade,kill-worker,kill-coordinator",
+        "--faults",
+        5,
+        "--other-program",
+        last_program,
+    ]
     done = moehub("chaos", "--dir", tmp_path, *faults, "--users", 30, "--distinct", 100, timeout=5 * PATIENCE)
     assert "0 failed streams, 0 violations" in done.stdout
     last = subprocess.check_output([last_program, "--version"], text=True).strip()
