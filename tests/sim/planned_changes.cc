@@ -23,7 +23,7 @@ void Faults::upgrade() {
 void Faults::switch_groups() {
   MOEHUB_PROBE("fault.groups_switched");
   ClusterConfig& config = cluster_.scenario.config;
-  const GroupId leaving = dice_.pick(config.groups());
+  const GroupId leaving = any_group();
   cluster_.note("put only group {} on standby", leaving);
   for (const GroupId group : config.groups()) config.group_table(group).standby = group == leaving;
   for (SimNode& node : cluster_.nodes)

@@ -45,7 +45,7 @@ void run_recovery_drill(SimCluster& cluster, const std::map<StreamId, Told>& tol
   Dice& dice = cluster.dice;
   SimNetwork network(dice.bits());
   network.run_for(cluster.network.now() - network.now());
-  ReplicaOptions options;
+  ReplicaOptions options{.newest_format = cluster.installed_format};
   for (const SimNode* node : cluster.coordinators) options.members.push_back(node->id);
 
   std::set<const SimNode*> wiped;
