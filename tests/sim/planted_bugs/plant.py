@@ -5,6 +5,7 @@ import argparse
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -43,7 +44,7 @@ def chaos_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[i
 
 
 def first_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[int, str] | None:
-    """The earliest seed that breaks one of the rules, and what the simulator said."""
+    """The first seed that is seen to break one of the rules, and what the simulator said."""
     jobs, rules = str(options.jobs), bug["rules"]
     run = [
         str(build(copy, "moehub_sim", options.jobs)),
@@ -53,11 +54,18 @@ def first_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[i
         str(options.seeds),
         "--jobs",
         jobs,
+        "--max-failures",
+        "3",
         *bug.get("options", []),
     ]
-    output = subprocess.run([*run, "--max-failures", "3"], capture_output=True, text=True).stdout
-    failures = re.findall(rf"--replay (\d+): ((?:{'|'.join(rules)}):.*)", output)
-    return min(((int(seed), what) for seed, what in failures), default=None)
+    with subprocess.Popen(run, stdout=subprocess.PIPE, text=True, process_group=0) as simulator:
+        try:
+            for line in simulator.stdout:
+                if found := re.search(rf"--replay (\d+): ((?:{'|'.join(rules)}):.*)", line):
+                    return int(found[1]), found[2]
+        finally:
+            os.killpg(simulator.pid, signal.SIGKILL)
+    return None
 
 
 def main() -> int:
