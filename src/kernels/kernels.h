@@ -55,6 +55,8 @@ struct Attention {
   // The extra tile keeps queries out of each other's sets of the cache.
   static constexpr size_t kScoresInAChunk = kChunkRows + kTile;
   static constexpr size_t kQueriesWithScores = 16;
+  static constexpr size_t kScratchForAPosition = 20;
+  static_assert(kScratchForAPosition * kChunkRows >= kQueriesWithScores * kScoresInAChunk);
 
   uint32_t tiles() const { return last / kTile - first / kTile + 1; }
   uint32_t chunks() const { return last / kChunkRows - first / kChunkRows + 1; }
@@ -64,7 +66,7 @@ struct Attention {
            heads == before.heads && last == before.last + 1 && first - before.first <= 1;
   }
   // Version 4 keeps one chunk's scores. Otherwise neighbouring rows may together reach two chunks more.
-  size_t scratch_values() const { return (sinks ? 1 : chunks() + 2) * kQueriesWithScores * kScoresInAChunk; }
+  size_t scratch_values() const { return (sinks ? 1 : chunks() + 2) * kScratchForAPosition * kChunkRows; }
 };
 
 struct Router {

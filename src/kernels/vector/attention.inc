@@ -12,11 +12,9 @@ __attribute__((flatten)) void make_cache_row(const int32_t* key, const int32_t* 
 }
 
 void attend(std::span<const Attention> attentions, int32_t* scratch) {
-  constexpr uint32_t kLongestFused = kWide ? 1024 : 3072;
-  const auto is_long = [](const Attention& attention) { return attention.last - attention.first >= kLongestFused; };
+  constexpr uint32_t kLongestShort = 768;
+  const auto is_long = [](const Attention& attention) { return attention.last - attention.first >= kLongestShort; };
   with_head_size(attentions.front().cache.shape.size, [&](auto size) {
-    if (size >= kBlockSize && std::ranges::any_of(attentions, is_long))
-      return attend_by_blocks<VectorDots>(attentions, scratch);
-    attend_fused<size>(attentions, scratch);
+    (std::ranges::any_of(attentions, is_long) ? attend_long<size> : attend_short<size>)(attentions, scratch);
   });
 }

@@ -14,45 +14,56 @@ MOEHUB_INLINE Vec rotate(const int32_t* head, const Rotation& rotation, size_t i
 MOEHUB_INLINE Vec key_exponents(Vec bytes) { return kWide ? bytes : bytes & 15; }
 // In the units of a score.
 MOEHUB_INLINE Vec value_exponents(Vec bytes) { return kWide ? bytes << 5 : bytes & 0xf0; }
-// What a narrow weight counts for in the total, given its value_exponents().
-MOEHUB_INLINE Vec narrow_factors(Vec exponents) { return (1 << kCacheExponentLimit) >> (exponents >> 4); }
+// What narrow weights count for in the total, given their value_exponents(). Both are int16.
+MOEHUB_INLINE Vec narrow_factors(Vec exponents) {
+  constexpr int16_t kLargest = 1 << kCacheExponentLimit;
+  static constexpr auto kBelowLargest = [] {
+    std::array<uint8_t, sizeof(Vec)> bytes{};
+    for (size_t i = 0; i < bytes.size(); ++i) bytes[i] = kLargest - (kLargest >> i % 16);
+    return bytes;
+  }();
+  return whole(kLargest - halves(shuffle_bytes(load(kBelowLargest.data()), exponents >> 4)));
+}
 
-// For a query whose exponent is 0.
-MOEHUB_INLINE Vec narrow_score_shifts(Vec key_exponents) { return settled(16 - key_exponents); }
+// For a key whose exponent is 0.
+MOEHUB_INLINE Vec narrow_score_shifts(Vec query_exponents) { return 16 - query_exponents; }
 
 template <uint32_t Size>
 MOEHUB_INLINE Vec score_of(Vec products, Vec query_exponent, Vec key_exponents) {
-  if constexpr (!kWide) return products >> (narrow_score_shifts(key_exponents) - query_exponent);
+  if constexpr (!kWide) return products >> (narrow_score_shifts(query_exponent) - key_exponents);
   const Vec exponents = key_exponents + query_exponent;
-  return products * lookup(kExp2Eighths, exponents) >>
+  return products * lookup_periodic(kExp2Eighths, exponents) >>
          clamp(wide_score_shift(Size) - (exponents >> 3), kLeastScoreShift, 31);
 }
 
-// Weighs the wide scores of one vector of positions after another.
+// Weighs the wide scores of two vectors of positions after another.
 class WideWeigher {
  public:
-  // The best scores, with and without the values' exponents.
-  MOEHUB_INLINE WideWeigher(Vec best, Vec best_plain, uint32_t position, bool dithers)
-      : best_(best),
-        best_plain_(best_plain),
-        dither_(dithers ? dither_at(position) + lane_numbers() * kDitherStep : splat(1 << (kWeightBits - 1))),
-        dither_step_(splat(dithers ? dither_at(kLanes) : 0)),
-        to_dither_of_total_(splat(dithers ? 7 : kWeightBits)) {}
+  MOEHUB_INLINE WideWeigher(const FineWeights& fine_weights, uint32_t position, bool dithers)
+      : fine_weights_(fine_weights), dither_step_(dithers ? dither_at(2 * kLanes) : 0), to_dither_of_total_(dithers ? 7 : kWeightBits) {
+    MOEHUB_UNROLL for (size_t v = 0; v < 2; ++v) dithers_[v] =
+        dithers ? (dither_at(position + v * kLanes) + lane_numbers() * kDitherStep) & kDitherMask : splat(1 << (kWeightBits - 1));
+  }
 
-  // `bonuses` are the value_exponents().
-  MOEHUB_INLINE Vec next(Vec plain_scores, Vec bonuses, Vec& total) {
-    const Vec dither = dither_ & kDitherMask;
-    dither_ = dither + dither_step_;
-    total = settled(total + ((weights_below(best_plain_ - plain_scores, 0) + (dither >> to_dither_of_total_)) >> 8));
-    return (weights_below(best_ - bonuses - plain_scores, 0) + dither) >> kWeightBits;
+  // Replaces how far plain scores are below the best by weights. With the values' exponents they are `further` below.
+  MOEHUB_INLINE void replace(Vec (&below)[2], const Vec (&further)[2], Vec& total) const {
+    Vec fine[] = {below[0] + further[0], below[1] + further[1], below[0], below[1]};
+    fine_weights_.replace(fine);
+    MOEHUB_UNROLL for (size_t v = 0; v < 2; ++v) {
+      total = settled(total + ((fine[2 + v] + (dithers_[v] >> to_dither_of_total_)) >> 8));
+      below[v] = (fine[v] + dithers_[v]) >> kWeightBits;
+    }
+  }
+
+  MOEHUB_INLINE void advance() {
+    MOEHUB_UNROLL for (Vec& dither : dithers_) dither = (dither + dither_step_) & kDitherMask;
   }
 
  private:
-  Vec best_;
-  Vec best_plain_;
-  Vec dither_;  // in its low bits
-  Vec dither_step_;
-  Vec to_dither_of_total_;
+  Vec dithers_[2];
+  const FineWeights& fine_weights_;
+  int32_t dither_step_;
+  int32_t to_dither_of_total_;
 };
 
 // 64 bits for each lane. Given an array of numbers, GCC adds them one at a time.

@@ -45,32 +45,25 @@ MOEHUB_INLINE Vec bit_widths(Vec v) {
   return vec(_mm256_subs_epu16(exponents, _mm256_set1_epi32(126)));
 }
 
-// Halves can be neither looked up nor shifted by lane. So tables hold their two bytes apart, and a
-// multiplication by a power of two does the shifting.
-class HalfWeights {
+// Halves cannot be looked up, so this holds their two bytes apart.
+class HalfTable {
  public:
-  MOEHUB_INLINE HalfWeights() {
-    const auto* halves = reinterpret_cast<const __m256i*>(kExp2Coarse.data());
-    const Vec first = 2 * vec(_mm256_loadu_si256(halves));
-    const Vec second = 2 * vec(_mm256_loadu_si256(halves + 1));
+  MOEHUB_INLINE HalfTable(const Table& table, int32_t factor) {
+    const auto* halves = reinterpret_cast<const __m256i*>(table.data());
+    const Vec first = factor * vec(_mm256_loadu_si256(halves));
+    const Vec second = factor * vec(_mm256_loadu_si256(halves + 1));
     const Vec bytes =
         pack_bytes({first << 24 >> 24, second << 24 >> 24, first << 16 >> 24, second << 16 >> 24});
     low_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x00);
     high_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x11);
   }
-  MOEHUB_INLINE void replace(Vec (&steps)[2]) const {
-    const Vec bytes = vec(_mm256_packus_epi16(raw(steps[0]), raw(steps[1])));
-    const __m256i fine = raw(bytes & 0x0f0f0f0f);
-    const __m256i octaves = raw(bytes >> 4 & 0x0f0f0f0f);
-    constexpr int64_t kPowers = 0x0102040810204080;
-    const __m256i low = _mm256_shuffle_epi8(low_, fine);
-    const __m256i high = _mm256_shuffle_epi8(high_, fine);
-    const __m256i low_power = _mm256_shuffle_epi8(_mm256_setr_epi64x(0, kPowers, 0, kPowers), octaves);
-    const __m256i high_power = _mm256_shuffle_epi8(_mm256_setr_epi64x(kPowers, 0, kPowers, 0), octaves);
-    steps[0] =
-        vec(_mm256_mulhi_epu16(_mm256_unpacklo_epi8(low, high), _mm256_unpacklo_epi8(low_power, high_power)));
-    steps[1] =
-        vec(_mm256_mulhi_epu16(_mm256_unpackhi_epi8(low, high), _mm256_unpackhi_epi8(low_power, high_power)));
+  MOEHUB_INLINE HalfTable(__m256i low, __m256i high) : low_(low), high_(high) {}
+
+  // By the low four bits of each byte. The two results are in the order from which the bytes were packed.
+  MOEHUB_INLINE std::array<Vec, 2> operator[](Vec bytes) const {
+    const __m256i low = _mm256_shuffle_epi8(low_, raw(bytes & 0x0f0f0f0f));
+    const __m256i high = _mm256_shuffle_epi8(high_, raw(bytes & 0x0f0f0f0f));
+    return {vec(_mm256_unpacklo_epi8(low, high)), vec(_mm256_unpackhi_epi8(low, high))};
   }
 
  private:
@@ -78,6 +71,50 @@ class HalfWeights {
   __m256i high_;
 };
 
+// Nor can halves be shifted by lane, so a multiplication by a power of two does that.
+class HalfWeights {
+ public:
+  MOEHUB_INLINE HalfWeights() : table_(kExp2Coarse, 2) {}
+  MOEHUB_INLINE void replace(Vec (&steps)[2]) const {
+    constexpr int64_t kPowers = 0x0102040810204080;
+    const HalfTable by_octave(_mm256_setr_epi64x(0, kPowers, 0, kPowers),
+                              _mm256_setr_epi64x(kPowers, 0, kPowers, 0));
+    const Vec bytes = vec(_mm256_packus_epi16(raw(steps[0]), raw(steps[1])));
+    const auto weights = table_[bytes];
+    const auto powers = by_octave[bytes >> 4];
+    MOEHUB_UNROLL for (size_t i = 0; i < 2; ++i) steps[i] =
+        vec(_mm256_mulhi_epu16(raw(weights[i]), raw(powers[i])));
+  }
+
+ private:
+  HalfTable table_;
+};
+
+class FineWeights {
+ public:
+  MOEHUB_INLINE FineWeights() : coarse_(kExp2Coarse, 1), fine_(kExp2Fine, 1) {}
+  MOEHUB_INLINE void replace(Vec (&steps)[4]) const {
+    const Vec bytes = vec(_mm256_packus_epi16(raw(pack_halves(steps[0], steps[1]) & 0x00ff00ff),
+                                              raw(pack_halves(steps[2], steps[3]) & 0x00ff00ff)));
+    const auto coarse = coarse_[bytes >> 4];
+    const auto fine = fine_[bytes];
+    MOEHUB_UNROLL for (size_t i = 0; i < 4; ++i) {
+      const __m256i low = _mm256_mullo_epi16(raw(coarse[i / 2]), raw(fine[i / 2]));
+      const __m256i high = _mm256_mulhi_epu16(raw(coarse[i / 2]), raw(fine[i / 2]));
+      const __m256i products =
+          i % 2 == 0 ? _mm256_unpacklo_epi16(low, high) : _mm256_unpackhi_epi16(low, high);
+      steps[i] = vec(_mm256_srlv_epi32(products, raw(steps[i] >> 8)));
+    }
+  }
+
+ private:
+  HalfTable coarse_;
+  HalfTable fine_;
+};
+
+MOEHUB_INLINE Vec lookup_periodic(const Table& table, Vec index) {
+  return permute(vec(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(table.data()))), index);
+}
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   const auto* halves = reinterpret_cast<const __m256i*>(table.data());
   const Vec low = vec(_mm256_permutevar8x32_epi32(_mm256_loadu_si256(halves), raw(index)));
@@ -127,6 +164,10 @@ MOEHUB_INLINE Vec add_pairs_in_place(Vec sum, Vec a, Vec b) {
 MOEHUB_INLINE Vec settled(Vec sum) {
   asm("" : "+x"(sum));
   return sum;
+}
+
+MOEHUB_INLINE Vec add_pairs_by(Vec sum, Vec a, const int32_t& pair) {
+  return add_pairs_in_place(sum, a, Vec{} + pair);
 }
 
 // Bytes are widened to 16 bits first, because the 8-bit multiply-add saturates.

@@ -45,6 +45,7 @@ class HalfWeights {
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   return vec(_mm512_permutexvar_epi32(raw(index), _mm512_loadu_si512(table.data())));
 }
+MOEHUB_INLINE Vec lookup_periodic(const Table& table, Vec index) { return lookup(table, index); }
 MOEHUB_INLINE Vec shuffle_bytes(Vec v, Vec index) { return vec(_mm512_shuffle_epi8(raw(v), raw(index))); }
 MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return vec(_mm512_srlv_epi32(raw(v), raw(count))); }
 
@@ -79,6 +80,10 @@ MOEHUB_INLINE SignedQuad signed_quads(Vec bytes) { return bytes; }
 MOEHUB_INLINE Vec dot_quads(Vec sum, UnsignedQuads a, SignedQuad b) {
   return vec(_mm512_dpbusd_epi32(raw(sum), raw(a), raw(b)));
 }
+MOEHUB_INLINE Vec add_quads_in_place(Vec sum, UnsignedQuads a, SignedQuad b) {
+  asm("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+  return sum;
+}
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm512_cvtepi8_epi16(_mm256_loadu_epi8(from))); }
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
@@ -86,6 +91,10 @@ MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
 }
 MOEHUB_INLINE Vec add_pairs_in_place(Vec sum, Vec a, Vec b) {
   asm("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+  return sum;
+}
+MOEHUB_INLINE Vec add_pairs_by(Vec sum, Vec a, const int32_t& pair) {
+  asm("vpdpwssd %2%{1to16%}, %1, %0" : "+v"(sum) : "v"(a), "m"(pair));
   return sum;
 }
 MOEHUB_INLINE Vec settled(Vec sum) { return sum; }

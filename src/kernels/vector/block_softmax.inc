@@ -12,7 +12,7 @@ class BlockSoftmax {
         values[slot / kLanes] = value_exponents(chunk.value_exponents(slot));
       }
       for (size_t v = chunk.from / kLanes; !kWide && v < chunk.to / kLanes; v += 2)
-        factors[v / 2] = halves_of(narrow_factors(values[v]), narrow_factors(values[v + 1]));
+        factors[v / 2] = narrow_factors(halves_of(values[v], values[v + 1]));
     }
 
     const Chunk& chunk;
@@ -57,15 +57,17 @@ class BlockSoftmax {
   MOEHUB_INLINE void weigh(const Steps& steps, const int32_t* scores, const auto& take) {
     const Vec best = splat(best_);
     const HalfWeights half_weights;
-    WideWeigher weigher(best, splat(best_plain_), steps.chunk.start + steps.chunk.from, dithers_);
+    const FineWeights fine_weights;
+    WideWeigher weigher(fine_weights, steps.chunk.start + steps.chunk.from, dithers_);
     Vec total{};
-    for (size_t slot = steps.chunk.from, to = steps.chunk.to; slot < to; slot += 2 * kLanes) {
+    for (size_t slot = steps.chunk.from, to = steps.chunk.to; slot < to; slot += 2 * kLanes, weigher.advance()) {
+      const Vec bonuses[] = {steps.values[slot / kLanes], steps.values[slot / kLanes + 1]};
       Vec own[2];  // weights if wide, else what to look them up by
       MOEHUB_UNROLL for (size_t v = 0; v < 2; ++v) {
         const Vec score = load(scores + slot + v * kLanes);
-        const Vec bonuses = steps.values[slot / kLanes + v];
-        own[v] = kWide ? weigher.next(score - bonuses, bonuses, total) : best - score;
+        own[v] = kWide ? best_plain_ - score + bonuses[v] : best - score;
       }
+      if constexpr (kWide) weigher.replace(own, {best - best_plain_ - bonuses[0], best - best_plain_ - bonuses[1]}, total);
       Vec weights[2] = {halves_of(own[0], own[1])};
       if constexpr (!kWide) {
         half_weights.replace(weights);

@@ -49,14 +49,14 @@ class SplitInputs {
   }
 
   // Of the Length inputs from `at`, which were `values`. `weights_of(v)` points to a vector of the weights, plus
-  // kUnsignedOffset, for the first four. `each_step()` is called for each 16.
+  // kUnsignedOffset, for the first four. `each_line(number)` is called for each cache line of them.
   template <size_t Length, bool TriesLongSums, size_t Vectors>
   MOEHUB_INLINE void add_products(size_t at, const int8_t* values, const auto& weights_of, size_t quad_bytes,
-                                  Vec (&sums)[Vectors], const auto& each_step) const {
+                                  Vec (&sums)[Vectors], const auto& each_line) const {
     if (TriesLongSums && has_long_sums_[at / sizeof(Vec)]) {
-      add_kept<Length, 4>(at, weights_of, quad_bytes, sums, each_step);
+      add_kept<Length, 4>(at, weights_of, quad_bytes, sums, each_line);
     } else {
-      add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_step);
+      add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_line);
     }
     constexpr size_t kAtOnce = std::min<size_t>(Length, 64);
     for (size_t first = 0; first < Length; first += kAtOnce) {
@@ -85,11 +85,10 @@ class SplitInputs {
 
   template <size_t Length, size_t Quads, size_t Vectors>
   MOEHUB_INLINE void add_kept(size_t at, const auto& weights_of, size_t quad_bytes, Vec (&sums)[Vectors],
-                              const auto& each_step) const {
+                              const auto& each_line) const {
     // Or GCC would load the weights that both lengths of sums need before it chooses one, and spill them.
     asm volatile("" ::"i"(Quads) : "memory");
     MOEHUB_UNROLL for (size_t step = 0; step < Length; step += 16) {
-      each_step();
       MOEHUB_UNROLL for (size_t part = 0; part < 16; part += 4 * Quads) {
         const size_t input = step + part;
         const Vec start = splat_bytes(starts_ + at + input);
@@ -98,8 +97,11 @@ class SplitInputs {
         MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
           const uint8_t* const weights = weights_of(v) + input / 4 * quad_bytes;
           Vec pairs = start;
-          MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) pairs =
-              dot_bytes(pairs, load(weights + i * quad_bytes), quads[i]);
+          MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) {
+            const size_t read = (input / 4 * Vectors + v * Quads + i) * sizeof(Vec);
+            if (read % kCacheLine == 0) each_line(read / kCacheLine);
+            pairs = dot_bytes(pairs, load(weights + i * quad_bytes), quads[i]);
+          }
           sums[v] = add_widened(sums[v], pairs);
         }
       }

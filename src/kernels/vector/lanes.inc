@@ -63,6 +63,13 @@ MOEHUB_INLINE Vec weights_below(Vec steps, int dropped_bits = 8) {
   return shift_out(lookup(kExp2Coarse, steps >> 4) * lookup(kExp2Fine, steps), dropped_bits + (steps >> 8));
 }
 
+// An instruction set's FineWeights, unless it has a quicker way for four vectors.
+struct LookedUpWeights {
+  MOEHUB_INLINE void replace(Vec (&steps)[4]) const {
+    MOEHUB_UNROLL for (Vec& v : steps) v = weights_below(v, 0);
+  }
+};
+
 struct Larger {
   static MOEHUB_INLINE Vec of(Vec a, Vec b) { return max(a, b); }
 };
@@ -127,6 +134,12 @@ MOEHUB_INLINE int32_t sum_across(Vec v) { return across<Sum>(v)[0]; }
 // Each two lanes, added in 64 bits.
 MOEHUB_INLINE Wide sum_neighbours(Vec v) {
   return multiply_even(v, splat(1)) + multiply_even(exchange<1>(v), splat(1));
+}
+
+// Hides a loop's bound. GCC unrolls a short loop whatever a pragma says, and then spills.
+MOEHUB_INLINE size_t unknown(size_t count) {
+  asm("" : "+r"(count));
+  return count;
 }
 
 template <uint32_t Value>

@@ -170,7 +170,7 @@ MOEHUB_INLINE void multiply_short_panel(const ShortInputs& inputs, const Product
     const BlockScale scale = *product.rows[row].blocks;
     const auto weights_of = [&](size_t, size_t v) { return strip.weights + v * sizeof(Vec); };
     Vec sums[1][Outputs / kLanes];
-    inputs.multiply<kBlockSize>(row * kBlockSize, &scale.correction, weights_of, 4 * Outputs, sums, [] {});
+    inputs.multiply<kBlockSize>(row * kBlockSize, &scale.correction, weights_of, 4 * Outputs, sums, [](size_t) {});
     int32_t* const out = product.out + row * product.out_stride;
     MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v)
         store(rescale(sums[0][v], strip, v, scale.exponent, 0), out + v * kLanes);

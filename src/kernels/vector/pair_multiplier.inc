@@ -89,6 +89,6 @@ class PairMultiplier {
   static MOEHUB_INLINE void add_block(const SplitBlock& split, const int8_t* bytes, const uint8_t* weights,
                                       PanelSums& sums) {
     const auto weights_of = [&](size_t v) { return weights + v * sizeof(Vec); };
-    split.add_products<kBlockSize, TriesLongSums>(0, bytes, weights_of, kQuadBytes, sums, [] {});
+    split.add_products<kBlockSize, TriesLongSums>(0, bytes, weights_of, kQuadBytes, sums, [](size_t) {});
   }
 };

@@ -15,6 +15,7 @@ namespace {
 #include "kernels/vector/quad_inputs.inc"
 #include "kernels/vector/quad_multiplier.inc"
 // clang-format on
+using FineWeights = LookedUpWeights;
 using ShortInputs = QuadInputs;
 using Multiplier = QuadMultiplier;
 }  // namespace

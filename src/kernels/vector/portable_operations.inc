@@ -75,6 +75,8 @@ struct HalfWeights {
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   return Vec{table[index[0] & 15], table[index[1] & 15], table[index[2] & 15], table[index[3] & 15]};
 }
+// The same, for a table whose second half repeats its first.
+MOEHUB_INLINE Vec lookup_periodic(const Table& table, Vec index) { return lookup(table, index); }
 // Each byte takes the one among its 16 that its index names, or 0 if the index is negative.
 MOEHUB_INLINE Vec shuffle_bytes(Vec v, Vec index) {
   const auto bytes = std::bit_cast<std::array<int8_t, sizeof v>>(v);
@@ -127,6 +129,8 @@ MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
 }
 // The same, for long loops, where GCC would move the sums from register to register.
 MOEHUB_INLINE Vec add_pairs_in_place(Vec sum, Vec a, Vec b) { return dot_pairs(sum, a, b); }
+// The same, with one pair for all lanes. GCC would spread it by an instruction of its own.
+MOEHUB_INLINE Vec add_pairs_by(Vec sum, Vec a, const int32_t& pair) { return dot_pairs(sum, a, Vec{} + pair); }
 // The same. Where products and sums are separate instructions, it may keep GCC from making all the products
 // of an unrolled loop first, and spilling them.
 MOEHUB_INLINE Vec settled(Vec sum) { return sum; }
@@ -153,3 +157,5 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   const auto odd = reinterpret_cast<Vec>(a.odd * b.odd);
   return sum + low_half(even) + (even >> 16) + low_half(odd) + (odd >> 16);
 }
+// The same, for long runs, whose loads GCC would make first, and spill.
+MOEHUB_INLINE Vec add_quads_in_place(Vec sum, const Widened& a, const Widened& b) { return dot_quads(sum, a, b); }

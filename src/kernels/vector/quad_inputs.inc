@@ -18,27 +18,30 @@ class QuadInputs {
 
   // Of consecutive rows from `at`. `weights_of(row, v)` points to a vector of the weights, plus
   // kUnsignedOffset, for the first four inputs; those for the next four are `quad_bytes` further on.
-  // `each_step()` is called for each kInputsInAStep inputs.
+  // `each_line(number)` is called for each cache line of a row's weights. The numbers may begin anew after kInputsInAStep
+  // inputs.
   template <size_t Length, size_t Rows, size_t Vectors>
   MOEHUB_INLINE void multiply(size_t at, const int32_t* corrections, const auto& weights_of, size_t quad_bytes,
-                              Vec (&sums)[Rows][Vectors], const auto& each_step) const {
+                              Vec (&sums)[Rows][Vectors], const auto& each_line) const {
     MOEHUB_UNROLL for (size_t row = 0; row < Rows; ++row) {
       MOEHUB_UNROLL for (Vec& sum : sums[row]) sum = splat(corrections[row]);
     }
     // Or GCC would spread all the inputs over vectors before a caller's loop, and spill them.
     const int8_t* bytes = bytes_ + at;
     asm volatile("" : "+r"(bytes));
-    MOEHUB_UNROLL for (size_t step = 0; step < Length; step += kInputsInAStep) {
-      each_step();
-      MOEHUB_UNROLL for (size_t input = step; input < step + kInputsInAStep; input += 4) {
+    size_t step = 0;
+    do {
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kInputsInAStep / 4; ++quad) {
         MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
+          if (v * sizeof(Vec) % kCacheLine == 0) each_line((quad * Vectors + v) * sizeof(Vec) / kCacheLine);
           MOEHUB_UNROLL for (size_t row = 0; row < Rows; ++row) {
-            sums[row][v] = dot_quads(sums[row][v], unsigned_quads(load(weights_of(row, v) + input / 4 * quad_bytes)),
-                                     signed_quads(splat_bytes(bytes + row * Length + input)));
+            sums[row][v] = add_quads_in_place(sums[row][v], unsigned_quads(load(weights_of(row, v) + (step + quad) * quad_bytes)),
+                                              signed_quads(splat_bytes(bytes + row * Length + 4 * (step + quad))));
           }
         }
       }
-    }
+      step += kInputsInAStep / 4;
+    } while (Length > kInputsInAStep && step < unknown(Length / 4));
   }
 
  private:

@@ -49,8 +49,9 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
       const auto weights_of = [&](size_t i, size_t v) {
         return factors[are_the_same ? 0 : i].panel + PackedMatrix::kScaleBytes + v * sizeof(Vec);
       };
-      inputs.multiply<Inputs>(first * Inputs, corrections, weights_of, 4 * Outputs, sums, [&] {
-        fetcher.step<kRows * ShortInputs::kInputsInAStep * Outputs / kVisitsAtOnce>();
+      inputs.multiply<Inputs>(first * Inputs, corrections, weights_of, 4 * Outputs, sums, [&](size_t line) __attribute__((always_inline)) {
+        constexpr size_t kBytes = ShortInputs::kInputsInAStep * Outputs;
+        if (line * kCacheLine % kBytes == 0) fetcher.step<kRows * kBytes / kVisitsAtOnce>();
       });
     };
     // Loads are the limit, and the same weights need half as many.

@@ -9,6 +9,7 @@ namespace {
 #include "kernels/vector/attention_sheets.inc"
 #include "kernels/vector/tile_dots.inc"
 // clang-format on
+using FineWeights = LookedUpWeights;
 
 namespace narrow_arithmetic {
 constexpr Arithmetic kArithmetic = Arithmetic::kNarrow;

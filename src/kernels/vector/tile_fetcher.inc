@@ -1,15 +1,14 @@
-// How fused_attention.inc goes through a TileList.
+// How short_attention.inc goes through a TileList.
 
-// Keys meet a query as a panel's weights meet a row.
-constexpr size_t kTilesInAPanel = kPanelOutputs / kTile;
 template <uint32_t Size>
 constexpr size_t kTilesAhead = Size == kTile ? 16 : 8;
-constexpr size_t kToValueExponents = kWide ? kBlockRows : 0;
 
 // Goes through a TileList ahead of the keys or the values that are read, kTile dimensions of a tile in a step.
 template <uint32_t Size, bool Keys>
 class TileFetcher {
  public:
+  static constexpr size_t kLinesReadInAStep = size_t{kTile} * kTile / kCacheLine;
+
   MOEHUB_INLINE explicit TileFetcher(std::span<const CacheTile> all)
       : next_(all.data()), end_of_all_(next_ + all.size()) {
     for (size_t i = 0; Keys && i < std::min(all.size(), kExponentsAhead); ++i) fetch_exponents(&all[i]);
@@ -23,7 +22,7 @@ class TileFetcher {
   MOEHUB_INLINE void step() {
     if (next_ >= end_) return;
     const size_t offset = Size == kTile ? 0 : offset_;
-    const uint8_t* const lines = next_->keys + (Keys ? 0 : kBlockRows * Size) + offset;
+    const uint8_t* const lines = next_->keys + (Keys ? 0 : kPlaneBytes<Size>) + offset;
     if (spares_caches_) {
       MOEHUB_UNROLL for (size_t i = 0; i < kStep; i += kCacheLine) __builtin_prefetch(lines + i, 0, 0);
     } else {
@@ -39,7 +38,7 @@ class TileFetcher {
   }
 
  private:
-  static constexpr size_t kStep = size_t{kTile} * kTile;
+  static constexpr size_t kStep = kLinesReadInAStep * kCacheLine;
   // Exponents begin a page, and go further ahead, since its address takes as long to translate as a line to come.
   static constexpr size_t kExponentsAhead = 24;
 
@@ -71,6 +70,13 @@ struct Reach {
 
   MOEHUB_INLINE size_t count() const { return last / kTile + 1; }
   MOEHUB_INLINE size_t panels() const { return last / kPanelOutputs + 1; }
+  MOEHUB_INLINE PanelTiles panel(size_t index) const {
+    const int32_t start = index * kPanelOutputs;
+    PanelTiles own{first - start, static_cast<int32_t>(last) - start};
+    MOEHUB_UNROLL for (size_t i = 0; i < kTilesInAPanel; ++i) own.tiles[i] =
+        tiles[std::min(index * kTilesInAPanel + i, count() - 1)];
+    return own;
+  }
 };
 
 // A window's first and last tiles each lack just the slots that the other has. Order does not matter to the
@@ -89,7 +95,7 @@ class JoinedTile {
     };
     MOEHUB_UNROLL for (size_t plane = 0; plane < 2; ++plane) {
       MOEHUB_UNROLL for (size_t i = 0; i < kTile * Size; i += sizeof(Vec)) {
-        const size_t at = plane * kBlockRows * Size + i;
+        const size_t at = plane * kPlaneBytes<Size> + i;
         blend.template operator()<sizeof(Vec)>(&kSlots[plane][i % kSlots[0].size()], first.keys + at,
                                                last.keys + at, planes_ + at);
       }
