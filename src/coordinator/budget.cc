@@ -22,7 +22,7 @@ constexpr float kAdmissionOfTarget = 0.95;
 constexpr float kClearMiss = 1.1;
 
 // How far the p99 gap is from the mean depends on the hosts, so the beat is cut until only so many are late.
-constexpr float kLatePart = 0.015;
+constexpr float kLatePart = 0.01;
 constexpr float kMostHaste = 0.4;
 
 // The part of an error that is corrected in each period. Its effect shows about three periods later.

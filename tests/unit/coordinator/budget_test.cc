@@ -128,7 +128,7 @@ TEST_F(QuickGroup, UnevenHostsGetFewerStreamsUntilTheyAreEvenAgain) {
   people.users = 15000;
   unevenness = 0.4;
   run_for(120 * kSecond);
-  EXPECT_LT(late_part, 0.02);
+  EXPECT_LT(late_part, 0.015);
   EXPECT_GT(people.tokens_per_s, 0.8 * 50'000 / 1.5);
   const float streams = people.answers;
   unevenness = 0.1;
