@@ -1,4 +1,4 @@
-// Nodes that work, but are slow to reach.
+// Nodes that work, but are slow, or slow to reach.
 
 #include "base/probe.h"
 #include "sim/faults.h"
@@ -17,6 +17,19 @@ void Faults::move_site_away() {
     if (dice_.one_in(2)) far.insert(node.id);
   }
   delay_for_a_while(far);
+}
+
+// Hubs take many balancings to rest such a runner, and seconds to try it again, so users keep coming.
+void Faults::slow_cores() {
+  MOEHUB_PROBE("fault.slow_cores");
+  const SimNode& worker = *dice_.pick(cluster_.workers);
+  const Micros slowness = dice_.duration(kMillisecond / 5, 5 * kMillisecond);
+  const Micros time = dice_.duration(2 * kSecond, 10 * kSecond);
+  cluster_.note("slow each turn of {} by {} us", worker.name, slowness);
+  network_.set_slowness(worker.id, slowness);
+  for (uint32_t users = dice_.between(0, 12); users > 0; --users)
+    after(time * dice_.between(0, 1000) / 1000, [this] { clients_.add_user(); });
+  after(time, [this, &worker] { network_.set_slowness(worker.id, 0); });
 }
 
 // Users and further faults come while the nodes find out, and again while they find that it is over.

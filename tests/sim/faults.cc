@@ -41,6 +41,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                             &Faults::slow_link,
                             &Faults::lag_node,
                             &Faults::move_site_away,
+                            &Faults::slow_cores,
                             &Faults::lose_site,
                             &Faults::damage_disk,
                             &Faults::damage_disk,
@@ -125,6 +126,7 @@ void Faults::heal() {
     if (node.process && node.process->disk_executor) node.process->disk_executor->set_hung(false);
     node.disk.max_latency = cluster_.scenario.disk_latency;
     cluster_.resume(node);
+    network_.set_slowness(node.id, 0);
     network_.set_wall_error(node.id, 0);
     let_the_scan_finish(node);
     if (node.is_home_coordinator() && may_stay_down > 0 && (!node.process || dice_.one_in(4))) {

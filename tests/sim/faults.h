@@ -55,6 +55,7 @@ class Faults {
   void slow_link();
   void lag_node();
   void move_site_away();
+  void slow_cores();
   void damage_disk();
   void roll_back_behind_a_peers_back();
   void corrupt_entries();

@@ -85,6 +85,7 @@ class SimLane final : public Transport, public Clock {
   std::unordered_map<Address, Link*> links_;
   Micros next_turn_ = kNever;
   Micros last_turn_ = 0;
+  Micros slowness_ = 0;
   Micros wall_skew_ = 0;
   Micros jumped_ = 0;
   Micros suspended_at_ = kNever;
@@ -180,6 +181,11 @@ class SimNetwork {
     });
   }
 
+  // Each turn of the node's lanes takes so much longer, as on cores that are slow or shared.
+  void set_slowness(NodeId node, Micros slowness) {
+    for_lanes_of(node, [slowness](SimLane& lane) { lane.slowness_ = slowness; });
+  }
+
   // Like TCP, a partition holds messages back until it heals or the link times out.
   void cut_one_way(NodeId from, NodeId to) {
     cuts_.emplace(from, to);
@@ -257,7 +263,7 @@ class SimNetwork {
   }
 
   void schedule_turn(SimLane& lane, Micros time) {
-    time = std::max({time, now_, lane.last_turn_ + turn_time});
+    time = std::max({time, now_, lane.last_turn_ + turn_time + lane.slowness_});
     if (time >= lane.next_turn_) return;
     lane.next_turn_ = time;
     events_.push({time, ++event_count_, &lane, nullptr});
