@@ -110,6 +110,21 @@ uint32_t people_at_work(const HubLoad& load) {
   return std::max<uint32_t>(load.decoding + peoples_prompts(load), peoples_rows(load) > 0);
 }
 
+// The usual few short prompts count as part of the bare step, since a rest would double their time.
+bool waits_in_a_rest(const Policy& policy, const HubLoad& load, size_t kind) {
+  if (kind == kFlexPrompts) return true;
+  return !policy.prompts.ride_along && (kind == kLongPrompts || load.prompts[kind].streams > kUsualPrompts);
+}
+
+bool is_bare(const Policy& policy, const BareStep& bare, const HubLoad& load) {
+  for (size_t kind = 0; kind < kPromptKinds; ++kind) {
+    const bool counts =
+        waits_in_a_rest(policy, load, kind) || (bare.resting_us == 0 && !policy.prompts.ride_along);
+    if (counts && load.prompts[kind].rows_away > 0) return false;
+  }
+  return load.flex_decoding == 0;
+}
+
 float next_haste(const Budget& budget, const HubLoad& load) {
   if (load.decoding == 0) return 0;
   // No haste would have hidden a stall of all streams.
@@ -122,8 +137,7 @@ BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoa
   BareStep bare = budget.bare;
   const float step = load.step_us;
   const bool flex_runs = load.flex_decoding > 0 || load.prompts[kFlexPrompts].rows_away > 0;
-  const bool is_quiet = !flex_runs && (policy.prompts.ride_along || peoples_rows(load) == 0);
-  bare.quiet_us = is_quiet ? bare.quiet_us + kPeriodUs : 0;
+  bare.quiet_us = is_bare(policy, bare, load) ? bare.quiet_us + kPeriodUs : 0;
   if (bare.quiet_us > std::max(2 * step, kPeriodUs))
     return {.step_us = step, .decoding = load.decoding, .quiet_us = bare.quiet_us};
 
@@ -243,7 +257,7 @@ std::array<float, kPromptKinds> rows_of(const Policy& policy, const Budget& budg
   std::array rows{std::max<float>(budget.prompt_rows, is_slow ? policy.prompts.window_rows : 0), for_long,
                   flex_rows};
   for (size_t kind = 0; kind < kPromptKinds; ++kind) {
-    const bool rests = budget.bare.resting_us > 0 && (kind == kFlexPrompts || !policy.prompts.ride_along);
+    const bool rests = budget.bare.resting_us > 0 && waits_in_a_rest(policy, load, kind);
     rows[kind] = rests ? 0 : rows[kind] / std::max(1U, load.prompts[kind].hubs);
   }
   return rows;

@@ -96,8 +96,9 @@ void Scheduler::share_out(const MemberLoad& own) {
   admissions_.stalled_since = is_stalled ? std::min(admissions_.stalled_since, clock_.now()) : kNever;
 
   const bool leads = peers_.empty() || (self == 0 && was_busy_);
-  const Budget budget =
-      next_budget(policy_, leads ? state_.budget : peers_.begin()->second.news.budget, members);
+  const Budget& last = leads ? state_.budget : peers_.begin()->second.news.budget;
+  // A member that ended a rest a period early would spoil the first one's measurement, again and again.
+  const Budget budget = leads || last.bare.resting_us == 0 ? next_budget(policy_, last, members) : last;
   state_ = state_of(policy_, budget, members);
   const BudgetShare share = share_of(policy_, budget, members, self, hubs_);
   admissions_.people.set_max_running(share.streams);

@@ -230,6 +230,41 @@ TEST(Budget, ACrowdsLongPromptsDoNotPileUpPastThePlan) {
   EXPECT_LT(budget.streams, 550);
 }
 
+// Steps miss the target and some prompt is always on its way, so only a rest can show the bare step.
+struct Rests {
+  Rests(uint32_t short_prompts, PromptKind other_kind) {
+    const Settings settings;
+    Budget budget;
+    MemberLoad member{{.decoding = 300, .step_us = 25'000}, {.running = 300}, {.running = 8}};
+    member.hubs.prompts[kShortPrompts] = {short_prompts, 1, 100, true};
+    member.hubs.prompts[other_kind] = {8, 1, 100, true};
+    for (Micros time = 0; time < 30 * kSecond; time += kSchedulingPeriod) {
+      budget = next_budget({settings}, budget, {&member, 1});
+      const Allowance allowed = share_of({settings}, budget, {&member, 1}, 0, {&member.hubs, 1}).hubs[0];
+      for (const PromptKind kind : {kShortPrompts, other_kind})
+        member.hubs.prompts[kind].rows_away = std::min(100.0F, allowed.rows_away[kind]);
+      stop_short_prompts |= allowed.rows_away[kShortPrompts] == 0;
+      longest_us = std::max(longest_us, budget.bare.resting_us);
+    }
+    bare_step_us = budget.bare.step_us;
+  }
+
+  bool stop_short_prompts = false;
+  float longest_us = 0;
+  float bare_step_us = 0;
+};
+
+TEST(Budget, OnlyABacklogOfShortPromptsWaitsWhileTheBareStepIsTimed) {
+  for (const PromptKind other_kind : {kLongPrompts, kFlexPrompts}) {
+    for (const uint32_t short_prompts : {3, 30}) {
+      const Rests rests(short_prompts, other_kind);
+      EXPECT_EQ(rests.stop_short_prompts, short_prompts == 30);
+      EXPECT_LT(rests.longest_us, 200 * kMillisecond);
+      EXPECT_FLOAT_EQ(rests.bare_step_us, 25'000);
+    }
+  }
+}
+
 TEST(HubLoad, OneHubWithSlowLinksHardlyCounts) {
   const std::vector<HubLoad> hubs{{.decoding = 200, .step_us = 10'000},
                                   {.decoding = 100, .step_us = 500'000}};
