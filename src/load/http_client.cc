@@ -62,7 +62,10 @@ void ClientLoop::run() {
 
 asio::awaitable<void> ClientLoop::sleep(Micros duration) {
   asio::steady_timer timer(io_, std::chrono::microseconds(duration));
-  co_await timer.async_wait(asio::use_awaitable);
+  sleepers_.insert(&timer);
+  error_code woken;
+  co_await timer.async_wait(into(woken));
+  sleepers_.erase(&timer);
 }
 
 size_t ClientLoop::choose_endpoint(size_t wanted, size_t spread) const {
@@ -79,6 +82,7 @@ void ClientLoop::hang_up_all() {
   for (ClientConnection* connection : connections_) {
     if (connection->in_progress()) connection->close();
   }
+  for (asio::steady_timer* sleeper : sleepers_) sleeper->cancel();
 }
 
 asio::awaitable<void> ClientLoop::sweep() {

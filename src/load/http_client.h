@@ -14,6 +14,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -36,6 +37,7 @@ class ClientLoop {
   void post(std::function<void()> action);
   // Returns when every spawned task has ended.
   void run();
+  // Ends early at hang_up_all().
   asio::awaitable<void> sleep(Micros duration);
 
   // `wanted` if it is believed to serve, or else one that is, chosen by `spread`.
@@ -60,6 +62,7 @@ class ClientLoop {
   const Target& target_;
   std::vector<Health> health_;
   std::unordered_set<ClientConnection*> connections_;
+  std::unordered_set<asio::steady_timer*> sleepers_;
   std::optional<asio::ssl::context> tls_context_;
   size_t tasks_ = 0;
   asio::io_context io_{1};
