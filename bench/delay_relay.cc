@@ -3,6 +3,7 @@
 //   listen TARGET_PORT         prints a new port, whose connections go to the target
 //   delay PORT MICROSECONDS    sets the delay, each way, of that port's connections
 
+#include <atomic>
 #include <chrono>
 #include <deque>
 #include <iostream>
@@ -14,11 +15,13 @@
 
 #include <boost/asio.hpp>
 
+#include "base/parallel.h"
+
 namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
-using Delay = std::chrono::microseconds;
+using Delay = std::atomic<std::chrono::microseconds>;
 using Socket = std::shared_ptr<tcp::socket>;
 
 // One direction of a connection.
@@ -29,7 +32,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 
   void read() {
     from_->async_read_some(asio::buffer(buffer_), [this, self = shared_from_this()](auto error, size_t size) {
-      held_.push_back({std::chrono::steady_clock::now() + delay_, {buffer_.data(), size}});
+      held_.push_back({std::chrono::steady_clock::now() + delay_.load(), {buffer_.data(), size}});
       if (held_.size() == 1) write_when_due();
       if (!error) read();
     });
@@ -69,7 +72,17 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 
 tcp::endpoint loopback(uint16_t port) { return {asio::ip::address_v4::loopback(), port}; }
 
+// Each has a thread. With one for all, a busy node's links lag even when they are not delayed.
 struct Listener {
+  explicit Listener(uint16_t target_port) : target(loopback(target_port)) {
+    accept();
+    thread = std::jthread([this] {
+      moehub::take_short_turns();
+      io.run();
+    });
+  }
+  ~Listener() { io.stop(); }
+
   void accept() {
     acceptor.async_accept([this](boost::system::error_code error, tcp::socket accepted) {
       accept();
@@ -83,32 +96,29 @@ struct Listener {
     });
   }
 
-  tcp::acceptor acceptor;
+  asio::io_context io{1};
+  tcp::acceptor acceptor{io, loopback(0)};
+  uint16_t port = acceptor.local_endpoint().port();
   tcp::endpoint target;
   Delay delay{};
+  std::jthread thread;
 };
 
 }  // namespace
 
 int main() try {
-  asio::io_context io(1);
-  std::map<uint16_t, Listener> listeners;
-  const auto keep_running = asio::make_work_guard(io);
-  const std::jthread loop([&] { io.run(); });
+  std::map<uint16_t, std::unique_ptr<Listener>> listeners;
   std::string command;
   for (uint16_t port = 0; std::cin >> command >> port;) {
     if (int64_t delay = 0; command == "delay" && std::cin >> delay) {
-      asio::post(io, [&, port, delay] { listeners.at(port).delay = Delay(delay); });
+      listeners.at(port)->delay = std::chrono::microseconds(delay);
       continue;
     }
-    asio::post(io, [&, port] {
-      tcp::acceptor acceptor(io, loopback(0));
-      const uint16_t own = acceptor.local_endpoint().port();
-      listeners.emplace(own, Listener{std::move(acceptor), loopback(port)}).first->second.accept();
-      std::cout << own << '\n' << std::flush;
-    });
+    auto listener = std::make_unique<Listener>(port);
+    const uint16_t own = listener->port;
+    listeners[own] = std::move(listener);
+    std::cout << own << '\n' << std::flush;
   }
-  io.stop();
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

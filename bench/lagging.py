@@ -14,8 +14,8 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Iterator
-from itertools import pairwise
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
 from local_cluster import SCRATCH
@@ -83,11 +83,25 @@ def gaps_between(report: Any, start: float, end: float) -> tuple[float, float]:
     ) / 1000
 
 
+def compare(report: Any, phases: list[int | None], seconds: int) -> str:
+    """Sets each lag against the drained phases on either side of it, since the load drifts."""
+    period = TIME_TO_ADAPT + seconds + TIME_TO_RECOVER
+    starts = range(0, period * len(phases), period)
+    p99s = [gaps_between(report, at + TIME_TO_ADAPT, at + TIME_TO_ADAPT + seconds)[0] for at in starts]
+    results = [f"p99 drained {min(p99s[1::2]):.0f} to {max(p99s[1::2]):.0f}"]
+    for lag in sorted(filter(None, set(phases))):
+        own = [index for index, phase in enumerate(phases) if phase == lag]
+        ratios = [p99s[it] / mean([*p99s[:it][-1:], p99s[it + 1]]) for it in own]
+        pause = max(gaps_between(report, starts[it], starts[it] + period)[1] for it in own)
+        results.append(f"{lag} ms: {' '.join(f'{it:.2f}x' for it in ratios)}, pause {pause:.0f}")
+    return f"{'; '.join(results)}; {report['failed']} failed, {report['violations']} wrong"
+
+
 def measure(arguments: argparse.Namespace, layout: str, case: str) -> str:
     moehub, names, seconds = str(arguments.moehub), CASES[case], arguments.seconds
-    lags = [15 if case == "coordinator" else 5, 50, 500]
-    # Drained before and after each lag, since long prompts come and go.
-    phases = [None, *(phase for lag in lags for phase in (lag, None))]
+    lags = arguments.lags or [50, 15 if case == "coordinator" else 5, 500]
+    # A lag comes first, since a coordinator takes a minute to get its part of the streams back.
+    phases = [phase for lag in lags for phase in (lag, None)] * arguments.rounds
     period = TIME_TO_ADAPT + seconds + TIME_TO_RECOVER
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="moehub-", dir=SCRATCH))) / "up"
@@ -100,6 +114,8 @@ def measure(arguments: argparse.Namespace, layout: str, case: str) -> str:
         start = time.time() + arguments.warmup
         load = f"--url {direct if arguments.direct else cluster['gateway_url']} --model {cluster['model']}"
         load += f" --measure-at {start} --seconds {period * len(phases)} --json {folder}/report.json"
+        # With `--traffic hot`, new prompts then come at the same moment of every phase.
+        load += f" --hot-every {period}"
         bench = stack.enter_context(running([moehub, "bench", *f"{load} {arguments.load}".split()]))
         for index, lag in enumerate(phases):
             for offset, verb in ((0, "drain --wait 0"), (TIME_TO_ADAPT + seconds, "undrain")):
@@ -110,19 +126,7 @@ def measure(arguments: argparse.Namespace, layout: str, case: str) -> str:
                     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         bench.wait()
         report = json.loads((folder / "report.json").read_text())
-    starts = range(0, period * len(phases), period)
-    p99s = [gaps_between(report, at + TIME_TO_ADAPT, at + TIME_TO_ADAPT + seconds)[0] for at in starts]
-    results = [
-        f"{lag} ms: {p99:.1f} ({2 * p99 / (before + after):.2f}x),"
-        f" pause {gaps_between(report, at, at + period)[1]:.0f}"
-        for lag, p99, at, (before, after) in zip(
-            lags, p99s[1::2], starts[1::2], pairwise(p99s[::2]), strict=True
-        )
-    ]
-    return (
-        f"p99 drained {', '.join(f'{it:.1f}' for it in p99s[::2])}; {'; '.join(results)};"
-        f" {report['streams']:.0f} streams, {report['failed']} failed, {report['violations']} wrong"
-    )
+    return compare(report, phases, seconds)
 
 
 def main() -> None:
@@ -131,6 +135,8 @@ def main() -> None:
     parser.add_argument("--relay", type=Path, default="build/delay_relay")
     parser.add_argument("--layouts", nargs="+", choices=LAYOUTS, default=list(LAYOUTS))
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--lags", nargs="+", type=int, help="in milliseconds [50, 5 or 15, and 500]")
+    parser.add_argument("--rounds", type=int, default=1, help="how often to go through the lags")
     parser.add_argument("--seconds", type=int, default=5, help="to measure in each phase")
     parser.add_argument("--warmup", type=int, default=25, help="seconds before the first phase")
     parser.add_argument("--direct", action="store_true", help="call the coordinators, not the gateway")
