@@ -30,8 +30,7 @@ bool StreamClient::stopping() const { return run_time() >= state_.stop_at; }
 
 asio::awaitable<void> StreamClient::pause(Micros duration) {
   const Micros until = run_time() + duration;
-  for (Micros left = duration; left > 0 && !stopping(); left = until - run_time())
-    co_await loop_.sleep(left);
+  for (Micros left = duration; left > 0 && !stopping(); left = until - run_time()) co_await loop_.sleep(left);
 }
 
 asio::awaitable<void> StreamClient::ask(Transcript& transcript) {

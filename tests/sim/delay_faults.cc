@@ -19,7 +19,7 @@ void Faults::move_site_away() {
   delay_for_a_while(far);
 }
 
-// Hubs take many balancings to rest such a runner, and seconds to try it again, so users keep coming.
+// Hubs take many balancings to rest such a runner, and seconds to try it again, so a crowd may come.
 void Faults::slow_cores() {
   MOEHUB_PROBE("fault.slow_cores");
   const SimNode& worker = *dice_.pick(cluster_.workers);
@@ -27,7 +27,7 @@ void Faults::slow_cores() {
   const Micros time = dice_.duration(2 * kSecond, 10 * kSecond);
   cluster_.note("slow each turn of {} by {} us", worker.name, slowness);
   network_.set_slowness(worker.id, slowness);
-  for (uint32_t users = dice_.between(0, 12); users > 0; --users)
+  for (uint32_t users = dice_.one_in(8) ? 150 : dice_.between(0, 4); users > 0; --users)
     after(time * dice_.between(0, 1000) / 1000, [this] { clients_.add_user(); });
   after(time, [this, &worker] { network_.set_slowness(worker.id, 0); });
 }
