@@ -30,10 +30,24 @@ It does build. The row on masks decided. No other C++ library was found in Debia
 | White space | A space, or a line break and up to 16 spaces | Compact JSON takes half the edges and fewer tokens, but see below. Unbounded space lets a model never finish |
 | A forced call of a tool that is not strict | Any JSON object | Enforcing its schema would refuse tools that work with `auto`, or else silently enforce only some |
 | `stop` with a grammar | Refused | It could end an answer with the reason `stop` and invalid JSON |
-| Strict tools with GLM | Refused. Forced calls work | Its strings have no quotes or escapes, so each string rule would need a second spelling that avoids `</arg_value>` |
 | A number with bounds | A fraction only within 15 digits | With 17, 0.99999999999999999 is below 1 as text, and equal to it once a client has read it |
 
 A mask is a bitmap of ids, so it could be sent to whichever node computes logits.
+
+## Strict tools with GLM
+
+They were refused at first, and so was the Agents SDK, which sends `strict` by default. GLM writes each argument between tags. A string has
+no quotes and no escapes, and any other value is JSON, so a value that holds the closing tag would end early.
+
+| Option | |
+|---|---|
+| Make it quote its strings | Valid, but it is not what the model was taught, and a JSON string can hold the tag too |
+| Forbid `<` | Costs no states, but no tool could be given code or HTML |
+| Forbid `</arg_value>` | Loses the fewest values, for twelve times a string's states |
+| **Forbid `</arg_`** | Six times the states, which matters only under `maxLength`. `</arg>` and `</argument>` can still be written |
+
+The grammar and the reader take one saved list of the parameters that are strings, so they cannot disagree. That list had two flaws. It did not follow
+`$ref`, which is how Pydantic writes an enum. And it took a `type` that names `null` at its word, though an `enum` beside it may exclude that.
 
 ## What went wrong
 
@@ -49,7 +63,7 @@ A mask is a bitmap of ids, so it could be sent to whichever node computes logits
 ## Tried with real clients
 
 With Granite 1B, unchanged: the Agents SDK 0.30.0, Pydantic AI 2.85.0 (both APIs) and langchain-openai 1.8.11 each completed a
-tool loop and a structured answer. Only the OpenAI SDK was tried while a coordinator died.
+tool loop and a structured answer. `tests/trained/real_frameworks.py` now runs all four while a coordinator dies.
 
 ## What other streams notice
 

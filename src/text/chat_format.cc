@@ -48,6 +48,15 @@ ChatFormat ChatFormat::of(const Tokenizer& tokenizer) {
   return format;
 }
 
+const AnswerFormat::TextParameter* AnswerFormat::find_text_parameter(std::string_view tool,
+                                                                     std::string_view name) const {
+  const TextParameter* last = nullptr;
+  for (const TextParameter& parameter : text_parameters) {
+    if (parameter.name == name && parameter.tool == tool) last = &parameter;
+  }
+  return last;
+}
+
 std::vector<AnswerFormat::Marker> markers_of(CallSyntax calls, bool has_think_tags,
                                              const Tokenizer& tokenizer) {
   std::vector<std::string_view> names = marker_names(calls);

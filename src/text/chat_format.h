@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -56,6 +57,9 @@ struct AnswerFormat {
   std::vector<Marker> markers;  // the control tokens that are part of the syntax
   std::vector<TextParameter> text_parameters;
   bool text_is_json = false;  // so a tag inside it opens no call
+
+  // Null if it is not one.
+  const TextParameter* find_text_parameter(std::string_view tool, std::string_view name) const;
 };
 
 std::vector<AnswerFormat::Marker> markers_of(CallSyntax calls, bool has_think_tags,

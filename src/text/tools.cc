@@ -1,9 +1,11 @@
 #include "text/tools.h"
 
-#include <set>
+#include <type_traits>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
+
+#include "text/grammar/schema_part.h"
 
 namespace moehub {
 namespace {
@@ -76,19 +78,32 @@ std::vector<Value> items_of(const Value& value) {
   return value.is<jinja::List>() ? value.as<jinja::List>()->items : std::vector<Value>();
 }
 
-// Adds "" where the schema names no type.
-void add_types(const Value& schema, std::set<std::string>& types) {
-  const Value type = schema.field("type");
-  for (const Value& name : type.is<jinja::Text>() ? std::vector{type} : items_of(type))
-    types.insert(name.is<jinja::Text>() ? name.text() : "");
-  if (type.is_defined()) return;
-  const std::vector<Value> others =
-      items_of(schema.field(is_given(schema.field("anyOf")) ? "anyOf" : "oneOf"));
-  const std::vector<Value> values = items_of(schema.field("enum"));
-  for (const Value& other : others) add_types(other, types);
-  for (const Value& value : values)
-    types.insert(value.is<jinja::Text>() ? "string" : value.is_none() ? "null" : "");
-  if (others.empty() && values.empty()) types.insert("");
+// Only a strict tool's schema has to be well formed.
+template <typename Read>
+std::invoke_result_t<Read> unless_malformed(const Read& read) {
+  try {
+    return read();
+  } catch (const GrammarError&) {
+    return {};
+  }
+}
+
+void add_text_parameters(Sketch& work, const Value& function,
+                         std::vector<AnswerFormat::TextParameter>& parameters) {
+  using json_schema::Schema;
+  const Schema root{function.field("parameters")};
+  // Pydantic puts a model that refers to itself behind a reference.
+  const Schema object = root.at("$ref").is_given()
+                            ? unless_malformed([&] { return resolve(work, root, root.at("$ref")); })
+                            : root;
+  const Value properties = object.value.field("properties");
+  if (!properties.is<Dictionary>()) return;
+  for (const auto& [name, schema] : properties.as<Dictionary>()->fields) {
+    const unsigned types =
+        unless_malformed([&, &part = schema] { return possible_types(work, root, {part}); });
+    if ((types & ~unsigned{json_schema::kNull}) == json_schema::kString)
+      parameters.push_back({function.field("name").text(), name, (types & json_schema::kNull) != 0});
+  }
 }
 
 }  // namespace
@@ -116,18 +131,8 @@ Parsed<Tools> parse_tools(const json& body, const Value& ordered, CallSyntax syn
 
 std::vector<AnswerFormat::TextParameter> text_parameters_of(const std::vector<Value>& tools) {
   std::vector<AnswerFormat::TextParameter> parameters;
-  for (const Value& tool : tools) {
-    const Value function = tool.field("function");
-    const Value properties = function.field("parameters").field("properties");
-    if (!properties.is<Dictionary>()) continue;
-    for (const auto& [name, schema] : properties.as<Dictionary>()->fields) {
-      std::set<std::string> types;
-      add_types(schema, types);
-      const bool may_be_null = types.erase("null") > 0;
-      if (types == std::set<std::string>{"string"})
-        parameters.push_back({function.field("name").text(), name, may_be_null});
-    }
-  }
+  Sketch work;
+  for (const Value& tool : tools) add_text_parameters(work, tool.field("function"), parameters);
   return parameters;
 }
 

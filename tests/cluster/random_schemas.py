@@ -1,5 +1,9 @@
 """Seeded random JSON schemas, within what docs/schemas.md supports."""
 
+import json
+
+import jsonschema
+
 NAMES = ["z", "a", "ab", "", 'é"\n', "type"]
 CONSTANTS = [None, True, 0, -1.5, 12, 1e30, "", "day", "d\x01😀", [], [1, "a"], {}, {"a": {"z": None}}]
 PATTERNS = [r"^[A-Z]{2}-\d+$", r"^(ab|é|\\)*$", r"x\w", r'^[^"a]{1,3}$|^"', r"\.$"]
@@ -57,3 +61,8 @@ def random_part(dice, depth, references):
 def random_schema(dice):
     references = ["#", "#/$defs/a~1b"]
     return random_part(dice, 3, references) | {"$defs": {"a/b": random_part(dice, 2, references)}}
+
+
+def validate(text, schema):
+    validator = jsonschema.Draft202012Validator
+    validator(schema, format_checker=validator.FORMAT_CHECKER).validate(json.loads(text))

@@ -1,5 +1,5 @@
-// Any schema is refused, or gives a grammar that has no dead end and whose every answer is JSON. Any bytes
-// that decode as a grammar are safe to follow.
+// Any schema is refused, or gives a grammar that has no dead end and whose every answer or call is JSON. Any
+// bytes that decode as a grammar are safe to follow.
 
 #include <random>
 
@@ -7,12 +7,48 @@
 
 #include "base/check.h"
 #include "support/grammar_walk.h"
+#include "text/answer_parts.h"
 #include "text/grammar/answer_grammar.h"
 #include "text/jinja/conversions.h"
+#include "text/tools.h"
 #include "text/utf8.h"
 
 namespace moehub {
 namespace {
+
+constexpr uint32_t kLongest = 100;
+
+// Empty if the demands are refused, or the answer goes on for too long.
+std::vector<Token> random_answer(const Demands& demands, const AnswerFormat& format,
+                                 const Tokenizer& tokenizer, std::mt19937& dice) {
+  const Parsed<Bytes> bytes =
+      answer_grammar(demands, format, tokenizer, {.eos_token = tokenizer.eos_token()});
+  if (!bytes) {
+    MOEHUB_CHECK(valid_utf8(bytes.error().message) == bytes.error().message);
+    return {};
+  }
+  std::vector<Token> answer =
+      random_walk(Grammar::decode(*bytes, tokenizer.size()).value(), tokenizer, dice, kLongest);
+  MOEHUB_CHECK(!answer.empty());
+  if (answer.back() == tokenizer.eos_token()) return answer;
+  MOEHUB_CHECK(answer.size() == kLongest);
+  return {};
+}
+
+void check_as_pairs(const jinja::Value& schema, const Tokenizer& tokenizer, std::mt19937& dice) {
+  const jinja::Value tool = jinja::Fields{{"function", jinja::Fields{{"name", "f"}, {"parameters", schema}}}};
+  // Token 0 has no text.
+  const AnswerFormat format{.calls = CallSyntax::kPairs,
+                            .markers = {{0, "</arg_value>"}},
+                            .text_parameters = text_parameters_of({tool})};
+  const std::vector<Token> answer =
+      random_answer({.tools = {{"f", {"tools", schema}}}, .needs_call = true}, format, tokenizer, dice);
+  if (answer.empty()) return;
+  const AnswerText text(&tokenizer, {.eos_token = tokenizer.eos_token()}, {.max_tokens = kLongest});
+  const auto read = read_parts(format, text, answer, true);
+  MOEHUB_CHECK(read->asks_for_tools());
+  for (const AnswerPart& call : read->parts()) MOEHUB_CHECK(nlohmann::json::accept(call.text));
+}
 
 void check_schema(std::string_view text) {
   const auto tokenizer = Tokenizer::synthetic();
@@ -23,19 +59,10 @@ void check_schema(std::string_view text) {
 
   const jinja::Value schema = jinja::from_json(text);
   if (!schema.is_defined()) return;
-  const TokenLimits limits{.eos_token = tokenizer->eos_token()};
-  const Parsed<Bytes> bytes =
-      answer_grammar({.text = Demands::Schema{"schema", schema}}, {}, *tokenizer, limits);
-  if (!bytes) {
-    MOEHUB_CHECK(valid_utf8(bytes.error().message) == bytes.error().message);
-    return;
-  }
-  constexpr size_t kLongest = 60;
   const std::vector<Token> answer =
-      random_walk(Grammar::decode(*bytes, tokenizer->size()).value(), *tokenizer, dice, kLongest);
-  MOEHUB_CHECK(!answer.empty());
-  MOEHUB_CHECK(answer.back() == limits.eos_token ? nlohmann::json::accept(tokenizer->decode(answer))
-                                                 : answer.size() == kLongest);
+      random_answer({.text = Demands::Schema{"schema", schema}}, {}, *tokenizer, dice);
+  MOEHUB_CHECK(answer.empty() || nlohmann::json::accept(tokenizer->decode(answer)));
+  check_as_pairs(schema, *tokenizer, dice);
 }
 
 }  // namespace

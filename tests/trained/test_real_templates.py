@@ -32,19 +32,24 @@ def family(request):
     return request.param
 
 
-@pytest.fixture(scope="module")
-def node(family, tmp_path_factory):
-    folder = tmp_path_factory.mktemp(family)
+def imported_with_template(folder, family, words=()):
+    """A random model with the family's template. The words are tokens too, after its control tokens."""
     checkpoint = write_checkpoint(folder / "checkpoint", "granitemoe", max_position_embeddings=16384)
     tokenizer = byte_tokenizer()
     tokenizer["added_tokens"] = [
-        tokenizer["added_tokens"][0] | {"id": 256 + i, "content": name}
-        for i, name in enumerate(CONTROLS[family])
+        tokenizer["added_tokens"][0] | {"id": 256 + i, "content": name, "special": name not in words}
+        for i, name in enumerate([*CONTROLS[family], *words])
     ]
     (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
     (checkpoint / "chat_template.jinja").write_text(real_templates()[family])
     moehub("import", checkpoint, "--out", folder / "model")
-    with Cluster(folder, model=folder / "model", workers=2, coordinators=1) as cluster:
+    return folder / "model"
+
+
+@pytest.fixture(scope="module")
+def node(family, tmp_path_factory):
+    folder = tmp_path_factory.mktemp(family)
+    with Cluster(folder, model=imported_with_template(folder, family), workers=2, coordinators=1) as cluster:
         yield cluster.coordinators[0]
 
 
@@ -160,8 +165,7 @@ def test_a_random_models_answer_is_the_same_streamed_and_whole(node):
 
 def test_a_random_model_meets_a_schema_or_makes_a_forced_call(node, family):
     schema = {"type": "object", "properties": {"boxes": {"type": "integer"}}, "required": ["boxes"]}
-    strict = family != "glm4moe"
-    tool = {"type": "function", "function": {"name": "pack", "parameters": schema, "strict": strict}}
+    tool = {"type": "function", "function": {"name": "pack", "parameters": schema, "strict": True}}
     # Random reasoning would never end. An id is its byte less 33.
     biases = {ord("h") - 33: -100, ord("a") - 33: -100, ord("/") - 33: 100, ord('"') - 33: 100}
     asked = {"messages": [QUESTION], "logit_bias": biases, "max_tokens": 200, "return_token_ids": True}
@@ -179,5 +183,5 @@ def test_a_random_model_meets_a_schema_or_makes_a_forced_call(node, family):
         elif choice["finish_reason"] == "tool_calls":
             (call,) = choice["message"]["tool_calls"]
             assert call["function"]["name"] == "pack"
-            jsonschema.validate(json.loads(call["function"]["arguments"]), schema if strict else {})
+            jsonschema.validate(json.loads(call["function"]["arguments"]), schema)
     assert {"stop", "tool_calls"} <= reasons

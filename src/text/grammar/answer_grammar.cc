@@ -1,6 +1,7 @@
 #include "text/grammar/answer_grammar.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "text/grammar/schema.h"
@@ -149,17 +150,29 @@ class AnswerWriter {
     return sketch_.text(written, "}");
   }
 
-  // Any text is some argument, so only the name and the tags are constrained.
   State add_paired_call(State from) {
-    const State between = sketch_.add_state();
+    const State called = sketch_.add_state();
+    const State any_pairs = add_any_pairs();
+    sketch_.skip(any_pairs, called);
     for (const Demands::Tool& tool : demands_.tools) {
-      if (tool.arguments.value.is_defined()) {
-        field_ = tool.arguments.field;
-        throw GrammarError(
-            "cannot be enforced with this model's way of calling tools; set `strict` to false");
+      if (!tool.arguments.value.is_defined()) {
+        sketch_.text(from, tool.name, any_pairs);
+        continue;
       }
-      sketch_.text(from, tool.name, between);
+      const PairSyntax syntax{std::bind_front(&AnswerWriter::add_tag, this), [&](std::string_view name) {
+                                sketch_.spend(format_.text_parameters.size() / 8);
+                                return format_.find_text_parameter(tool.name, name);
+                              }};
+      add_by_schema(
+          sketch_.text(from, tool.name), tool.arguments,
+          [&](auto&... arguments) { add_pairs(arguments..., syntax); }, called);
     }
+    return called;
+  }
+
+  // Any text is some argument, so only the tags are constrained. Returns the state between two pairs.
+  State add_any_pairs() {
+    const State between = sketch_.add_state();
     const State key = add_tag(sketch_.optional_text(between, "\n"), "<arg_key>");
     for (const Interval bytes : without({{' ', 0xFF}}, {{'<', '<'}})) sketch_.step(key, bytes, key);
     const State value = add_tag(sketch_.optional_text(add_tag(key, "</arg_key>"), "\n"), "<arg_value>");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <tuple>
 
 #include "base/json_text.h"
 
@@ -35,12 +36,12 @@ class Exploration {
 // The bytes of one character of a string. Spellings share their ends, which halves a long string's states.
 class CharacterBytes {
  public:
-  explicit CharacterBytes(const Characters& characters) {
+  CharacterBytes(const Characters& characters, bool is_quoted) {
     for (const Spelling& spelling : utf8_spellings(without(characters, escaped_in_json()))) add(spelling);
     const Characters escaped = without(characters, complement_of(escaped_in_json()));
     for (const auto [first, last] : escaped) {
       for (uint32_t character = first; character <= last; ++character)
-        add_escape(static_cast<char>(character));
+        add_escape(static_cast<char>(character), is_quoted);
     }
   }
 
@@ -70,10 +71,11 @@ class CharacterBytes {
   }
 
   // Control characters that have no short escape are left out.
-  void add_escape(char character) {
+  void add_escape(char character, bool is_quoted) {
     std::string quoted;
     append_json_string({&character, 1}, quoted);
     if (quoted[2] == 'u') return;
+    if (const uint8_t byte = character; !is_quoted) return add({{byte, byte}});
     if (escape_ == kBefore) steps_.push_back({kBefore, {'\\', '\\'}, escape_ = places_++});
     const uint8_t letter = quoted[2];
     steps_.push_back({escape_, {letter, letter}, kAfter});
@@ -84,6 +86,27 @@ class CharacterBytes {
   std::vector<Step> steps_;
   std::map<std::pair<Interval, uint32_t>, uint32_t> ends_;
 };
+
+// Some characters, and how much of the forbidden text a string ends with after one of them.
+struct Branch {
+  CharacterBytes bytes;
+  size_t matched = 0;
+};
+
+std::vector<Branch> branches_of(Sketch& sketch, Characters characters, StringForm form, size_t matched) {
+  sketch.spend(64 * (1 + characters.size()));
+  std::vector<Branch> branches;
+  for (const size_t place : {matched, size_t{0}}) {
+    if (form.forbidden.empty()) break;
+    const uint8_t next = form.forbidden[place];
+    const Characters one{{next, next}};
+    if (without(one, characters).empty() && place + 1 < form.forbidden.size())
+      branches.push_back({{one, form.is_quoted}, place + 1});
+    characters = without(characters, one);
+  }
+  if (!characters.empty()) branches.push_back({{characters, form.is_quoted}});
+  return branches;
+}
 
 // A whole number then fits in 64 bits.
 constexpr size_t kMostWholeDigits = 18;
@@ -219,24 +242,24 @@ class NumberWriter {
 
 }  // namespace
 
-void add_string(Sketch& sketch, State from, const Pattern& pattern, Count length, State to) {
+void add_string(Sketch& sketch, State from, const Pattern& pattern, Count length, StringForm form, State to) {
   sketch.spend(8 * pattern.nodes.size());
-  std::vector<CharacterBytes> classes;
-  for (const Characters& characters : pattern.classes) {
-    sketch.spend(64 * (1 + characters.size()));
-    classes.emplace_back(characters);
-  }
-  Exploration<std::pair<uint32_t, uint64_t>> states(sketch);
-  sketch.text(from, "\"", states.state_of({Pattern::kStart, 0}));
+  std::map<std::pair<uint32_t, size_t>, std::vector<Branch>> branches;
+  const std::string_view quote = form.is_quoted ? "\"" : "";
+  Exploration<std::tuple<uint32_t, uint64_t, size_t>> states(sketch);
+  sketch.text(from, quote, states.state_of({Pattern::kStart, 0, 0}));
   states.run([&](const auto& place, State state) {
-    const auto [id, count] = place;
+    const auto [id, count, matched] = place;
     const Pattern::Node& node = pattern.nodes[id];
-    if (id == Pattern::kEnd && count >= length.least) sketch.text(state, "\"", to);
+    if (id == Pattern::kEnd && count >= length.least) sketch.text(state, quote, to);
     for (const uint32_t next : node.next) {
       if (!node.characters) {
-        sketch.skip(state, states.state_of({next, count}));
+        sketch.skip(state, states.state_of({next, count, matched}));
       } else if (const std::optional<uint64_t> more = length.after(count)) {
-        classes[*node.characters].write(sketch, state, states.state_of({next, *more}));
+        const auto [found, is_new] = branches.try_emplace({*node.characters, matched});
+        if (is_new) found->second = branches_of(sketch, pattern.classes[*node.characters], form, matched);
+        for (const Branch& branch : found->second)
+          branch.bytes.write(sketch, state, states.state_of({next, *more, branch.matched}));
       }
     }
   });

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "text/grammar/pattern.h"
@@ -24,8 +25,14 @@ struct Count {
   }
 };
 
-// With its quotes. A character is escaped only if it must be.
-void add_string(Sketch& sketch, Sketch::State from, const Pattern& pattern, Count length, Sketch::State to);
+struct StringForm {
+  bool is_quoted = true;  // then a character is escaped if it must be
+  // ASCII that it never contains. Its first character is not repeated in it.
+  std::string_view forbidden;
+};
+
+void add_string(Sketch& sketch, Sketch::State from, const Pattern& pattern, Count length, StringForm form,
+                Sketch::State to);
 
 struct NumberRules {
   struct Bound {

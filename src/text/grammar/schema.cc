@@ -1,18 +1,14 @@
 #include "text/grammar/schema.h"
 
 #include <algorithm>
-#include <array>
-#include <charconv>
-#include <cmath>
 #include <deque>
 #include <map>
 #include <set>
 
 #include <fmt/core.h>
-#include <boost/algorithm/string/replace.hpp>
-#include <boost/algorithm/string/split.hpp>
 
 #include "text/grammar/scalars.h"
+#include "text/grammar/schema_part.h"
 #include "text/jinja/conversions.h"
 
 namespace moehub {
@@ -22,23 +18,20 @@ using jinja::Dictionary;
 using jinja::List;
 using jinja::Text;
 using jinja::Value;
+using json_schema::Schema;
+using enum json_schema::Types;
 using State = Sketch::State;
 using Names = std::set<std::string_view>;
 
-// Of references and alternatives, with no bracket between them.
-constexpr int kMaxIndirections = 32;
+// Pairs have no escapes, so what could begin a closing tag is never written.
+constexpr std::string_view kNotInKey = "<";
+constexpr std::string_view kNotInValue = "</arg_";
 
-constexpr std::array<std::string_view, 7> kTypeNames{"null",   "boolean", "integer", "number",
-                                                     "string", "array",   "object"};
-enum Types : uint8_t {
-  kNull = 1,
-  kBoolean = 2,
-  kWhole = 4,
-  kFractional = 8,
-  kString = 16,
-  kArray = 32,
-  kObject = 64,
-  kAny = 127
+// What a value may be, and how it is spelt.
+struct ValueSlot {
+  unsigned types = kAny;
+  bool is_bare = false;  // a string has no quotes, and an object is pairs
+  bool is_key = false;   // of a pair
 };
 
 // Each of these stands for the whole value, so only `type` may be beside it.
@@ -87,70 +80,13 @@ State add_line_break(Sketch& sketch, State from) {
   return to;
 }
 
-// A part of the schema, and where it is.
-struct Schema {
-  Value value;
-  std::string place;
-
-  // An absent part allows anything.
-  Schema at(std::string_view key) const { return {value.field(key), fmt::format("{}/{:.64}", place, key)}; }
-  bool is_given() const { return value.is_defined(); }
-  [[noreturn]] void refuse(std::string_view complaint) const {
-    throw GrammarError(fmt::format("cannot be enforced: {} {}", place, complaint));
-  }
-  template <typename Kind>
-  const Kind& as(std::string_view kind) const {
-    if (!value.is<Kind>()) refuse(fmt::format("must be {}", kind));
-    return *value.as<Kind>();
-  }
-  const std::string& text() const { return as<Text>("a string").text; }
-  std::vector<Schema> items() const {
-    std::vector<Schema> items;
-    if (!is_given()) return items;
-    for (const Value& item : as<List>("a list").items)
-      items.push_back({item, fmt::format("{}/{}", place, items.size())});
-    return items;
-  }
-  std::optional<uint64_t> count(double least = 0) const {
-    if (!is_given()) return {};
-    const double number = value.is<int64_t>() || value.is<double>() ? value.number() : -1;
-    if (number < least || number != std::trunc(number) || number > 1e15)
-      refuse(fmt::format("must be a whole number from {} to 10^15", least));
-    return static_cast<uint64_t>(number);
-  }
-  std::string decimal() const {
-    if (value.is<int64_t>() || value.is<jinja::LargeInteger>()) return jinja::to_json(value);
-    std::array<char, 400> digits{};
-    return {
-        digits.data(),
-        std::to_chars(digits.begin(), digits.end(), as<double>("a number"), std::chars_format::fixed).ptr};
-  }
-};
-
-unsigned types_in(const Schema& names) {
-  if (!names.is_given()) return kAny;
-  unsigned types = 0;
-  for (const Schema& name : names.value.is<List>() ? names.items() : std::vector{names}) {
-    const auto* known = std::ranges::find(kTypeNames, name.text());
-    if (known == kTypeNames.end()) name.refuse("is not a type of JSON's");
-    types |= 1U << (known - kTypeNames.begin());
-  }
-  return (types & kFractional) != 0 ? types | kWhole : types;
-}
-
-Types type_of(const Value& value) {
-  if (value.is_none()) return kNull;
-  if (value.is<bool>()) return kBoolean;
-  if (value.is<double>() && value.number() != std::trunc(value.number())) return kFractional;
-  return value.is<Text>() ? kString : value.is<List>() ? kArray : value.is<Dictionary>() ? kObject : kWhole;
-}
-
 class SchemaWriter {
  public:
-  SchemaWriter(Sketch& sketch, const Value& root) : sketch_(sketch), root_{root, "#"} {}
+  SchemaWriter(Sketch& sketch, const Value& root, const PairSyntax* pairs = nullptr)
+      : sketch_(sketch), root_{root}, pairs_(pairs) {}
 
   void write(State from, unsigned types, State to) {
-    add_value(from, root_, types, to);
+    add_value(from, root_, {types, pairs_ != nullptr}, to);
     // What brackets enclose is written once, so a schema may refer to itself.
     for (; !unwritten_.empty(); unwritten_.pop_front()) {
       const auto& [schema, bracket, inside] = unwritten_.front();
@@ -159,29 +95,34 @@ class SchemaWriter {
   }
 
  private:
+  struct Member {
+    std::string name;
+    Schema schema;
+    bool is_required = false;
+  };
   struct Unwritten {
     Schema schema;
     char bracket = 0;
     State inside = 0;
   };
 
-  void add_value(State from, const Schema& schema, unsigned types, State to, int depth = 0) {
-    if (depth > kMaxIndirections)
+  void add_value(State from, const Schema& schema, ValueSlot slot, State to, int depth = 0) {
+    if (depth > json_schema::kMaxIndirections)
       schema.refuse("refers to itself with no object or array between, or nests too deeply");
     if (const bool* allows = schema.value.as<bool>(); allows != nullptr && !*allows) return;
     const std::string_view choice = check_keywords(schema);
-    types &= types_in(schema.at("type"));
-    if (choice.empty()) return add_by_type(from, schema, types, to);
+    slot.types &= types_in(schema.at("type"));
+    if (choice.empty()) return add_by_type(from, schema, slot, to);
     const Schema chosen = schema.at(choice);
-    if (choice == "$ref") return add_value(from, resolve(chosen), types, to, depth + 1);
+    if (choice == "$ref") return add_value(from, resolve(sketch_, root_, chosen), slot, to, depth + 1);
     const std::vector<Schema> options = choice == "const" ? std::vector{chosen} : chosen.items();
     if (choice == "allOf" && options.size() != 1) chosen.refuse("is supported only with one schema");
     for (const Schema& option : options) {
       sketch_.spend(16 + option.place.size() / 16);
       if (choice.ends_with("Of")) {
-        add_value(from, option, types, to, depth + 1);
-      } else if ((type_of(option.value) & types) != 0) {
-        add_literal(from, option.value, to);
+        add_value(from, option, slot, to, depth + 1);
+      } else if ((json_schema::type_of(option.value) & slot.types) != 0) {
+        add_constant(from, option, slot, to);
       }
     }
   }
@@ -211,36 +152,17 @@ class SchemaWriter {
     return choice;
   }
 
-  Schema resolve(const Schema& reference) {
-    std::vector<std::string> steps;
-    sketch_.spend(reference.text().size());
-    boost::split(steps, reference.text(), [](char byte) { return byte == '/'; });
-    if (steps[0] != "#") reference.refuse("must point into this schema, as #/$defs/NAME does");
-    Schema found = root_;
-    for (std::string& step : std::span(steps).subspan(1)) {
-      boost::replace_all(step, "~1", "/");
-      boost::replace_all(step, "~0", "~");
-      if (found.value.is<List>() || found.value.is<Dictionary>()) sketch_.spend(length_of(found.value));
-      size_t index = SIZE_MAX;
-      std::from_chars(step.data(), step.data() + step.size(), index);
-      const List* list = found.value.as<List>();
-      Schema next = found.at(step);
-      if (list != nullptr && index < list->items.size()) next.value = list->items[index];
-      if (!next.is_given()) reference.refuse("points to nothing");
-      found = std::move(next);
-    }
-    return found;
-  }
-
-  void add_by_type(State from, const Schema& schema, unsigned types, State to) {
+  void add_by_type(State from, const Schema& schema, ValueSlot slot, State to) {
+    const unsigned types = slot.types;
     if ((types & kNull) != 0) sketch_.text(from, "null", to);
     if ((types & kBoolean) != 0) {
       for (const char* word : {"true", "false"}) sketch_.text(from, word, to);
     }
     if ((types & kWhole) != 0) add_number(sketch_, from, number_rules(schema, types), to);
-    if ((types & kString) != 0) add_string_of(from, schema, to);
+    if ((types & kString) != 0) add_string_of(from, schema, slot, to);
     if ((types & kArray) != 0) add_bracket(from, schema, '[', to);
-    if ((types & kObject) != 0) add_bracket(from, schema, '{', to);
+    if ((types & kObject) != 0)
+      slot.is_bare ? add_paired_members(from, schema, to) : add_bracket(from, schema, '{', to);
   }
 
   static NumberRules number_rules(const Schema& schema, unsigned types) {
@@ -270,11 +192,22 @@ class SchemaWriter {
     }
   }
 
-  void add_string_of(State from, const Schema& schema, State to) {
+  std::string_view forbidden_in(ValueSlot slot) const {
+    return slot.is_key ? kNotInKey : pairs_ != nullptr ? kNotInValue : "";
+  }
+
+  void check_spelling(const Schema& owner, std::string_view text, ValueSlot slot) const {
+    const std::string_view forbidden = forbidden_in(slot);
+    if (!forbidden.empty() && text.find(forbidden) != text.npos)
+      owner.refuse(fmt::format("contains `{}`, which this model cannot write there", forbidden));
+  }
+
+  void add_string_of(State from, const Schema& schema, ValueSlot slot, State to) {
     if (const Schema pattern = schema.at("pattern"); pattern.is_given())
       sketch_.spend(16 * pattern.text().size());
     add_string(sketch_, from, pattern_of(schema),
-               {schema.at("minLength").count().value_or(0), schema.at("maxLength").count()}, to);
+               {schema.at("minLength").count().value_or(0), schema.at("maxLength").count()},
+               {.is_quoted = !slot.is_bare, .forbidden = forbidden_in(slot)}, to);
   }
 
   void add_bracket(State from, const Schema& schema, char bracket, State to) {
@@ -285,6 +218,14 @@ class SchemaWriter {
 
   State add_key(State from, const std::string& name) {
     return add_separator(sketch_, sketch_.text(from, jinja::to_json(name)), ":");
+  }
+
+  void add_constant(State from, const Schema& constant, ValueSlot slot, State to) {
+    if (pairs_ != nullptr) check_spelling(constant, jinja::to_json(constant.value), slot);
+    if (!slot.is_bare) return add_literal(from, constant.value, to);
+    if (!constant.value.is<Text>() && !constant.value.is_none())
+      constant.refuse("cannot stand for all the arguments with this model");
+    sketch_.text(from, constant.value.is_none() ? "null" : constant.text(), to);
   }
 
   void add_literal(State from, const Value& value, State to) {
@@ -328,44 +269,51 @@ class SchemaWriter {
       const State item = sketch_.add_state();
       sketch_.skip(count == 0 ? add_line_break(sketch_, inside) : add_comma(last), item);
       last = sketch_.add_state();
-      add_value(item, count < first_items.size() ? first_items[count] : others, kAny, last);
+      add_value(item, count < first_items.size() ? first_items[count] : others, {}, last);
       if (size.most || count < first_items.size() || count + 1 < size.least) continue;
       sketch_.skip(add_comma(last), item);
       return sketch_.skip(last, closing);
     }
   }
 
-  void add_members(const Schema& schema, State inside) {
+  // Empty if it may have any members.
+  std::optional<std::vector<Member>> members_of(const Schema& schema) {
     const Schema properties = schema.at("properties");
     const Schema others = schema.at("additionalProperties");
-    std::vector<std::pair<std::string, Schema>> members;
-    std::set<std::string> named;
-    std::set<std::string> required;
+    std::vector<Member> members;
+    std::map<std::string, size_t> places;
     if (properties.is_given()) {
       for (const auto& [name, value] : properties.as<Dictionary>("an object").fields) {
         sketch_.spend(16 + properties.place.size());
+        places.emplace(name, members.size());
         members.push_back({name, {value, fmt::format("{}/{:.64}", properties.place, name)}});
-        named.insert(name);
       }
     }
     for (const Schema& name : schema.at("required").items()) {
       sketch_.spend(16 + name.place.size());
-      required.insert(name.text());
-      if (named.insert(name.text()).second) members.emplace_back(name.text(), others);
+      const auto [found, is_new] = places.emplace(name.text(), members.size());
+      if (is_new) members.push_back({name.text(), others});
+      members[found->second].is_required = true;
     }
-    if (members.empty() && (others.is_given() || !properties.is_given()))
-      return add_any_members(schema, inside);
+    if (members.empty() && (others.is_given() || !properties.is_given())) return {};
     if (const Schema names = schema.at("propertyNames"); names.is_given())
       names.refuse("is not supported beside named properties");
+    return members;
+  }
+
+  void add_members(const Schema& schema, State inside) {
+    const std::optional<std::vector<Member>> members = members_of(schema);
+    if (!members) return add_any_members(schema, inside);
     // Before each member there are two states: with none written yet, and with some.
     State none = add_line_break(sketch_, inside);
     State some = sketch_.add_state();
-    for (const auto& [name, member] : members) {
+    for (const auto& [name, member, is_required] : *members) {
+      check_spelling(member, name, {});
       const State key = add_comma(some);
       sketch_.skip(none, key);
       const State earlier = std::exchange(some, sketch_.add_state());
-      add_value(add_key(key, name), member, kAny, some);
-      if (required.contains(name)) {
+      add_value(add_key(key, name), member, {}, some);
+      if (is_required) {
         none = sketch_.add_state();
       } else {
         sketch_.skip(earlier, some);
@@ -379,15 +327,48 @@ class SchemaWriter {
     const State key = sketch_.add_state();
     const State colon = sketch_.add_state();
     const State last = sketch_.add_state();
-    add_value(key, schema.at("propertyNames"), kString, colon);
-    add_value(add_separator(sketch_, colon, ":"), schema.at("additionalProperties"), kAny, last);
+    add_value(key, schema.at("propertyNames"), {kString}, colon);
+    add_value(add_separator(sketch_, colon, ":"), schema.at("additionalProperties"), {}, last);
     for (const State before : {add_line_break(sketch_, inside), add_comma(last)}) sketch_.skip(before, key);
     const State closing = add_closing('}', inside);
     for (const State end : {inside, last}) sketch_.skip(end, closing);
   }
 
+  State open_pair(State from) { return pairs_->add_tag(sketch_.optional_text(from, "\n"), "<arg_key>"); }
+
+  State close_pair(State after_key, const Schema& schema, ValueSlot slot) {
+    const State between = sketch_.optional_text(pairs_->add_tag(after_key, "</arg_key>"), "\n");
+    const State after_value = sketch_.add_state();
+    add_value(pairs_->add_tag(between, "<arg_value>"), schema, slot, after_value);
+    return pairs_->add_tag(after_value, "</arg_value>");
+  }
+
+  void add_paired_members(State from, const Schema& schema, State to) {
+    State last = sketch_.add_state();
+    sketch_.skip(from, last);
+    const std::optional<std::vector<Member>> members = members_of(schema);
+    if (!members) {
+      const State after_key = sketch_.add_state();
+      add_value(open_pair(last), schema.at("propertyNames"),
+                {.types = kString, .is_bare = true, .is_key = true}, after_key);
+      sketch_.skip(close_pair(after_key, schema.at("additionalProperties"), {}), last);
+      return sketch_.skip(last, to);
+    }
+    for (const auto& [name, member, is_required] : *members) {
+      check_spelling(member, name, {.is_key = true});
+      ValueSlot slot;
+      if (const auto* text = pairs_->find_text_parameter(name))
+        slot = {.types = kString | (text->may_be_null ? unsigned{kNull} : 0U), .is_bare = true};
+      const State earlier =
+          std::exchange(last, close_pair(sketch_.text(open_pair(last), name), member, slot));
+      if (!is_required) sketch_.skip(earlier, last);
+    }
+    sketch_.skip(last, to);
+  }
+
   Sketch& sketch_;
   const Schema root_;
+  const PairSyntax* pairs_;
   std::map<std::pair<const Dictionary*, char>, State> insides_;
   std::deque<Unwritten> unwritten_;
 };
@@ -400,6 +381,10 @@ void add_json(Sketch& sketch, State from, const Value& schema, State to) {
 
 void add_json_object(Sketch& sketch, State from, const Value& schema, State to) {
   SchemaWriter(sketch, schema).write(from, kObject, to);
+}
+
+void add_pairs(Sketch& sketch, State from, const Value& schema, State to, const PairSyntax& syntax) {
+  SchemaWriter(sketch, schema, &syntax).write(from, kObject, to);
 }
 
 State add_separator(Sketch& sketch, State from, std::string_view separator) {

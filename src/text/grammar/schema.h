@@ -1,5 +1,9 @@
 #pragma once
 
+#include <functional>
+#include <string_view>
+
+#include "text/chat_format.h"
 #include "text/grammar/sketch.h"
 #include "text/jinja/values.h"
 
@@ -10,6 +14,15 @@ namespace moehub {
 void add_json(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to);
 // The same, but only objects.
 void add_json_object(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to);
+
+// The same object as CallSyntax::kPairs has it: each key and each value stands between tags. Keys have no
+// quotes, and neither have the values of text parameters. Any other value is JSON.
+struct PairSyntax {
+  std::function<Sketch::State(Sketch::State, std::string_view)> add_tag;
+  std::function<const AnswerFormat::TextParameter*(std::string_view)> find_text_parameter;
+};
+void add_pairs(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to,
+               const PairSyntax& syntax);
 
 // A comma or a colon, and maybe a space.
 Sketch::State add_separator(Sketch& sketch, Sketch::State from, std::string_view separator);

@@ -2,9 +2,9 @@
 #include <utility>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <nlohmann/json.hpp>
 
 #include "base/json_text.h"
-#include "text/jinja/conversions.h"
 #include "text/syntax/call_reader.h"
 
 namespace moehub {
@@ -12,10 +12,15 @@ namespace {
 
 constexpr std::string_view kEndOfCall = "</tool_call>";
 
-std::string quoted(std::string_view text) {
+std::string json_string_of(std::string_view text) {
   std::string json;
   append_json_string(text, json);
   return json;
+}
+
+// The JSON library would skip a byte order mark, and take a NUL for the end.
+bool is_json(std::string_view text) {
+  return !text.starts_with("\ufeff") && text.find('\0') == text.npos && nlohmann::json::accept(text);
 }
 
 class PairedCallReader final : public CallReader {
@@ -67,10 +72,10 @@ class PairedCallReader final : public CallReader {
     const std::string key = text_.substr(0, text_.find("</arg_key>"));
     text_.clear();
     if (tags_.release() == kEndOfCall) return Step::kEnded;
-    for (const auto& [tool, name, may_be_null] : format_.text_parameters) {
-      if (name == key && tool == tool_) place_ = may_be_null ? Place::kTextOrNull : Place::kText;
-    }
-    list_.add_arguments((keys_++ > 0 ? ", " : "") + quoted(key) + (place_ == Place::kText ? ": \"" : ": "));
+    if (const auto* parameter = format_.find_text_parameter(tool_, key))
+      place_ = parameter->may_be_null ? Place::kTextOrNull : Place::kText;
+    list_.add_arguments((keys_++ > 0 ? ", " : "") + json_string_of(key) +
+                        (place_ == Place::kText ? ": \"" : ": "));
     return Step::kMore;
   }
 
@@ -79,11 +84,8 @@ class PairedCallReader final : public CallReader {
       pass_text_on();
       list_.add_arguments("\"");
     } else {
-      // The JSON library would skip a byte order mark.
-      const bool is_json = place_ == Place::kTextOrNull
-                               ? text_ == "null"
-                               : !text_.starts_with("\ufeff") && jinja::from_json(text_).is_defined();
-      list_.add_arguments(is_json ? text_ : quoted(text_));
+      const bool stands = place_ == Place::kTextOrNull ? text_ == "null" : is_json(text_);
+      list_.add_arguments(stands ? text_ : json_string_of(text_));
       text_.clear();
     }
     return after_tag();
@@ -98,7 +100,7 @@ class PairedCallReader final : public CallReader {
   }
 
   void pass_text_on() {
-    const std::string json = quoted(std::exchange(text_, {}));
+    const std::string json = json_string_of(std::exchange(text_, {}));
     list_.add_arguments(std::string_view(json).substr(1, json.size() - 2));
   }
 

@@ -5,12 +5,11 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
 
-import jsonschema
 import pydantic
 import pytest
 from harness import completion
 from openai_api.test_api_sdk import QUESTION, sdk
-from random_schemas import random_schema
+from random_schemas import random_schema, validate
 
 # The byte tokens that end a string, an array or an object, or follow a value.
 ENDINGS = {3 + ord(character): 7 for character in '"]},'}
@@ -30,11 +29,6 @@ def format_of(schema):
 def body_with(schema, seed, **fields):
     asked = {"response_format": format_of(schema), "logit_bias": ENDINGS, "ignore_eos": False}
     return completion(seed, max_tokens=200) | asked | fields
-
-
-def validate(text, schema):
-    validator = jsonschema.Draft202012Validator
-    validator(schema, format_checker=validator.FORMAT_CHECKER).validate(json.loads(text))
 
 
 def test_every_finished_answer_is_valid_and_every_read_agrees(shared_cluster):

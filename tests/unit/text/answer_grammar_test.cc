@@ -76,13 +76,12 @@ TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
     const auto tokenizer = tokenizer_with_tags(bit(0));
     Demands demands{.needs_call = bit(1) && calls != CallSyntax::kNone, .allows_several_calls = bit(2)};
     if (bit(3)) demands.text = schema_with("boxes");
-    if (calls != CallSyntax::kNone)
-      demands.tools = {{"get", calls == CallSyntax::kPairs ? Demands::Schema() : schema_with("sku")},
-                       {"get_all"}};
+    if (calls != CallSyntax::kNone) demands.tools = {{"get", schema_with("sku")}, {"get_all"}};
     if (demands.constraining_field().empty()) continue;
     AnswerFormat format{
         .calls = calls, .has_think_tags = bit(4) && calls != CallSyntax::kHarmony, .text_is_json = bit(3)};
     if (format.has_think_tags && bit(5)) format.start = AnswerFormat::Start::kInReasoning;
+    if (round % 3 > 0) format.text_parameters = {{"get", "sku"}};
     format.markers = markers_of(calls, format.has_think_tags, *tokenizer);
     const Grammar grammar =
         Grammar::decode(answer_grammar(demands, format, *tokenizer, kLimits).value(), 300).value();
