@@ -20,7 +20,7 @@ again. The `spans` layout takes the first two from it, and replaces the third wi
 
 The baseline is e2f3984 with `--layout per-layer`: the first commit at which that layout does the whole job. The layouts
 share one span runner and were written together, so it already has hedged expert calls and mirrored caches. It is a
-stronger baseline than a first attempt at the brief's design would have been.
+stronger baseline than a first attempt at the textbook design would have been.
 
 ## From bottleneck to bottleneck
 

@@ -64,7 +64,7 @@ stopped the member for good. The store now reopens the database before each retr
 
 ## Ten times the records
 
-The brief's load keeps 18,000 finished records for their hour. At 180,000, of 12 KB each, a restart went from 0.15 to
+Fernhollow's load keeps 18,000 finished records for their hour. At 180,000, of 12 KB each, a restart went from 0.15 to
 1.6 s and reading one record stayed at 0.14 ms, but a wiped member's catch-up went from 1.5 to 20.6 s, and past 50 s while
 the machine was busy. Its one compaction thread spent over half of its time compressing the same records at each level.
 With compression only in the last level, more background jobs and Bloom filters, changed together, it took 14.7 s, and the

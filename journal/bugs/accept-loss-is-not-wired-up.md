@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the tester of the records' fixes, a model, at a commit between the two halves of [that fix](known-9-declare-lost-gives-up-tokens.md). The flag got "no such route", and the plain command still gave up tokens.
+**Found in** a check by a model, at a commit between the two halves of [that fix](known-9-declare-lost-gives-up-tokens.md). The flag got "no such route", and the plain command still gave up tokens.
 
 **Cause and fix.** The client's half was committed first. The server's half added the route and the refusal.
 

@@ -2,11 +2,11 @@
 
 Rank 3, fixed.
 
-Found by the operator tester, a model. The API's certificate did not name the new coordinators, and the manual had no
+Found in a check by a model. The API's certificate did not name the new coordinators, and the manual had no
 step for that.
 
 The manual now has `moehub certify` there. `moehub preflight` warns of a coordinator that the certificate does not name,
-and `status` and `drain` print why a group did not answer. The tester's script leaves the step out, so it still fails;
+and `status` and `drain` print why a group did not answer. That check's script leaves the step out, so it still fails;
 its control is today's procedure. Accepting another name in the commands would have hidden the mistake until a client
 met it.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The models tester, a model, made weights by hand in which 40,000 tokens together hold 29% of a head's attention. They
+A check by a model made weights by hand in which 40,000 tokens together hold 29% of a head's attention. They
 counted for nothing, and the greedy answer differed from that of `transformers`. Each weight was rounded to 15 bits of
 the largest.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The stress tester, a model, found it. After 64 background responses of a key with `--max-streams`, a node with
+A check by a model found it. After 64 background responses of a key with `--max-streams`, a node with
 `max_connections = 64` refused everybody.
 
 **Cause.** The reader that holds the key's slot kept the connection object, which gave its place back only when destroyed.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of the operator's tools, a model. A coordinator was given a new folder beside its old one. The backup succeeded and passed its check, but lacked every later stream. After a renaming it failed.
+**Found in** a check by a model. A coordinator was given a new folder beside its old one. The backup succeeded and passed its check, but lacked every later stream. After a renaming it failed.
 
 **Cause.** The block guessed the path from the node's name, while the node and `moehub restore` go by the cluster file.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model. With a coordinator that could not write, every step succeeded, and the restore
+Found in a check by a model. With a coordinator that could not write, every step succeeded, and the restore
 lost 20 of 25 answers.
 
 Any majority saves a stream, so one folder may lack any number. The block now restarts the coordinator, and `moehub

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The clients tester, a model, found it, with 20 prompts for a key of 8 streams.
+A check by a model found it, with 20 prompts for a key of 8 streams.
 
 **Cause.** The rate and the slots were taken choice by choice, and nothing compared the list with the limits.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A lead from the testers, who are models. Text that may be the start of a stop string waits for the next token. If a
+Suspected in a check by a model. Text that may be the start of a stop string waits for the next token. If a
 cancel or the deadline came instead, up to 255 bytes of saved text could be read nowhere.
 
 A Response object now has that text, and the last `error` event has it as `held_text`. A chunk of its own would have been

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the operator tester, a model. Neither took a lock. Both now take the one that `moehub key` uses. `plan --write`
+Found in a check by a model. Neither took a lock. Both now take the one that `moehub key` uses. `plan --write`
 also refuses `--model` and `--preset`, which it did not save.
 
 Test: `test_commands_at_one_moment_lose_nothing` in `tests/cluster/operator_tools/test_operators_files.py`.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model. With an outside certificate, and the cluster's own authority still first in
+Found in a check by a model. With an outside certificate, and the cluster's own authority still first in
 `tls_ca`, it replaced both files.
 
 It never looked at what it replaced. It now refuses unless the certificate was signed by the cluster's authority and the

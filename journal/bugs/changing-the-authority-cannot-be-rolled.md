@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, read it in the code. Once `tls_ca` is replaced, the commands trust no running coordinator, so the loop
+A review by a model read it in the code. Once `tls_ca` is replaced, the commands trust no running coordinator, so the loop
 stops at its first line.
 
 **Cause.** The manual had no steps for it. The commands do trust every certificate in `tls_ca`, but `certify` looked only

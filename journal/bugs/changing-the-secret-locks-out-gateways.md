@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. Only `init` wrote `gateway-secret`, so after a change of the cluster's secret,
+Found in a check by a model. Only `init` wrote `gateway-secret`, so after a change of the cluster's secret,
 `push` sent gateways one that the nodes refuse.
 
 `moehub files --gateway`, which `push` runs, now writes it again if it differs. At first a warning about the

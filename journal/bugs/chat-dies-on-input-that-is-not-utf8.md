@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A lead from the testers, who are models. Python raised at the line, which ended the chat and its cluster. It now says that
+Suspected in a check by a model. Python raised at the line, which ended the chat and its cluster. It now says that
 the line was not sent, and goes on.
 
 Test: `test_the_chat_goes_on_after_a_line_that_is_not_utf8` in `tests/cluster/operator_tools/test_operators_tools.py`.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, found it with a template that reads them. A turn kept only its role and content, and
+A check by a model found it with a template that reads them. A turn kept only its role and content, and
 `add_generation_prompt` among the template's keywords was overwritten.
 
 A chat now passes both fields on. A response saves its turns without them, so it refuses them if the template mentions

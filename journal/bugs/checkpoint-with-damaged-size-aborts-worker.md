@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the engine tester, a model.
+Found in a check by a model.
 
 **Seen.** While a worker ran, a checkpoint file's size grew past the machine's memory. When a stream went back to that checkpoint, the worker died of `std::bad_alloc`.
 
@@ -10,4 +10,4 @@ Found by the engine tester, a model.
 
 **Fix.** The reader names the size that the file must have, and only that much is read. The checksum decides the rest. Listing the folder no longer throws on an I/O error either. It costs nothing.
 
-**Test.** `CheckpointFolder.ReadsNoMoreThanIsAskedForWhateverSizeAFileClaims`. It uses the new signature, so the failure before the fix was seen with the tester's script. The error while listing has no test.
+**Test.** `CheckpointFolder.ReadsNoMoreThanIsAskedForWhateverSizeAFileClaims`. It uses the new signature, so the failure before the fix was seen with that check's script. The error while listing has no test.

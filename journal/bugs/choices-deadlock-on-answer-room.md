@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The tester of the API's fixes, a model, found it, with 120 unstreamed chats of four scored choices each. The
+A check by a model found it, with 120 unstreamed chats of four scored choices each. The
 [room for answers](unread-answers-exhaust-memory.md) caused it, and it was never released.
 
 **Cause.** Each choice took its room when it ended, and kept it until the whole answer was sent. Open readers could likewise

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of the records' fixes, a model. After a `chown -R` that changed nothing, a restart with a peer down made every older stream give 503. No release had this.
+**Found in** a check by a model. After a `chown -R` that changed nothing, a restart with a peer down made every older stream give 503. No release had this.
 
 **Cause.** The [fix for folders that are put back](known-2-disk-put-back-unseen.md) noticed files that were overwritten in place by a change time, which owners, modes, labels and hard links also change.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the tester of the restore's fixes, a model, who read it in the code. A unit test then showed it. No release had this.
+**Found in** a check by a model, which read it in the code. A unit test then showed it. No release had this.
 
 **Cause.** The [fix for such endings](ending-at-unknown-time-extends-a-streams-life.md) timed their retention by one member's monotonic clock.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it with one clock 2 s slow and one link cut.
+A check by a model found it with one clock 2 s slow and one link cut.
 
 **Cause.** That coordinator heard of the cut-off up to 250 ms after the order was confirmed. A request that came meanwhile
 was dated before it, and so erased.

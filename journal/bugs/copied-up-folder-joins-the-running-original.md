@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the tester of the operating fixes, a model. A node of the copy took the free port of a dead node of the
+Found in a check by a model. A node of the copy took the free port of a dead node of the
 original, the two clusters linked, and a `DELETE` at the copy erased the original's streams.
 
 Letting a copy run on its own data had made this possible: it kept the names and the secret. A folder that `up` finds in

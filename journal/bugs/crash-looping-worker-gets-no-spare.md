@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the gateway tester, a model.
+Found in a check by a model.
 
 **Seen.** The worker's layers stayed on one machine, beside an idle spare.
 

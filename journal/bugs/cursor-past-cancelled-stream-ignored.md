@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The clients tester, a model, asked for token 3,000 of a stream that was cancelled after a few hundred, and got the
+A check by a model asked for token 3,000 of a stream that was cancelled after a few hundred, and got the
 `cancelled` event, as did a `starting_after` past that event. The cursor was compared with the length only for a
 complete answer.
 

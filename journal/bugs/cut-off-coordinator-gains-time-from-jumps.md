@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A developer, which is a model, found it by reading the code. It was shown in a unit test, and not on real programs.
+A review by a model found it by reading the code. It was shown in a unit test, and not on real programs.
 
 **Cause.** A member that reaches no peer confirms the time that it sees pass, so that its copies still expire. Of each longer step between two looks
 at its monotonic clock, `GroupClock::unconfirmed_after` counts the first second as seen. After 40 jumps in one partition it was about 39 s

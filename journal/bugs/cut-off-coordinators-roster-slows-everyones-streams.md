@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, by cutting one coordinator from both holders of a shard.
+A check by a model found it, by cutting one coordinator from both holders of a shard.
 
 **Cause.** Every coordinator sends runners its own list of holders five times a second, and a runner obeyed whichever came last. While
 that was the cut-off one's, calls for that shard had nowhere to go.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, saw it in the code, and a unit test showed it. One coordinator's clock is up to `max_clock_skew_s`
+A review by a model saw it in the code, and a unit test showed it. One coordinator's clock is up to `max_clock_skew_s`
 fast, and only it saves a cut-off by that clock. It dates its next request no earlier, saves that alone, and goes away.
 The others answer 404 before that date, and when it returns the request counts as a retry made after the 404.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the gateway tester, a model.
+Found in a check by a model.
 
 **Seen.** Restarted workers stayed `loading`, until no holder of a part was left, although two coordinators reached them all.
 

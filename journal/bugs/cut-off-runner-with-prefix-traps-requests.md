@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the engine tester, a model. Repeated prompts got no token at any coordinator, while sound runners sat idle.
+Found in a check by a model. Repeated prompts got no token at any coordinator, while sound runners sat idle.
 
 **Cause.** The hub went on from the latest position that any runner offered. That a runner was stuck only broke ties, so
 it won again by its prefix, and then by its cache. A batch also left a stuck runner only if a fit mirror was on its route.

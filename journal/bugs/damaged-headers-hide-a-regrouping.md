@@ -2,7 +2,7 @@
 
 Rank 2, partly fixed.
 
-**Found by** a tester, a model, as a lead. It was then shown on real processes.
+**Found in** a check by a model, as a suspicion. It was then shown on real processes.
 
 **How it showed.** Two of three coordinators are replaced by empty ones of other names, and the third's header is damaged. The group served
 without waiting for `declare-lost --accept-loss`, and called the streams that only the other two hold unknown. Since that command is what writes the

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The models tester, a model, flipped one bit, and the cluster answered with a layer missing. Nothing had a checksum of
+A check by a model flipped one bit, and the cluster answered with a layer missing. Nothing had a checksum of
 that file.
 
 The manifest now records the folder's fingerprint, and opening compares it. That covers the manifest too: a damaged name

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by a tester of the fixes, a model. No release had this bug: [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md) brought it in.
+Found in a check by a model. No release had this bug: [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md) brought it in.
 
 **Seen.** A group died while it held keys of an earlier epoch. Every new keyed request got 503 in the healthy group, long after those streams had expired.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The second records-fixes tester, a model, found it in the first fix for a stream that appeared after its 404.
+A check by a model found it in the first fix for a stream that appeared after its 404.
 
 No denial was saved if the only absent member had been declared lost, although such a member may return with its disk.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it with a key that was deleted, and used again once that had lapsed. The `DELETE` of the second
+A check by a model found it with a key that was deleted, and used again once that had lapsed. The `DELETE` of the second
 stream reached a coordinator that had been frozen or down meanwhile.
 
 **Cause.** It still held the first stream's erasure, and took that for all there was to erase. Its peers confirmed an erasure

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, read the prompt in choices 1 and 2 after a confirmed erasure. The whole answer had the id
+A check by a model read the prompt in choices 1 and 2 after a confirmed erasure. The whole answer had the id
 of its first stream, and the list in `X-Stream-Id` got a 404 that read as "already gone".
 
 The answer's id now ends in `-of-N`. The routes for one stream refuse it, and the list, with a 400 that points to each

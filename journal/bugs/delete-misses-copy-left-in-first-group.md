@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The gateway tester, a model, read an erased prompt under the id that the request had had in a group without a majority.
+A check by a model read an erased prompt under the id that the request had had in a group without a majority.
 
 A request whose outcome was unknown moved to another group, and nothing remembered the first.
 

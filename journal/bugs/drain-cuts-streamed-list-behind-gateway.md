@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it, with one coordinator, six choices, room for two and a SIGTERM.
+A check by a model found it, with one coordinator, six choices, room for two and a SIGTERM.
 Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** A draining coordinator accepted a choice's turn only from its own API lanes.

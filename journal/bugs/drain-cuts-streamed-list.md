@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with six choices, room for two and a SIGTERM.
+A check by a model found it, with six choices, room for two and a SIGTERM.
 Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** A waiting choice's turn began with an ordinary resume, which a draining coordinator refuses.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. The command waited for the state `drained`, but a node has one state, and
+Found in a check by a model. The command waited for the state `drained`, but a node has one state, and
 `failed` came first.
 
 The status now has `draining` and `drained` for each node beside its state, and the command reads those. It also ends

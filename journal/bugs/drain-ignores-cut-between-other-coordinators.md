@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the tester of the operator's tools, a model. `moehub drain` then took it out of service and waited for an hour.
+**Found in** a check by a model. `moehub drain` then took it out of service and waited for an hour.
 
 **Cause.** The check counted the coordinators that the asked one hears.
 

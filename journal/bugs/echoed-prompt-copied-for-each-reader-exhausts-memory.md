@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-A tester, a model, found it on the real Granite, with a prompt of 131,000 long tokens, `echo`, and 509 readers. Each held 33 MB.
+A check by a model found it on the real Granite, with a prompt of 131,000 long tokens, `echo`, and 509 readers. Each held 33 MB.
 
 **Cause.** A reader decoded the prompt on the API lane as it opened, and kept the text until its end. Its share of `max_readers_mib` counted only the ids.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a tester of the fixes, a model. No release had it: [another fix](choices-deadlock-on-answer-room.md) brought it in.
+Found in a check by a model. No release had it: [another fix](choices-deadlock-on-answer-room.md) brought it in.
 
 **Cause.** An ended choice of an unstreamed request now waits for its siblings, and freed its slot only when it was sent.
 

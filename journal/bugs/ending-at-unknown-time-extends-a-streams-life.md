@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, saw it in the code, and a unit test showed it. Two coordinators restart with clocks that disagree while
+A review by a model saw it in the code, and a unit test showed it. Two coordinators restart with clocks that disagree while
 the third is away. An ending is then dated by the faster one, so that no life is cut short. A stream with
 `"store": false` could stay for an hour instead of a minute.
 

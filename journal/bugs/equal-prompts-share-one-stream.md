@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the clients tester, a model.
+Found in a check by a model.
 
 **Seen.** With a seed, a key and a prompt that stood twice in the list, erasing one choice erased the other.
 

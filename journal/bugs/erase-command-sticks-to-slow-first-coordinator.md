@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the last history tester, a model. With 0.9 to 1.7 s each way between the cluster file's first coordinator and its peers, every try failed with "send it again",
+**Found in** a check by a model. With 0.9 to 1.7 s each way between the cluster file's first coordinator and its peers, every try failed with "send it again",
 and the streams stayed. `--url` of another coordinator erased them at once. 0.8.0 has it too.
 
 **Cause.** A command went only to the first coordinator whose status says that it serves, which a slow one does. By the code, `declare-lost` chooses in the same way.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the operator tester, a model. The table of groups kept every group that it had heard of for 60 s, and the
+Found in a check by a model. The table of groups kept every group that it had heard of for 60 s, and the
 erasure stops at a group that it cannot reach.
 
 A group that leaves the cluster file now leaves the table once it has been silent for 5 s.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, stopped reading a large `"store": false` answer. After its expiry, `moehub erase` and a `DELETE`, the client still read all 47 MB.
+A check by a model stopped reading a large `"store": false` answer. After its expiry, `moehub erase` and a `DELETE`, the client still read all 47 MB.
 
 **Cause.** Expiry [does not cut a reader off](slow-reader-keeps-erased-stream.md), and erasing an expired stream left no mark that the API lane's question could find.
 

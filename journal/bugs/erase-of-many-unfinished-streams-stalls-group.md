@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The records tester, a model, erased a key with 90,000 abandoned streams. The command failed after 45 s, and other users'
+A check by a model erased a key with 90,000 abandoned streams. The command failed after 45 s, and other users'
 streams paused.
 
 Each page of 256 went through all of the owner's later records, on the control lane. The command gave up after 5 s and

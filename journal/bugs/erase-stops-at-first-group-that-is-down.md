@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Suspected by a tester, a model, from the code.
+Suspected in a check by a model, from the code.
 
 **Cause.** It took the groups one after another, and the first failure was its answer.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the tester of the engine's fixes, a model, in [the new reservation of room](full-cache-acknowledges-then-stalls.md).
+Found in a check by a model, in [the new reservation of room](full-cache-acknowledges-then-stalls.md).
 The retry waited 10 s and got 429. Nothing erased was shown.
 
 **Cause.** The erasure becomes the answer only when the request is to be saved, which had come to need cache room.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by a tester of the fixes, a model. It was a gap in [the wiping of workers](erased-prompt-stays-in-worker-memory.md).
+Found in a check by a model. It was a gap in [the wiping of workers](erased-prompt-stays-in-worker-memory.md).
 
 **Cause.** A large batch uses one scratch that all threads share, and only each thread's own was emptied.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the engine tester and the stress tester, both models. 311 s after a `DELETE`, an idle worker still had three whole
+Found in a check by a model. 311 s after a `DELETE`, an idle worker still had three whole
 copies of the prompt's embedding rows.
 
 **Cause.** Nothing overwrote the buffers that had held a step: those of links, batches, passes and threads, which are kept

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The operator tester, a model, erased a stream while a coordinator was away, and later brought that back with a longer
+A check by a model erased a stream while a coordinator was away, and later brought that back with a longer
 retention.
 
 The erasure had been forgotten by the old setting, and the absent member judged its copy by the new one.

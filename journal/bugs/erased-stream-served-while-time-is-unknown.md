@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the tester of the core, a model. A coordinator was down until an erasure had lapsed. When the group restarted with it, and its clocks disagreed or five members had not yet believed their agreement, the text could be read again. No release had this.
+**Found in** a check by a model. A coordinator was down until an erasure had lapsed. When the group restarted with it, and its clocks disagreed or five members had not yet believed their agreement, the text could be read again. No release had this.
 
 **Cause.** An erasure is forgotten because every copy has expired by then. But with no time known, nothing counted as expired, and members vouched for such a copy.
 

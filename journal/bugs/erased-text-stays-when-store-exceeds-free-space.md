@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the records tester, a model. With 446 MiB stored and 300 free, an erased answer was still in a table after five minutes, and each retry filled the disk.
+**Found in** a check by a model. With 446 MiB stored and 300 free, an erased answer was still in a table after five minutes, and each retry filled the disk.
 
 **Cause.** A rewrite used compactions of up to 400 MiB, more than the reserve, and its failure was logged only at debug level.
 

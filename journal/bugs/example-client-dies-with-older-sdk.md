@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, ran it with `openai` 2.54.0. Older SDKs let their HTTP library's errors through in the
+A check by a model ran it with `openai` 2.54.0. Older SDKs let their HTTP library's errors through in the
 middle of a stream, and the example caught only the SDK's own.
 
 It now treats any other error from reading the stream as a broken connection.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The records-fixes tester, a model, found it. It was the price of the first fix for [a stream that appeared after a
+A check by a model found it. It was the price of the first fix for [a stream that appeared after a
 404](stream-appears-after-404-for-unknown-outcome.md), and was never released.
 
 That fix waited for every member, since the absent one might hold a request whose outcome was unknown.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the tester of the core, a model. After a stream's 404, a coordinator whose clock was 25 s slow took another's place in the majority, and the stream could be read for those 25 s. No release had this.
+**Found in** a check by a model. After a stream's 404, a coordinator whose clock was 25 s slow took another's place in the majority, and the stream could be read for those 25 s. No release had this.
 
 **Cause.** An expiry's erasure counted only while the majority's slowest clock was past the expiry.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model. When the host died during `tar`, the backup shrank to 1,000 bytes and the
+Found in a check by a model. When the host died during `tar`, the backup shrank to 1,000 bytes and the
 coordinator stayed stopped.
 
 The manual's block redirected straight onto the backup's name, and did not stop at an error. It now writes to another

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with a disk that was read-only for two seconds around a `DELETE`.
+A check by a model found it, with a disk that was read-only for two seconds around a `DELETE`.
 
 **Cause.** The worker forgot a file when it asked for its deletion, and ignored the outcome. A failed rename left a file in the same way.
 

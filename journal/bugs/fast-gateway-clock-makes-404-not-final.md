@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The second history tester, a model, set a gateway's clock 10 s ahead and held up its links for 15 s.
+A check by a model set a gateway's clock 10 s ahead and held up its links for 15 s.
 
 Until a coordinator had once sent a request back, a relay dated requests by its own clock. Held up for longer than that
 clock was ahead, a request looked newer than the 404.

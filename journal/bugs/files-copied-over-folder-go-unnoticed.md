@@ -2,7 +2,7 @@
 
 Rank 1, partly fixed.
 
-A tester, a model, copied a running coordinator's folder, erased a stream just as a peer fell silent, and later put the
+A check by a model copied a running coordinator's folder, erased a stream just as a peer fell silent, and later put the
 copy back. No release had this code.
 
 **Cause.** The marker file that shows such a copy was renamed only before a write while a peer was known to be away.

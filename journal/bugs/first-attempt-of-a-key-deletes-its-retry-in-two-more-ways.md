@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the developer of [the first fix](stray-attempt-deletes-running-retry.md), a model, who read both in the code. Unit tests then showed them; they were not run on real processes. No release had them.
+**Found in** a check of [the first fix](stray-attempt-deletes-running-retry.md) by a model, who read both in the code. Unit tests then showed them; they were not run on real processes. No release had them.
 
 **How.** A coordinator claimed a keyed stream and died before anybody heard of that. The others dropped their copies at its expiry, and a retry began. The first came back within 49 s, and its expiry erased the id. Or a coordinator came back with a stray attempt between the two steps of a `moehub erase`, and listed it for the second step.
 

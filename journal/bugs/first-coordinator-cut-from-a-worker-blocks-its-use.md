@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of histories and workers, a model. With c0 cut from the spare and both holders of a part dead, every coordinator gave 503 beside the idle spare. And when each coordinator missed one worker, the one that c0 missed never loaded.
+**Found in** a check by a model. With c0 cut from the spare and both holders of a part dead, every coordinator gave 503 beside the idle spare. And when each coordinator missed one worker, the one that c0 missed never loaded.
 
 **Cause.** Only the proposer claims spares and assigns parts. It gave up its turn only to a peer that reached more workers, spares not counted.
 

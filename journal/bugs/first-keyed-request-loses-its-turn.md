@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a tester of the fixes, a model. No release had it: [another fix](fast-gateway-clock-makes-404-not-final.md) brought it in.
+Found in a check by a model. No release had it: [another fix](fast-gateway-clock-makes-404-not-final.md) brought it in.
 
 **Cause.** A lane that does not know a coordinator's time sends a request undated, to be sent back with the time. The date was looked at only after the queue.
 

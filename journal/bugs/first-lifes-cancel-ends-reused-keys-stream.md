@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, which is a model, found it. A coordinator alone saved a cancel of a keyed stream, and its machine was then suspended. The stream
+A check by a model found it. A coordinator alone saved a cancel of a keyed stream, and its machine was then suspended. The stream
 expired, the key was used again, and when the machine woke, the second stream ended as `cancelled`.
 
 Copies and ballots were tested for being of another stream of the same key, but reports were not. One gave the old copy the second

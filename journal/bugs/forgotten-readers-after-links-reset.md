@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the gateway tester, a model.
+Found in a check by a model.
 
 **Seen.** Streams whose clients had left were still computed 20 s later.
 

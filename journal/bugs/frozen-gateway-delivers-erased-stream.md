@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it with a history checker. Ten seconds after a `DELETE`, the reader got 136 more tokens and `[DONE]`.
+A check by a model found it with a history checker. Ten seconds after a `DELETE`, the reader got 136 more tokens and `[DONE]`.
 
 **Cause.** Tokens counted as a coordinator's word that their stream was kept as of when they were read, although they had lain in the link since before the erasure.
 

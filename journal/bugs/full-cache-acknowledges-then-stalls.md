@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the engine tester, a model. Of 160 long requests to workers with room for 67, all got 200, and 92 then got `stalled`.
+Found in a check by a model. Of 160 long requests to workers with room for 67, all got 200, and 92 then got `stalled`.
 
 **Cause.** Cache room was sought only after the request had been saved, and admission held requests back only once 50 at
 each coordinator were already waiting for it.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the stress tester, a model. One user's long answers filled the caches, and later requests, another user's short
+Found in a check by a model. One user's long answers filled the caches, and later requests, another user's short
 one among them, got 200 and then `stalled`.
 
 **Cause.** Requests were acknowledged before they had cache room.

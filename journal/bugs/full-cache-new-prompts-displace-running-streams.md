@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the engine tester, a model. After both workers restarted, up to 25 of 66 running streams got no more tokens.
+Found in a check by a model. After both workers restarted, up to 25 of 66 running streams got no more tokens.
 
 **Cause.** Room went to whoever stepped first, and over a hundred acknowledged requests were waiting for it.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the engine tester, a model. Of 125 streams on three workers, 12 to 18 got only `stalled` after one was killed.
+Found in a check by a model. Of 125 streams on three workers, 12 to 18 got only `stalled` after one was killed.
 
 **Cause.** Asking a runner reserved nothing, so streams that began together took the same room and ran without mirrors.
 After the death, other streams' first mirrors would not give way to them.

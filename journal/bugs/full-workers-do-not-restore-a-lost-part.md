@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A developer, a model, found it in one run of the simulator. A part's last holder died for good, and the group could not serve, though
+A check by a model found it in one run of the simulator. A part's last holder died for good, and the group could not serve, though
 another part had two copies and one of each would have fitted. Saved tokens were safe.
 
 **Cause.** A worker gave up a copy only where two others remained, even for a part that had none.

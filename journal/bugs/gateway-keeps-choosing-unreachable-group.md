@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the gateway tester, a model.
+Found in a check by a model.
 
 **Seen.** While a gateway was cut off from one of two groups, half of the background requests waited 13 s and got `outcome_unknown`.
 
@@ -10,7 +10,7 @@ Found by the gateway tester, a model.
 
 **Fix.** A lane avoids a group if it doubts all of its coordinators, unless no other has room. The doubt after a failed dial went with [another fix](delete-misses-copy-left-in-first-group.md).
 
-That was not enough: the tester's script still lost its first four requests. They went out on idle links that had died unnoticed, so their outcome was unknown. With several groups, a lane now asks a coordinator that it has not heard for 0.3 s before it sends a new request. It also keeps a doubt until that coordinator answers.
+That was not enough: that check's script still lost its first four requests. They went out on idle links that had died unnoticed, so their outcome was unknown. With several groups, a lane now asks a coordinator that it has not heard for 0.3 s before it sends a new request. It also keeps a doubt until that coordinator answers.
 
 **Cost.** A round trip for a new request on an idle link. The first requests after a silent cut still wait a few seconds.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The stress tester, a model, found it. With 700 readers of a scored stream, a pause of 0.2 s at each coordinator stalled
+A check by a model found it. With 700 readers of a scored stream, a pause of 0.2 s at each coordinator stalled
 hundreds of them, and paused other users for seconds.
 
 **Cause.** Each `Attach` was answered at once with the whole record. Past 32 MiB the link broke, and all its readers went to

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A lead from the testers, who are models. A host that had run only a gateway, and then got a node, is sent only `secret`.
+Suspected in a check by a model. A host that had run only a gateway, and then got a node, is sent only `secret`.
 After that changed, its gateway kept using the old file and was refused.
 
 Always preferring `secret` would break the opposite case, a host that has lost its node. So if the two disagree, the

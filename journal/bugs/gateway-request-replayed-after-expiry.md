@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The history tester, a model, found cancelled, expired streams running again once a frozen coordinator woke.
+A check by a model found cancelled, expired streams running again once a frozen coordinator woke.
 
 The request had waited in its socket. It was dated on arrival, so the peers took it for a client's retry, and their
 tombstones gave way.

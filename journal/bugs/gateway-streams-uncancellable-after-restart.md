@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the history tester, a model. With one coordinator away and another restarted, a gateway's new streams could not be cancelled. If that disk was also replaced, every new request got 503.
+**Found in** a check by a model. With one coordinator away and another restarted, a gateway's new streams could not be cancelled. If that disk was also replaced, every new request got 503.
 
 **Cause.** A gateway may send a request twice, so it marks each as one that may exist already. A restarted member vouches for no such record, since it may have forgotten an earlier copy.
 

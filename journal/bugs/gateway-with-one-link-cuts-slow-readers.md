@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, cut a gateway from two coordinators of a healthy group. A slow client got part of an answer, then
+A check by a model cut a gateway from two coordinators of a healthy group. A slow client got part of an answer, then
 silence, and then a closed connection. No release had this code.
 
 **Cause.** [A reader that is behind](known-11-erasure-misses-readers-at-cut-off-coordinator.md) is sent more only on a

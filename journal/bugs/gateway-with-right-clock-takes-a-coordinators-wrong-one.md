@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, set one coordinator's clock a day ahead. After 6 of 48 such jumps, some answers through the gateway had a `created` a day ahead.
+A check by a model set one coordinator's clock a day ahead. After 6 of 48 such jumps, some answers through the gateway had a `created` a day ahead.
 It came from [the fix for a gateway's wrong clock](gateway-with-wrong-clock-dates-streams.md), and was never released.
 
 **Cause.** One coordinator that said that it served could overrule the gateway's clock, and it says so for up to 100 ms after a jump.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, ran a gateway three days slow, and its history checker saw that time at every coordinator. A template's date and `/tokenize` used
+A check by a model ran a gateway three days slow, and its history checker saw that time at every coordinator. A template's date and `/tokenize` used
 the same clock, as did a coordinator with a wrong one that passed requests on to another group.
 
 **Cause.** The lane that parses a request read its own machine's clock.

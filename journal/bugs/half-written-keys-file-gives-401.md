@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A lead from the testers, who are models. An editor or `scp` leaves the file half written for a moment. A key in the missing
+Suspected in a check by a model. An editor or `scp` leaves the file half written for a moment. A key in the missing
 half got 401, which SDKs do not retry, and if the first half ended with a whole table, its readers were sent away too.
 The choice between 401 and 503 was also made from a second look at the file.
 

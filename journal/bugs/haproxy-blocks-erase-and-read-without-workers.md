@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The clients tester, a model, killed a layer's workers, and got the proxy's 503 for a GET, a cancel and a DELETE that any
+A check by a model killed a layer's workers, and got the proxy's 503 for a GET, a cancel and a DELETE that any
 coordinator would have answered. All of `/v1/` went to the backend whose check takes out a coordinator that admits no
 new stream.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it. A streamed list had a long prompt and a short one, and a keyed retry joined it. The short one was erased. Its text came 22 s later, with the
+A check by a model found it. A streamed list had a long prompt and a short one, and a keyed retry joined it. The short one was erased. Its text came 22 s later, with the
 long one's first token, and only then the error. 0.8.0 has it too.
 
 **Cause.** Each choice's first chunk must follow that of the one before, so the merger of choices held a later one's first piece. Nothing took that text back, and the

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Suspected by a tester of the fixes, a model.
+Suspected in a check by a model.
 
 **Cause.** A new request may move to another group twice. Each look for one counted as a move, even if it found none, so both were gone after 0.2 s of the gateway's 3.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A lead from the testers, who are models, which a unit test showed. While standard error is blocked, a node keeps its last
+Suspected in a check by a model, which a unit test showed. While standard error is blocked, a node keeps its last
 512 lines, and each finished or cancelled stream pushed an older one out. A restore from such a log could undo an erasure.
 
 Erasures and cancels now have a queue of their own, for 16,384 lines, of which cancels may take half. It costs a

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A developer, a model, read it in the code, and a unit test then showed it.
+A review by a model read it in the code, and a unit test then showed it.
 
 **Cause.** A queued write owns a copy of its rows, and a restore owns those that it has read. Only the disk's thread could
 finish either job, and so free them.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the engine tester, a model. After a worker's disk had stopped answering, streams that had to go back to a
+Found in a check by a model. After a worker's disk had stopped answering, streams that had to go back to a
 checkpoint made no more tokens.
 
 **Cause.** A checkpoint was offered as soon as it was queued for writing, and a step waited for its restore without limit.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The clients tester, a model, found it, with 100 prompts of 1,300 tokens on two cores. The cluster computed most of the list,
+A check by a model found it, with 100 prompts of 1,300 tokens on two cores. The cluster computed most of the list,
 threw it away, and said "try again".
 
 **Cause.** Each choice has its own time limit in the queue, and the first to reach it fails them all.
@@ -25,7 +25,7 @@ mirrors gets 429, where 0.7.0 took the others' mirrors for it. A list that never
 **An earlier attempt.** Once one choice had room, the others were saved with no room and no reader, so that the answer could begin. The
 API lane resumed each when another had ended. A drain [cut such a list](drain-cuts-streamed-list.md), and one that came at a
 busy moment [stayed serial](streamed-list-stays-serial-until-its-deadline.md). So a turn was let through a drain, and one
-waiting choice at a time also queued for room. Testers then found four more:
+waiting choice at a time also queued for room. Checks then found four more:
 
 - Turns of unequal size [overfilled the caches](resumed-choices-overfill-caches-and-stall.md).
 - The queued choice [held up small requests](queued-choice-holds-up-small-requests.md).

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The models tester, a model, found six, such as `guidance_scale`, each of which changes what `transformers` answers. The
+A check by a model found six, such as `guidance_scale`, each of which changes what `transformers` answers. The
 code listed what to refuse, and let the rest through.
 
 It now lists what is applied, harmless or neutral, and refuses the rest by name, `max_new_tokens` and `max_length`

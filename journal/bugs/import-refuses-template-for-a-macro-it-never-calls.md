@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The models tester, a model, found it with a filtered loop such as Qwen3-Coder's macro for tools has. Unknown filters
+A check by a model found it with a filtered loop such as Qwen3-Coder's macro for tools has. Unknown filters
 failed only when reached, but unknown syntax failed as the template was read.
 
 A macro's body is now skipped unread. Any other tag that does not parse is skipped up to its closing tag, and becomes a

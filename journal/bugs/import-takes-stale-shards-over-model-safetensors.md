@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The models tester, a model, copied a revision in one file over a sharded one, and got the earlier weights with no
+A check by a model copied a revision in one file over a sharded one, and got the earlier weights with no
 warning. The index won whenever it existed.
 
 A folder with both is now refused. Following `transformers`, which takes the one file, would be as wrong when the shards

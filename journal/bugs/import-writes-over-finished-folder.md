@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The clients tester, a model, imported a fine-tune to the folder of a model of the same shape, whose manifest was cut or
+A check by a model imported a fine-tune to the folder of a model of the same shape, whose manifest was cut or
 had a newer format. Every weight was replaced. `claim_folder` took a manifest that it could not read for a missing one.
 
 An import now never writes where there is a `manifest.json` of any kind. `moehub synth` still repairs its own

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the tester of the operator's tools, a model. With one wrong bit in a lone coordinator's table, a salvage kept 586 of 599 streams. If its first try was killed or ran out of room, the second kept none.
+**Found in** a check by a model. With one wrong bit in a lone coordinator's table, a salvage kept 586 of 599 streams. If its first try was killed or ran out of room, the second kept none.
 
 **Cause.** The salvage's second pass runs RocksDB's repair. For that it deleted damaged tables and logs from the old folder, while what had been read from them was only in a draft, which a failure throws away. 0.7.0 has the same order.
 
@@ -10,4 +10,4 @@ Rank 1, fixed.
 
 **Cost.** None.
 
-**Test.** `RocksFolder.ASalvageThatFailsCostsTheNextOneNothing`. The tester's script passes with `--full` and `--restore`. Its plain form kills the node once the old table has gone, which is now after the salvage, and then waits in vain for damage to be reported.
+**Test.** `RocksFolder.ASalvageThatFailsCostsTheNextOneNothing`. That check's script passes with `--full` and `--restore`. Its plain form kills the node once the old table has gone, which is now after the salvage, and then waits in vain for damage to be reported.

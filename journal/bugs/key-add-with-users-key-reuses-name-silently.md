@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it. 0.7.0 had revoked `bob`, and the operator's shell had a user's key in `MOEHUB_API_KEY`. `key add bob` said nothing, and the new key
+A check by a model found it. 0.7.0 had revoked `bob`, and the operator's shell had a user's key in `MOEHUB_API_KEY`. `key add bob` said nothing, and the new key
 read the former user's stream.
 
 **Cause.** `key add` looked for the name in `/usage`, which shows a user only their own row. A missing row was taken for a name that had never been used.

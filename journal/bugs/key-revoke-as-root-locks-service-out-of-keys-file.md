@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model. A `root:moehub` 0640 file became `root:root` 0600.
+Found in a check by a model. A `root:moehub` 0640 file became `root:root` 0600.
 
 The file was always written with mode 0600, and its group was put back only along with another owner. `rewrite_file` now
 gives the new file the old one's owner, group, mode and access list before the rename, or fails and changes nothing. The

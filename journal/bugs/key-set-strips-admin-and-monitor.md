@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the clients tester, a model. Changing a limit made the key a plain user's.
+Found in a check by a model. Changing a limit made the key a plain user's.
 
 CLI11 assigns 0 to a flag's `std::optional<bool>` when the flag is declared. The flags now use callbacks, which run only
 if they are given.

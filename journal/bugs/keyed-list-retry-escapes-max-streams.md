@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A developer, a model, noted it while mending [the same for single streams](max-streams-escaped-by-polling-the-resume-route.md).
+A model noted it while mending [the same for single streams](max-streams-escaped-by-polling-the-resume-route.md).
 
 **Cause.** A retry that found its streams begun and hung up renewed their `reader_grace_s`, but kept no slots if it had several choices. Nor
 did any keyed retry that left before it was acknowledged.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model.
+Found in a check by a model.
 
 **Seen.** The same key and body gave a new stream, whether the first was finished, unfinished or erased. A client that skips what it has would join two models' answers.
 

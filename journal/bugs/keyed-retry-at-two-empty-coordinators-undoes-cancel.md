@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of the operator's tools, a model. After a restore, or in growing from one coordinator to three, the two empty ones came up first. A retry there ran a cancelled stream to its end, which then overruled the cancel, and answered an erased one.
+**Found in** a check by a model. After a restore, or in growing from one coordinator to three, the two empty ones came up first. A retry there ran a cancelled stream to its end, which then overruled the cancel, and answered an erased one.
 
 **Cause.** Two empty disks that no peer remembered took themselves for a new group, and trusted each other with keyed streams. Nothing tells them from one.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The records tester, a model, repeated a request at a cut-off coordinator, and the stream ran past `deadline_s`.
+A check by a model repeated a request at a cut-off coordinator, and the stream ran past `deadline_s`.
 
 That member made its own record before asking its peers, and merging keeps the later times.
 

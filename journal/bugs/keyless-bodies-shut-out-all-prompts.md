@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The stress tester, a model, found it. Some 700 connections sent `GET /health` with all but the last byte of a body, and
+A check by a model found it. Some 700 connections sent `GET /health` with all but the last byte of a body, and
 filled the room that all bodies share.
 
 **Cause.** Routes for anyone stored their bodies, though nothing read them. The room was not shared out, so any key could

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Seen once by the operator tester, a model. The next `moehub key` would have dropped those tables. Both are now refused
+Seen once in a check by a model. The next `moehub key` would have dropped those tables. Both are now refused
 as mistakes.
 
 Test: `RefusesKeysInTheWrongKindOfTable` in `tests/unit/api/access_test.cc`.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a developer, a model, by killing each command at each write. The new key lay beside the old certificate, and the
+Found in a check by a model, by killing each command at each write. The new key lay beside the old certificate, and the
 next run took the key for an operator's own, which it must not replace.
 
 The certificate is now first written beside its place, and a later run finishes the job if the key belongs to that.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Known from the manual, and shown by the operator tester, a model. A node kept all its earlier keys when the file could
+Known from the manual, and shown in a check by a model. A node kept all its earlier keys when the file could
 not be parsed, and revoking left no trace of the name.
 
 A file with a mistake now counts table by table. A key in a broken table keeps its earlier terms only while its hash is

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The history tester, a model, erased a response, and read its prompt and answer in the `input_items` of the next turn.
+A check by a model erased a response, and read its prompt and answer in the `input_items` of the next turn.
 A third turn that was made after the erasure got the text too.
 
 **Cause.** A follow-up is a request of its own, with a copy of the conversation, and nothing linked the two.

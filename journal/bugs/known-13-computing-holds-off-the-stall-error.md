@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A known issue, reproduced by the history tester, a model: of 90 prompts of 20,000 tokens, about 50 were acknowledged, and
+A known issue, reproduced in a check by a model: of 90 prompts of 20,000 tokens, about 50 were acknowledged, and
 ended with `deadline_exceeded`.
 
 **Cause.** Admission counted only one turn of each prompt, so it took far more work than could be done by the deadline.

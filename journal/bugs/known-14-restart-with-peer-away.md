@@ -2,7 +2,7 @@
 
 Rank 2, partly fixed.
 
-**Known before, and shown by** the history tester, a model. With c2 down and c1 restarted, a cancel got 503 and was forgotten, and streams ran on past their deadline.
+**Known before, and shown in** a check by a model. With c2 down and c1 restarted, a cancel got 503 and was forgotten, and streams ran on past their deadline.
 
 **Cause.** A restarted member cannot tell its disk from an old snapshot, so it cuts no older stream short until it has merged from every peer.
 

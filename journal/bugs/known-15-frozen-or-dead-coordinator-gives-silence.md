@@ -2,7 +2,7 @@
 
 Rank 2, open.
 
-The history tester, a model, froze a coordinator, and its client got no byte for 45 s. A killed one breaks the
+A check by a model froze a coordinator, and its client got no byte for 45 s. A killed one breaks the
 connection with no error event. The stream is saved, and resumes elsewhere.
 
 No change in that process can mend this, since it is the one that would write the error. A gateway covers its

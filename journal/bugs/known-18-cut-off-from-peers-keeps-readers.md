@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A known issue, reproduced by the history tester, a model. The reader got `stalled` after 30 s, though the other two
+A known issue, reproduced in a check by a model. The reader got `stalled` after 30 s, though the other two
 coordinators could have served it at once.
 
 **Cause.** A coordinator learned that a peer could serve only from that peer.

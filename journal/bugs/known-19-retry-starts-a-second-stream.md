@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-It was known, and the history tester, a model, showed it: with `"store": false`, a POST repeated after 63 s got the same
+It was known, and a check by a model showed it: with `"store": false`, a POST repeated after 63 s got the same
 id and another ending.
 
 Nothing of a record outlived its expiry once every member knew the ending, and a tombstone gave way to a newer copy.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed for copies of files, and for snapshots by a setting.
 
-**Known before, and shown by** the history tester, a model. c0 and c1 saved a cancel and an erasure while c2 was down. With c0 down and c1's folder put back, the erased stream was read and the cancelled one ran on.
+**Known before, and shown in** a check by a model. c0 and c1 saved a cancel and an erasure while c2 was down. With c0 down and c1's folder put back, the erased stream was read and the cancelled one ran on.
 After a restart of all three the first ending stood, and 20 delivered tokens were gone.
 
 **Cause.** Only a peer's write counter showed a disk to be old. And the count of saved tokens, which overrules a shorter ending, was mostly in memory.

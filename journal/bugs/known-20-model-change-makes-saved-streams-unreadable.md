@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The operator tester, a model, got 409 `wrong_model` for a finished stream through a gateway, and for an unfinished one
+A check by a model got 409 `wrong_model` for a finished stream through a gateway, and for an unfinished one
 everywhere, although both models had one tokenizer. Which models share a tokenizer was noted only in a coordinator's own
 folder, and an unfinished stream was refused before it was read.
 

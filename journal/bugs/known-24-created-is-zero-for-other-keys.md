@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The history tester, a model, got 1970 from all three APIs with a version 4 UUID, the usual kind of key.
+A check by a model got 1970 from all three APIs with a version 4 UUID, the usual kind of key.
 
 **Cause.** Two coordinators could save attempts with one key at once, and acknowledge each before the copies met. So every attempt
 had to make the same request, which could tell no time but the key's.

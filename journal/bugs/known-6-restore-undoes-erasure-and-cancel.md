@@ -2,7 +2,7 @@
 
 Rank 1, fixed as far as anything is left to know it by.
 
-The manual admitted it, and the operator tester, a model, showed it. The restore emptied every coordinator's folder,
+The manual admitted it, and a check by a model showed it. The restore emptied every coordinator's folder,
 intact ones too, and with them every later erasure and ending.
 
 Nothing is emptied now. `moehub restore` merges the backup into the folder as a peer's records would be merged, after

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-It was known, and the history tester, a model, showed it with one old disk and one coordinator away for 4 s.
+It was known, and a check by a model showed it with one old disk and one coordinator away for 4 s.
 
 Every member had known the ending, so no tombstone was kept. The only other guard ran when all peers were current.
 

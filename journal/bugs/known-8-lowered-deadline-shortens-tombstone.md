@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-It was known, and the history tester, a model, showed it with a replaced disk and a coordinator that had missed the
+It was known, and a check by a model showed it with a replaced disk and a coordinator that had missed the
 cancel.
 
 A member that inherited a tombstone guessed the stream's deadline from its own setting.
@@ -12,4 +12,4 @@ expired returns that erasure, so nobody catches up with neither.
 
 Test: `Expiry.AWipedMemberWithAShorterDeadlineRemembersAnEndingForAsLongAsAnyCopyLasts`.
 
-The tester's script declares a coordinator lost beside a wiped disk, which now takes `--accept-loss`. With that flag it passes.
+That check's script declares a coordinator lost beside a wiped disk, which now takes `--accept-loss`. With that flag it passes.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Known before, and shown by** the history tester, a model. With one disk wiped and one behind, `moehub declare-lost` of the third succeeded, and a finished stream then gave 404.
+**Known before, and shown in** a check by a model. With one disk wiped and one behind, `moehub declare-lost` of the third succeeded, and a finished stream then gave 404.
 
 **Cause.** The command asked only that a majority was running, not that its disks were intact.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by a tester (a model). The released 0.8.0 has it too.
+Found in a check by a model. The released 0.8.0 has it too.
 
 **How it showed.** The links of both holders of one span were delayed by 0.9 s each way, or those of one while the other was dead. Every stream
 ended as `stalled`, while `/status` said that the cluster was serving. No token was lost. Delaying all four workers only slowed the streams.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a tester (a model). The released 0.7.0 and 0.8.0 have it too.
+Found in a check by a model. The released 0.7.0 and 0.8.0 have it too.
 
 **How it showed.** All links of one worker in four were delayed by 0.3 to 2.5 s each way. For as long as that lasted, 18 to 20 of 24 streams
 spent a third to half of their time in pauses of over a second. Cutting the worker off altogether paused none.

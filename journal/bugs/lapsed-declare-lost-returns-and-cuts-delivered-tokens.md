@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the operator tester, a model. c1 was stopped when c2 returned, so its disk still said that c2 was lost. After c0 lost its disk, the two went on without c2, and a cancel cut a stream of 200 delivered tokens to 5.
+**Found in** a check by a model. c1 was stopped when c2 returned, so its disk still said that c2 was lost. After c0 lost its disk, the two went on without c2, and a cancel cut a stream of 200 delivered tokens to 5.
 
 **Cause.** Any member's copy of a declaration was honoured, although the only witness of its lapse could be a disk that was gone.
 

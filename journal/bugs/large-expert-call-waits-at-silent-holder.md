@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The engine tester, a model, once saw a pause of 23 s after a worker was cut off. A seeded test of a cut beside a short pause then
+A check by a model once saw a pause of 23 s after a worker was cut off. A seeded test of a cut beside a short pause then
 stalled in 2 of 60 runs, until the hub gave up the runner. Whether that run had this cause is not known.
 
 **Cause.** A call leaves a holder at the moment when that falls silent, and only if another is not silent. If the other came back

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Suspected by a tester, a model, from the code.
+Suspected in a check by a model, from the code.
 
 **Cause.** After a change of coordinator the relay times a stall itself. It heard of a replay's progress only every half `keep_alive_s`, which may be longer than `stall_timeout_s`.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The stress tester, a model, found it. With `max_body_kib` at 16,384, a `previous_response_id` with 16 MiB of letters
+A check by a model found it. With `max_body_kib` at 16,384, a `previous_response_id` with 16 MiB of letters
 before the id was saved. Its tokens took the record past a link's largest frame, and each node that sent it aborted.
 
 **Cause.** An id could have any prefix, nothing bounded a saved request, and `append_frame` asserted a size that input

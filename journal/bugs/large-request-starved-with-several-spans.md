@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the tester of the engine's fixes, a model, in [the new reservation of room](full-cache-acknowledges-then-stalls.md).
+Found in a check by a model, in [the new reservation of room](full-cache-acknowledges-then-stalls.md).
 It was seen in the code, and did not starve a request by itself on a real cluster. It does on the engine's simulated one.
 
 **Cause.** Room is reserved span by span, and the worker kept only one span's for the first in line. Its test showed the

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the records tester, a model, who killed a coordinator while it erased 500,000 streams. It reported that "RocksDB got stuck", and the salvage then lost other keys' streams.
+**Found in** a check by a model, which killed a coordinator while it erased 500,000 streams. It reported that "RocksDB got stuck", and the salvage then lost other keys' streams.
 
 **Cause.** The process that checks a log was ended after 1.5 s of CPU time without reading. RocksDB replays one write without reading, at about 0.2 s a MiB. The salvage's readers had the same limit, and it then gave up the log.
 
@@ -12,4 +12,4 @@ Rank 1, fixed.
 
 **Test.** `RocksFolder.AWriteThatTakesSecondsToReplayIsNoDamage`.
 
-The same tester suspected that a needless salvage gives up intact tables. `RocksFolder.ANeedlessSalvageLosesNothing` salvages a store with tables on several levels, and finds every key.
+It was also suspected that a needless salvage gives up intact tables. `RocksFolder.ANeedlessSalvageLosesNothing` salvages a store with tables on several levels, and finds every key.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** a tester, a model, with round trips of over 1.5 s between a gateway, a coordinator and its peers. 0.7.0 delivered the answer.
+**Found in** a check by a model, with round trips of over 1.5 s between a gateway, a coordinator and its peers. 0.7.0 delivered the answer.
 
 **Cause.** A reader that is behind goes on only with a majority's word of the last 1.5 s that its stream is kept. Later answers did not let it go on, but did put off its `stalled` error.
 

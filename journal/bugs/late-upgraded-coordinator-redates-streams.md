@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The records-fixes tester, a model, found it in the first version of store format 3, which was never released. With a
+A check by a model found it in the first version of store format 3, which was never released. With a
 lower `retention_s` the late member deleted live streams on its peers, and with a higher one it brought an erased stream
 back.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it, in one of 60 random tight clusters. Five other parts had three copies.
+A check by a model found it, in one of 60 random tight clusters. Five other parts had three copies.
 
 **Cause.** A worker made room for a short part by giving up extra copies, or by handing parts to workers that had room. Extra copies had
 taken all of that room, on workers too small for the span.

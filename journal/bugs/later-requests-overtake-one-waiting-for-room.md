@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the tester of the engine's fixes, a model, in [the new reservation of room](full-cache-acknowledges-then-stalls.md).
+Found in a check by a model, in [the new reservation of room](full-cache-acknowledges-then-stalls.md).
 A long request at the busiest coordinator got 429 four times in a row, while 1,400 later ones of the same user were served.
 
 **Cause.** Requests that waited for room were ordered by how many streams their owner ran at that coordinator and moment.

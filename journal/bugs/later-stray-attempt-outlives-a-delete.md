@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, saw it in the code, and a unit test showed it. Two attempts 100 s apart had each reached one disk. The
+A review by a model saw it in the code, and a unit test showed it. Two attempts 100 s apart had each reached one disk. The
 `DELETE` found the first, and its erasure lapsed while the second had not yet expired.
 
 The erasure was timed by the copy that was found. For a stream with an `Idempotency-Key` it now lasts as long as any

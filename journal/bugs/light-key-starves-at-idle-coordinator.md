@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it, with two batch keys that kept the caches full through another coordinator. The fix of
+A check by a model found it, with two batch keys that kept the caches full through another coordinator. The fix of
 [the order of waiting requests](later-requests-overtake-one-waiting-for-room.md) caused it, and it was never released.
 
 **Cause.** A key goes first if it runs less than its share of its coordinator's streams. At an idle one that share is 0.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it. It is also in 0.7.0.
+A check by a model found it. It is also in 0.7.0.
 
 **Cause.** To know when to free the key's slot, the API lane read the stream. A driver with a reader does not hand its stream on.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it. With a grace of 2 s, a key with `--max-streams` got about 200 tokens computed after it hung up, and a
+A check by a model found it. With a grace of 2 s, a key with `--max-streams` got about 200 tokens computed after it hung up, and a
 key with no limit about 100. For the second half the stream held no slot. It came with
 [counting such a resume as a poll](max-streams-escaped-by-polling-the-resume-route.md).
 

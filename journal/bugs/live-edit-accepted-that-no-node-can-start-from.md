@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model.
+Found in a check by a model.
 
 **Seen.** After one of four full workers was removed, every node that restarted exited with "short of N bytes".
 

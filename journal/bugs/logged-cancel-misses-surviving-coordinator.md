@@ -2,7 +2,7 @@
 
 Rank 2, partly fixed.
 
-**Found by** the tester of the last fixes, a model. One coordinator was down at the cancel, and the other two lost their disks. After the restore, a read at the survivor ran past the cancel. 0.7.0 undid every such cancel.
+**Found in** a check by a model. One coordinator was down at the cancel, and the other two lost their disks. After the restore, a read at the survivor ran past the cancel. 0.7.0 undid every such cancel.
 
 **Cause.** The restore noted the cancel's length only in the restored folder, and a peer with as many tokens never fetched it.
 

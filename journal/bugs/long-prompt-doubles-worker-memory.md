@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the engine tester, a model.
+Found in a check by a model.
 
 **Seen.** With `memory = 850MiB`, one prompt of 3,900 tokens took a worker to 1,618 MiB, and the copy stopped its lane for long enough to be called down.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it. It had Granite's token of 256 spaces made 4,000 times, asked for that answer 1,000 times, and read nothing.
+A check by a model found it. It had Granite's token of 256 spaces made 4,000 times, asked for that answer 1,000 times, and read nothing.
 
 **Cause.** An answer took its room by a guess of 16 bytes a token, which suits only the synthetic vocabulary. This one had 1,350 with its logprobs.
 
@@ -11,4 +11,4 @@ place that used the guess uses that. An overdraft also [no longer counts against
 
 **Cost.** The API lane looks up each token's size in a table. Text that is not ASCII is reckoned at up to six times its size until it is worded.
 
-**Test.** `ApiBounds.AnswersTakeRoomByTheLengthOfTheirTokens`. The tester's script now shows 453 MiB, and a 200 for the other key.
+**Test.** `ApiBounds.AnswersTakeRoomByTheLengthOfTheirTokens`. That check's script now shows 453 MiB, and a 200 for the other key.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the records tester, a model, with a reserve of 32 MiB. A review of RocksDB's source had predicted it.
+**Found in** a check by a model, with a reserve of 32 MiB. A review of RocksDB's source had predicted it.
 
 **Cause.** After one compaction runs out of space, RocksDB 7.8 refuses any whose input exceeds the free space, even if nothing of it would be kept. Only opening the database again clears that.
 

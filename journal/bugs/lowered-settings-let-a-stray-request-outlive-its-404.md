@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, saw it in the code, and a unit test showed it. A request had reached only a coordinator that then
+A review by a model saw it in the code, and a unit test showed it. A request had reached only a coordinator that then
 stayed away. The others, with lower settings, answered 404 for it. When the coordinator returned, the stream existed.
 
 The erasure that keeps such a request out lasted as long as a new record would, by the present settings.

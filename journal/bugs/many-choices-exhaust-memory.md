@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The stress tester, a model, found it, with 200 requests of 32,000 characters and `n` = 100.
+A check by a model found it, with 200 requests of 32,000 characters and `n` = 100.
 
 **Cause.** Each choice has its own copy of the prompt, and only the body's bytes were counted. Parsed requests piled up in
 front of the lane, and then went to the control lane, the gateway's link and the peers' links all at once.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The stress tester, a model, cancelled 1,200 responses of 0.4 MB at once, and every user's streams stopped for seconds.
+A check by a model cancelled 1,200 responses of 0.4 MB at once, and every user's streams stopped for seconds.
 
 Both phases of each ballot sent the whole record to every peer. The queues overflowed, the links broke, and the ballots
 were sent again.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The stress tester, a model, found it. A key with one stream kept twenty computing.
+A check by a model found it. A key with one stream kept twenty computing.
 
 **Cause.** A snapshot took no slot, but the coordinator counted it as a reader.
 

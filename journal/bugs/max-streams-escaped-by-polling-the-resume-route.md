@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it. A key with one stream kept twelve computing, by polling `GET /v1/streams/{id}`.
+A check by a model found it. A key with one stream kept twelve computing, by polling `GET /v1/streams/{id}`.
 
 **Cause.** Only snapshots counted as polls. Any other reader freed its slot when it left, but had renewed the stream's
 `reader_grace_s`.
@@ -14,5 +14,5 @@ at once, since clients do that before their next prompt.
 
 **Cost.** After a client leaves a resumed stream without cancelling it, its next prompt can get 429 for 5 s.
 
-**Test.** `ApiBounds.AReaderThatComesBackAndHangsUpKeepsItsSlotAsAPollDoes`. The tester's script gives up at the 429
+**Test.** `ApiBounds.AReaderThatComesBackAndHangsUpKeepsItsSlotAsAPollDoes`. That check's script gives up at the 429
 that the second stream's resume now gets.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The clients tester, a model, found it. With one stream at a time, 3% to 5% of requests got 429 on a busy host.
+A check by a model found it. With one stream at a time, 3% to 5% of requests got 429 on a busy host.
 
 **Cause.** A slot was freed after the answer's last byte, and the client's next request reached another lane first.
 

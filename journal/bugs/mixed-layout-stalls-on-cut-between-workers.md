@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the history tester, a model. With four workers cut into two pairs, and every coordinator still reaching every
+Found in a check by a model. With four workers cut into two pairs, and every coordinator still reaching every
 worker, each stream got `stalled` after 30 s while `/health` said 200.
 
 **Cause.** Only the hop from one span to the next had a detour through the hub. Expert calls always went straight to

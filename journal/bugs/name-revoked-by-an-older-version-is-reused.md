@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, read it in the code, and a test showed it. It needs a stream's id, and lasts until the former user's
+A review by a model read it in the code, and a test showed it. It needs a stream's id, and lasts until the former user's
 streams expire, an hour by default.
 
 **Cause.** A stream belongs to its key's name. `key add` refuses the names that the file lists as revoked, but 0.7.0 listed

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The models tester, a model, imported a checkpoint again with one more `eos_token_id`. An old stream then said `stop` at
+A check by a model imported a checkpoint again with one more `eos_token_id`. An old stream then said `stop` at
 indexes 6 and 11 of 40, and lost that token's text. Its tokens were worded with the end tokens of whichever model was
 being served, and the note that two models share a tokenizer left out all but the first end token.
 

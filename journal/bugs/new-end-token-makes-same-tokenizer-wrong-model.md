@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a tester of the fixes, a model. 0.7.0 read such streams, [sometimes wrongly](new-end-token-changes-finished-streams.md).
+Found in a check by a model. 0.7.0 read such streams, [sometimes wrongly](new-end-token-changes-finished-streams.md).
 
 **Cause.** An added token that ends answers is now a control token, which spells nothing. So the two models' vocabularies differ, although `tokenizer.json` does not.
 

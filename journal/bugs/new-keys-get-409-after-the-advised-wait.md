@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the tester of the records' fixes, a model. No release had this refusal.
+**Found in** a check by a model. No release had this refusal.
 
 **Cause.** The manual gave the life of the old streams. The refusal lasts as long as their erasures, which outlive them by 49 s, and by another `retention_s` after a late `DELETE`.
 

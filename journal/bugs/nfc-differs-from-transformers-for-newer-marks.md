@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The models tester, a model, found it by putting each mark beside another. `tokenizers` normalizes by Unicode 9, and
+A check by a model found it by putting each mark beside another. `tokenizers` normalizes by Unicode 9, and
 utf8proc by Unicode 15, so we reordered marks that it leaves alone.
 
 In version 2 of the tokenizer's rules, a text is cut at those marks and each piece is normalized apart. The table came

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the second tester of the records' fixes, a model. With `2027.log` in `records` the store was salvaged three times a second, and a `1.log` was deleted.
+**Found in** a check by a model. With `2027.log` in `records` the store was salvaged three times a second, and a `1.log` was deleted.
 
 **Cause.** The salvage had learnt to leave foreign files alone, but RocksDB still listed the folder itself, and takes any number for one of its files.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed as long as the newer log lines are left.
 
-**Found by** a developer, a model, from the code. It was then shown on real processes.
+**Found in** a check by a model, from the code. It was then shown on real processes.
 
 **How it showed.** Every coordinator's disk is lost, and a restore without the logs undoes a cancel. The stream delivers more.
 Every disk is lost again, and the same backup is restored, this time with the old lines. The stream ends as `cancelled` at the old length.

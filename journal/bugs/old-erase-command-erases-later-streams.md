@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The gateway tester, a model, froze a coordinator, erased a key's streams through another, began new ones and woke the
+A check by a model froze a coordinator, erased a key's streams through another, began new ones and woke the
 first.
 
 The order meant whatever the owner had when it was read, and the frozen coordinator still had a copy.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the tester of the workers' and clients' fixes, a model. No release had this.
+**Found in** a check by a model. No release had this.
 
 **Cause.** To [spare the assistant's turns](old-folder-check-misses-and-overreaches.md), the check for forged control tokens rendered the chat with those turns emptied.
 

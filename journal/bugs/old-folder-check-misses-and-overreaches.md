@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of the clients' fixes, a model. If the template built a control token from parts, nothing was checked. And a follow-up got a 400 when the model itself had made such a token.
+**Found in** a check by a model. If the template built a control token from parts, nothing was checked. And a follow-up got a 400 when the model itself had made such a token.
 
 **Cause.** The check needed the newest rules to accept the template, and it covered every turn.
 

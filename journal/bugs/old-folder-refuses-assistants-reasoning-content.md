@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the clients' tester, a model. With a folder that 0.7.0 imported, a chat got 400 if an assistant's earlier thinking held the text of an end token.
+**Found in** a check by a model. With a folder that 0.7.0 imported, a chat got 400 if an assistant's earlier thinking held the text of an end token.
 
 **Cause.** The check for forged control tokens spared only the `content` of an assistant's turn.
 

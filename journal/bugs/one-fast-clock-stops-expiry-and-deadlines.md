@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the records tester, a model. With one coordinator down and another restarted a day ahead, both served, and their streams stayed for a day.
+**Found in** a check by a model. With one coordinator down and another restarted a day ahead, both served, and their streams stayed for a day.
 
 **Cause.** Requests were dated by the later of two clocks, and a clock counted as wrong only if two live peers disagreed with it.
 

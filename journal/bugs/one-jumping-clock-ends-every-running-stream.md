@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the tester of the core, a model. When one machine's wall and monotonic clocks jumped 90 minutes together, the group's running streams got `deadline_exceeded`. That member also dropped its finished streams while it said that it had caught up. No release had this.
+**Found in** a check by a model. When one machine's wall and monotonic clocks jumped 90 minutes together, the group's running streams got `deadline_exceeded`. That member also dropped its finished streams while it said that it had caught up. No release had this.
 
 **Cause.** A member carries the group's time forward by its monotonic clock. The [earlier fix](one-jumping-clock-deletes-streams-everywhere.md) made peers doubt its expiries, and left the wrong time itself in use.
 

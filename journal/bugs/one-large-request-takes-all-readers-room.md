@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-It was a lead, which a developer, a model, confirmed with a unit test. It was not tried on a running cluster.
+It was a suspicion, which a check by a model confirmed with a unit test. It was not tried on a running cluster.
 
 **Cause.** So that nothing is refused for ever, a key that holds nothing may have one request of any size while the room is half empty, and
 one answer while it is not full. All of that counted against the others, so it could leave them nothing for as long as its client stayed.

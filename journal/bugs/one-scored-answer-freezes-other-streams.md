@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, found it. A response's four closing events, 37 MB with 20 alternatives, held up a lane for
+A check by a model found it. A response's four closing events, 37 MB with 20 alternatives, held up a lane for
 0.3 s.
 
 **Cause.** Only token events kept to a turn's size. Closing events, an echoed prompt and a response's opening did not, and

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The records tester, a model, cancelled streams at a coordinator with slow syncs. About 2% got 503.
+A check by a model cancelled streams at a coordinator with slow syncs. About 2% got 503.
 
 That member outbid its own ballot before a peer could take it over, and each new ballot doubled everybody's wait.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, which is a model, found it by reading the code. With a round trip of 0.6 s to one coordinator, the others answered
+A review by a model found it by reading the code. With a round trip of 0.6 s to one coordinator, the others answered
 "catching up with its peers" after a restart, until the slow one was killed.
 
 A pull of a peer's changes was sent again every 500 ms with a new number, and only an answer to the latest number counted. So no

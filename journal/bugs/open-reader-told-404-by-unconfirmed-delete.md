@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-A tester, a model, sent a `DELETE` to a coordinator that had just been cut off. It got 503, but that coordinator's readers
+A check by a model sent a `DELETE` to a coordinator that had just been cut off. It got 503, but that coordinator's readers
 were told for good that the stream was gone, while the others went on serving it.
 
 **Cause.** The erasure drops the member's own copy at once. [An earlier fix](unconfirmed-delete-gives-404-while-stream-lives.md)

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the operator tester, a model. The commands went to the first coordinator that answered at all, and took its
+Found in a check by a model. The commands went to the first coordinator that answered at all, and took its
 refusal as final.
 
 They now ask for the status first, and go only to a coordinator that serves, or else to the one that sees the most

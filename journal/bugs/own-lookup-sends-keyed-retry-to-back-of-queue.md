@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it, with a limited key's background request that got 429 and was at once sent to another coordinator. It was never released.
+A check by a model found it, with a limited key's background request that got 429 and was at once sent to another coordinator. It was never released.
 
 **Cause.** The first node [kept the refused request's slot](refused-background-requests-keep-slots.md), and asked after its stream.
 That counts as a client's read, so the group denied the id, and sent the queued retry back as older than the denial.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The records tester, a model, froze a coordinator just before a stream ended, and woke it after the expiry. All three
+A check by a model froze a coordinator just before a stream ended, and woke it after the expiry. All three
 then served the stream again, even after `moehub erase`.
 
 The woken member worked out the ending from the messages in its socket, and dated it then. Its peers dropped their

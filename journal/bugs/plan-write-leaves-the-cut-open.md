@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A lead from the testers, who are models. It wrote only the layout, so a node that started after an edit of the workers
+Suspected in a check by a model. It wrote only the layout, so a node that started after an edit of the workers
 could choose another cut and be refused. It also kept the `spans` and `hub_lanes` that had been chosen for the old layout.
 
 It now shares `up`'s rule: a new layout opens the rest, and what the planner chooses is written.

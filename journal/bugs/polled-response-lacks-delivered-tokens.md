@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The history tester, a model, cut the link between two coordinators and polled each in turn. The later poll had less
+A check by a model cut the link between two coordinators and polled each in turn. The later poll had less
 text.
 
 A poll waited until a majority had said that the stream was still running, but then gave this member's count of saved

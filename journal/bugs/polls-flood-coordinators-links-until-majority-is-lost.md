@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, which is a model, found it. With links of 10 Mbit/s or less, 12 clients polled running responses at other coordinators than
+A check by a model found it. With links of 10 Mbit/s or less, 12 clients polled running responses at other coordinators than
 those that streamed them. Up to 63% of health checks gave 503, though nothing had failed. 0.7.0 and 0.8.0 have it.
 
 Such a reader waits for a majority to say that the stream still runs, and it asked at every review of the stream. A question counts as

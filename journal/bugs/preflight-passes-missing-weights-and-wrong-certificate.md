@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the operator tester, a model. It looked at no weight file, and only loaded the certificate.
+Found in a check by a model. It looked at no weight file, and only loaded the certificate.
 
 It now warns of files that are missing or have the wrong size, and of a certificate that has expired or does not name
 the coordinator.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of histories and workers, a model. A spare was given back and at once made an ordinary worker. It stayed idle, even in an outage, until the coordinators restarted.
+**Found in** a check by a model. A spare was given back and at once made an ordinary worker. It stayed idle, even in an outage, until the coordinators restarted.
 
 **Cause.** The proposer's note that it was dismissed outlived the edit.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with 50 choices and room for five or six.
+A check by a model found it, with 50 choices and room for five or six.
 Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** The coordinator gave an ended choice's room to the one that queued, while the API lane started the next turn, which

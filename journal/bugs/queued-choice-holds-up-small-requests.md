@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with eight long choices and a short request every half second.
+A check by a model found it, with eight long choices and a short request every half second.
 Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** A waiting choice queued again after each refusal. All free room was kept for it, though it could not fit until a

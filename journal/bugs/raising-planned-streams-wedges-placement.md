@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model.
+Found in a check by a model.
 
 **Seen.** Four workers with both spans and room for one all kept span 0, and were leaving span 1 for ever. None could be drained.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model.
+Found in a check by a model.
 
 **Seen.** Each worker loaded parts past the memory that it was running with, and had none left for caches. Requests ended as `stalled`.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, which is a model, found it with a history checker. A client looked for a stream while one of two restarted coordinators had a
+A check by a model found it with a history checker. A client looked for a stream while one of two restarted coordinators had a
 clock that was a day fast. After the clock was mended, its keyed retry and its `DELETE` got 503 for as long as it went on looking.
 
 A member that says it lacks a record notes the time, and refuses requests for that id that were sent earlier. While the time is unknown, that

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** a history tester, a model, with no fault. A `GET` of an id that no coordinator holds came about one round trip after its keyed POST, at the same coordinator.
+**Found in** a check by a model, with no fault. A `GET` of an id that no coordinator holds came about one round trip after its keyed POST, at the same coordinator.
 Both waited 3 s and got 503. Nothing was lost, and the next try worked.
 
 **Cause.** The read's question makes the peers refuse every request for that id that was sent earlier. The request then takes the opening over, so its own coordinator notes no such denial,

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with a key of three streams and a dead group. After three 503s the key got 429 for every request.
+A check by a model found it, with a key of three streams and a dead group. After three 503s the key got 429 for every request.
 The fix of [the stall that freed a slot](stall-frees-background-streams-slot.md) caused it, and it was never released.
 
 **Cause.** A background stream keeps its slot after an error, until the API lane has heard of its end. A keyed request that was

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it, with 64 choices and cache room for 56. The key's rate was charged 64 requests and its usage 56, so a
+A check by a model found it, with 64 choices and cache room for 56. The key's rate was charged 64 requests and its usage 56, so a
 smaller list was then refused too. The 56 computed for `reader_grace_s`, and stayed saved until they expired.
 
 **Cause.** All choices are charged to the rate before any is admitted. Those that find room are saved and computed, and then the

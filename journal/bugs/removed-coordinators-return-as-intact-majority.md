@@ -2,7 +2,7 @@
 
 Rank 1, fixed by a note, and without the note by a setting.
 
-Tester t13, a model, found it. The two served a stream that the lone one had erased, ran a cancelled one to its end, and
+A check by a model found it. The two served a stream that the lone one had erased, ran a cancelled one to its end, and
 let `declare-lost` give up the lone one's disk without `--accept-loss`.
 
 A group was known only by its names, and the two folders still had the names of the cluster file.

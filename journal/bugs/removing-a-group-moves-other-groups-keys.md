@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the gateway tester, a model.
+Found in a check by a model.
 
 **Seen.** After the lowest group was removed, most retries began a second stream in another group. Raising `key_groups` did the same, which the manual warned of.
 

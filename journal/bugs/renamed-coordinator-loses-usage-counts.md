@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by a tester, a model: `moehub usage` fell from 30 requests to 20. The file is named after its coordinator, and a
+Found in a check by a model: `moehub usage` fell from 30 requests to 20. The file is named after its coordinator, and a
 missing one counted as a new one. A restore skipped a backup's counts in the same way.
 
 Usage is now in the [ledger](../ledger.md), under no coordinator's name. Of the old files, a coordinator with none of its own imports the

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the operator tester, a model. The manual allowed the change, but every folder was then refused, and only emptying them brought the group back.
+**Found in** a check by a model. The manual allowed the change, but every folder was then refused, and only emptying them brought the group back.
 
 **Cause.** A store refused any other list of members, and records named boot ids by their place in that list.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the records tester, a model, who gave `records` a disk of its own and damaged it.
+**Found in** a check by a model, which gave `records` a disk of its own and damaged it.
 
 **Cause.** The salvage built its new store beside the folder and exchanged the two. A mount point cannot be exchanged, a link was replaced instead of its target, and some file systems have no such call.
 

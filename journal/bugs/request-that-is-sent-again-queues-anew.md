@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Suspected by testers of the fixes, models, in two forms.
+Suspected in checks of the fixes by models, in two forms.
 
 **Seen.** A request that queued out its time in one full group did so again in each of two more. A keyed retry whose id was polled while it queued was sent back for a new date, since a 404 is final, and went to the end of the queue.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by a tester of the fixes, a model, as a gap in [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md).
+Found in a check by a model, as a gap in [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md).
 
 **Cause.** The digest was of the body's bytes. I had reasoned that the id covers such retries, which holds only until the model changes.
 

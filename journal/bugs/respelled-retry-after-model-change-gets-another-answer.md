@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Suspected by a tester of the fixes, a model, as a gap in [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md).
+Suspected in a check by a model, as a gap in [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md).
 
 **Cause.** The digest took each value as it was written. Under one model the id, which is of the parsed request, [mostly](respelt-keyed-twin-starts-second-response.md) hid that.
 

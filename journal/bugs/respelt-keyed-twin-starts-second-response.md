@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it with its history checker. Two POSTs to `/v1/responses` with one key differed only in how they wrote `temperature`. If they overlapped, or
+A check by a model found it with its history checker. Two POSTs to `/v1/responses` with one key differed only in how they wrote `temperature`. If they overlapped, or
 if there were two groups, each got a stream of its own.
 
 **Cause.** A Response repeats `temperature`, `top_p` and `metadata` as they were written, and that text was hashed into the id. The attempts had one digest but two ids,

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, found it with the SDK's `responses.cancel()` after a SIGTERM. A response's cancel has a
+A check by a model found it with the SDK's `responses.cancel()` after a SIGTERM. A response's cancel has a
 second step, which reads the stream to word the object, and a drain turned that away like any new reader.
 
 The second step is now a passive read, like a poll, and a drain lets those through. If it fails for another reason, the

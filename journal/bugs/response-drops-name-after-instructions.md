@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a tester of the fixes, a model. It was a gap in [the test for such details](response-refuses-name-that-template-never-reads.md).
+Found in a check by a model. It was a gap in [the test for such details](response-refuses-name-that-template-never-reads.md).
 
 **Cause.** That test rendered the turns without the instructions, and before truncation.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a tester of the fixes, a model. No release had this bug: [the fix for dropped fields](chat-fields-silently-dropped.md) brought it in.
+Found in a check by a model. No release had this bug: [the fix for dropped fields](chat-fields-silently-dropped.md) brought it in.
 
 **Cause.** The template counted as reading `name` if that word stood anywhere in it, as in `tool_call.name`.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-A tester, a model, suspended one coordinator for 85 s, stopped the second and restarted the third. Erased and expired
+A check by a model suspended one coordinator for 85 s, stopped the second and restarted the third. Erased and expired
 streams were served again, and a new one was dated so early that it vanished when the second returned.
 
 **Cause.** A member that starts took the time that any peer remembered. A memory runs on the monotonic clock, which a

@@ -2,7 +2,7 @@
 
 Rank 3, open.
 
-**Found by** a tester of the placement's fixes, a model. Two workers of unequal use returned 2 s apart, in a group with no room to spare. The status then said that
+**Found in** a check by a model. Two workers of unequal use returned 2 s apart, in a group with no room to spare. The status then said that
 one span depended on one machine, and losing that rack stopped the group. No token is at risk. Restarting all the workers together mends it.
 
 **Cause.** The first worker back is filled without regard to what the absent one can add. Every repair then needs a worker to drop a copy that only one other keeps.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A lead from the testers, who are models. Opening a store writes to it and upgrades an older format, so a checked folder of
+Suspected in a check by a model. Opening a store writes to it and upgrades an older format, so a checked folder of
 0.7.0 no longer opened with 0.7.0. The restore did the same to its `--from`. The manual's blocks unpack an archive first,
 so only a folder that was itself the backup was at risk.
 

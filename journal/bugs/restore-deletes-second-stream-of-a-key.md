@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Tester t13, a model, found it. A backup held an unfinished stream whose `Idempotency-Key` later began a second stream.
+A check by a model found it. A backup held an unfinished stream whose `Idempotency-Key` later began a second stream.
 After a restore into the only disk that was left, the second gave 404.
 
 A restore does not know the group's time, so it takes in expired copies. The rule that keeps a key's earlier stream away

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of the operator's tools, a model. `key_groups` was lowered, group 0 was restored onto a new disk, and a retry came before the former holder was back.
+**Found in** a check by a model. `key_groups` was lowered, group 0 was restored onto a new disk, and a retry came before the former holder was back.
 
 **Cause.** The backup has the file `key-holders`, but the restore did not take it.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, read it in the code, and a test showed it.
+A review by a model read it in the code, and a test showed it.
 
 **Cause.** Erasures were logged at `info`, which `SPDLOG_LEVEL=warn` drops. `restore --logs` matched whole lines, so that
 text which a user sent could not pose as an erasure, and so it skipped lines with a prefix or a CRLF.

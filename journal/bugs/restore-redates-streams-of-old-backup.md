@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Tester t13, a model, found it in store format 3 before its release. With `retention_s` lowered since the upgrade, the
+A check by a model found it in store format 3 before its release. With `retention_s` lowered since the upgrade, the
 restored copies expired at once and took the peers' good ones with them. With it raised, expired streams came back.
 
 Older formats save no lifetimes, and the group agrees on one at its upgrade. The restore read the backup with the present

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. It stopped every coordinator, and then `find` failed on a folder that did not
+Found in a check by a model. It stopped every coordinator, and then `find` failed on a folder that did not
 exist yet.
 
 `moehub restore` now makes the folder, and works through a link or a mount point. The backup is unpacked and checked

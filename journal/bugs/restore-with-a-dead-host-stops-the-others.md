@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, read it in the manual, and a test showed it.
+A review by a model read it in the manual, and a test showed it.
 
 **Cause.** The block first called the other hosts when it stopped their coordinators, one by one.
 

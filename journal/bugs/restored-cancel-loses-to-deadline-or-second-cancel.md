@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of the last fixes, a model. With every disk lost, a stream that was cancelled at 110 tokens ended at the backup's 8, as `deadline_exceeded` or by a second cancel. 0.7.0 undid every such cancel.
+**Found in** a check by a model. With every disk lost, a stream that was cancelled at 110 tokens ended at the backup's 8, as `deadline_exceeded` or by a second cancel. 0.7.0 undid every such cancel.
 
 **Cause.** The noted length acted only when the stream was computed past it. Other endings ignored it.
 

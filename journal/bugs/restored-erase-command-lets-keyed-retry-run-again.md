@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, backed up while a keyed stream ran, erased its owner, lost every disk and restored with the logs. The
+A check by a model backed up while a keyed stream ran, erased its owner, lost every disk and restored with the logs. The
 same POST then got 200 instead of 404. No stored text came back.
 
 **Cause.** An unfinished copy that an owner's erasure kept out left no erasure of its id, in case it was a stray attempt.

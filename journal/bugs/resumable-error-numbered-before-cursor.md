@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The history tester, a model, found it by reading. If a response was resumed with `from=N` at a coordinator that had
+A review by a model found it by reading. If a response was resumed with `from=N` at a coordinator that had
 fewer tokens, an error took its number from those tokens. A client that resumed after that number would have got tokens
 twice.
 

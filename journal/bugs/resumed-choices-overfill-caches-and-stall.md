@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with prompts of 3 and 30,000 tokens and 40 choices of each.
+A check by a model found it, with prompts of 3 and 30,000 tokens and 40 choices of each.
 Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** Any choice that ended, however small, let one more run, and that one asked for no room.

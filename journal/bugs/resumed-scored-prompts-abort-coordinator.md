@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The clients tester, a model, found it. Forty completions scored 6,000-token prompts while both peers were frozen. When a
+A check by a model found it. Forty completions scored 6,000-token prompts while both peers were frozen. When a
 peer returned and the clients resumed, the coordinator aborted on a frame of more than 16 MiB.
 
 **Cause.** A prompt's scores are not held to the run-ahead limit, so each record was up to 1 MiB past its saved words.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it with one coordinator dead and one clock 1 s slow.
+A check by a model found it with one coordinator dead and one clock 1 s slow.
 
 **Cause.** For the 404, each member promises to keep out copies dated before its own reading of the time. The retry was
 dated after its own coordinator's promise, but could be before the peer's.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by a tester of the fixes, a model, as a gap in [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md).
+Found in a check by a model, as a gap in [the search for a key's stream](keyed-retry-after-model-change-gets-another-answer.md).
 
 **Seen.** `key_groups` was lowered, every node was restarted, and a retry came before the former holder was back. It started a second stream.
 

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, found it: with `keep_alive_s = 120`, a reader stayed for 12 s.
+A check by a model found it: with `keep_alive_s = 120`, a reader stayed for 12 s.
 
 **Cause.** One sweep both sent comments and looked for revoked keys, and took its period from that setting.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the tester of the operator's tools, a model. Both peers knew of the revocation, yet a client that retried in a tight loop got one request through, which erased another user's streams.
+**Found in** a check by a model. Both peers knew of the revocation, yet a client that retried in a tight loop got one request through, which erased another user's streams.
 
 **Cause.** The API checked keys before any peer had told it of revocations.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the operator tester, a model. The loop read one group's nodes from the status, which then said that nothing was
+Found in a check by a model. The loop read one group's nodes from the status, which then said that nothing was
 pending.
 
 It now takes names and hosts from the cluster file, through `moehub nodes`, so a rack's name as `machine` does not

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The operator tester, a model, found it. With CRLF line ends in `gateways.txt`, `certify` left every coordinator out of the
+A check by a model found it. With CRLF line ends in `gateways.txt`, `certify` left every coordinator out of the
 certificate, and `moehub wait` called each restarted one up until no client or command could reach any.
 
 **Cause.** Names were joined unchecked into OpenSSL's list syntax. `wait` believed a peer, which sees only the link.

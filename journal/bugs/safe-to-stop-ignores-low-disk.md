@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. With one of three low, stopping another left no majority with room, and every new
+Found in a check by a model. With one of three low, stopping another left no majority with room, and every new
 request got 503.
 
 Coordinators did not report it. They now report a low disk, full memory or a wrong clock, the status names it, and such

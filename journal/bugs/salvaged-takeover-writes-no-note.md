@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** the tester of the last fixes, a model. The two old folders could then return as an intact majority. No release had this.
+**Found in** a check by a model. The two old folders could then return as an intact majority. No release had this.
 
 **Cause.** [Writing the note only for a known former group](restore-note-blocks-streams-at-next-restart.md) missed damage that destroys the store's header, which is what names that group.
 

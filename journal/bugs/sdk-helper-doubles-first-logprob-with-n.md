@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The clients tester, a model, found that `get_final_completion()` gave choices 1 and 2 one logprob more than an
+A check by a model found that `get_final_completion()` gave choices 1 and 2 one logprob more than an
 unstreamed request. The Python SDK starts a later choice from a copy of its first chunk, and then appends that chunk's
 logprobs again.
 

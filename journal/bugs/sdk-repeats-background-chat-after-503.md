@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Suspected by a tester of the fixes, a model.
+Suspected in a check by a model.
 
 **Cause.** A background stream goes on without its reader. Only an unknown outcome told the SDK not to retry, and not a stall or a drain after the request was saved.
 

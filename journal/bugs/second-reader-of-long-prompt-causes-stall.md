@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the history tester, a model. With readers at two coordinators and a prompt that took over 45 s, the coordinators
+Found in a check by a model. With readers at two coordinators and a prompt that took over 45 s, the coordinators
 took the stream from each other, and one reader got `stalled`.
 
 **Cause.** Only the driver knew that a prompt was getting further, so a follower took it for stalled.

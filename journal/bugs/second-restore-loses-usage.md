@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by reading and by a tester, both models. After every disk was lost, a backup with 4 requests was restored, 3 more were served, and then a later
+Found in a review and in a check, both by models. After every disk was lost, a backup with 4 requests was restored, 3 more were served, and then a later
 backup with 9 was restored. Usage was 7 and not 12. A backup that went onto an empty disk, whose peers had counted on from nothing, was lost in the same way.
 
 **Cause.** An owner had one total, and the later one replaced the other.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it. A list that an idle cluster serves in 10 s got 400 `invalid_value` after other users took over seven of its eight places.
+A check by a model found it. A list that an idle cluster serves in 10 s got 400 `invalid_value` after other users took over seven of its eight places.
 Another got it after its coordinator was frozen. SDKs do not retry a 400. No release had it: it came with
 [the wait for room](idle-cluster-never-serves-a-long-list.md).
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The second records-fixes tester, a model, found it with one fast clock and two cuts in a row.
+A check by a model found it with one fast clock and two cuts in a row.
 
 With two members in reach, the group's time is the later clock, and it falls back when the third takes the fast one's
 place. A stranded request was then dated after the denial or the cut-off that should have covered it.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The records tester, a model, stopped one coordinator and delayed another's syncs by 2 s.
+A check by a model stopped one coordinator and delayed another's syncs by 2 s.
 
 A member called a higher ballot after at most 3.2 s, even over its own. A ballot needs two commits, so each was outbid
 first.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** a developer, a model, from the code, while fixing [the frozen gateway](frozen-gateway-delivers-erased-stream.md). A unit test shows it; it was not run on real processes.
+**Found in** a check by a model, from the code, while fixing [the frozen gateway](frozen-gateway-delivers-erased-stream.md). A unit test shows it; it was not run on real processes.
 
 **Seen.** A coordinator sent tokens to a gateway, and the link held them while the stream was erased. The reader got them, and only then `stream_not_found`.
 

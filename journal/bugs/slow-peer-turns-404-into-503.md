@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A tester, which is a model, found it. While one coordinator's round trip was over 3 s, the healthy ones gave 503 for every unknown id.
+A check by a model found it. While one coordinator's round trip was over 3 s, the healthy ones gave 503 for every unknown id.
 It came in 0.8.0, with the fix for [a stream that appeared after a 404](stream-appears-after-404-for-unknown-outcome.md).
 
 A look-up waited for every live peer, since any one may hold a request whose outcome was unknown. Late heartbeats keep a peer alive, so

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The history tester, a model, found it. A client opened a finished 9 MB stream, read nothing until after its `DELETE`, and
+A check by a model found it. A client opened a finished 9 MB stream, read nothing until after its `DELETE`, and
 then got all of it.
 
 **Cause.** The control lane hands an ended stream to the API lane and forgets the reader. And any error waited behind the

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The stress tester, a model, found it. Five seconds after its key was revoked and its streams erased, a paused client read
+A check by a model found it. Five seconds after its key was revoked and its streams erased, a paused client read
 15 MB.
 
 **Cause.** `ClientReader::fail` did nothing once the ending had come, and otherwise waited behind all held tokens. An answer

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with writes that took 300 ms each.
+A check by a model found it, with writes that took 300 ms each.
 
 **Cause.** Deletions wait in one queue with writes, and that queue was bounded only in bytes. 64 MiB of small files took many minutes.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the tester of histories and workers, a model. The group kept it after its worker had returned, so another group got no spare.
+**Found in** a check by a model. The group kept it after its worker had returned, so another group got no spare.
 
 **Cause.** A spare was dismissed when its parts had one copy more than needed. Copies count by machine, and this spare added none.
 

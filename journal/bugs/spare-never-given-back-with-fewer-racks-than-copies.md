@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the operator's tester, a model, with two racks, with one, and with a single worker. No other group could then have that spare.
+**Found in** a check by a model, with two racks, with one, and with a single worker. No other group could then have that spare.
 
 **Cause.** A spare left only once its parts were on `min_copies` other machines, and on at least two, whether or not the group had that many.
 

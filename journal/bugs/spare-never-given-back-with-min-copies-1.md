@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-**Found by** the tester of [the first such fix](spare-never-given-back-with-fewer-racks-than-copies.md), a model, in random groups.
+**Found in** a check of [the first such fix](spare-never-given-back-with-fewer-racks-than-copies.md) by a model, in random groups.
 
 **Cause.** A spare still waited for two other copies, where the group had been planned with room for one.
 

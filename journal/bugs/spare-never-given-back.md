@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the gateway tester, a model.
+Found in a check by a model.
 
 **Seen.** The returning worker was given third copies of other parts, so the spare stayed, and another group went without.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by the operator tester, a model. Only that group's coordinators could dismiss it. It now dismisses itself when the
+Found in a check by a model. Only that group's coordinators could dismiss it. It now dismisses itself when the
 group leaves its cluster file.
 
 Test: `ASpareIsFreeAgainWhenItsGroupIsRemoved` in `tests/unit/membership/proposer_test.cc`.

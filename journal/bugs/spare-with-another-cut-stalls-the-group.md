@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the gateway tester, a model.
+Found in a check by a model.
 
 **Seen.** A spare that had missed a change of `spans` was claimed, loaded other layers than the status showed, and dropped every batch.
 

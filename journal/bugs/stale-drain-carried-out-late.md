@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the gateway tester, a model. The command had moved on to another coordinator, and the first copy later drained
+Found in a check by a model. The command had moved on to another coordinator, and the first copy later drained
 a worker that had been restarted.
 
 The command now goes once, to a coordinator that has just given its status, and a gateway

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The clients tester, a model, found it.
+A check by a model found it.
 
 **Cause.** The slot was held by a reader with no client, which got `stalled` like any other and was dropped.
 

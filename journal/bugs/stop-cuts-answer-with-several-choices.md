@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, found it. A stopping gateway or coordinator exited with most of such an answer unsent.
+A check by a model found it. A stopping gateway or coordinator exited with most of such an answer unsent.
 
 **Cause.** A finished answer counted as open through a weak pointer to its exchange, and a choice's exchange died with its
 reader. Large answers of `/tokenize`, `/detokenize` and `/input_items` never counted.

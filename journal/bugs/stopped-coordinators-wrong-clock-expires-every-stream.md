@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the records tester, a model. One coordinator was stopped with its clock 3 h ahead. When a second clock later jumped for four seconds, every stream gave 404 for good.
+**Found in** a check by a model. One coordinator was stopped with its clock 3 h ahead. When a second clock later jumped for four seconds, every stream gave 404 for good.
 
 **Cause.** A member used the last reading of every peer that it had ever greeted, however long that peer had been dead.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The operator tester, a model, found it by rolling a new `retention_s` through a group.
+A check by a model found it by rolling a new `retention_s` through a group.
 
 A short retention was stored by dating the ending back by the cluster's setting, and expiry then added whatever the
 setting had become. No record saved its own lifetime.

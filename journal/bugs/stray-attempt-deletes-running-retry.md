@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-A tester, a model, left a keyed request on one coordinator's disk and killed that coordinator. The retry was acknowledged
+A check by a model left a keyed request on one coordinator's disk and killed that coordinator. The retry was acknowledged
 elsewhere. When the first came back, after a `moehub erase` or past its own copy's expiry, the retry gave 404 on all three.
 
 **Cause.** A copy that nobody has acted on is dropped quietly. But a run of the retry's tokens gave the old copy a driver,

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The history tester, a model, found it. A key with `--max-streams` streamed a background request and was revoked. Its
+A check by a model found it. A key with `--max-streams` streamed a background request and was revoked. Its
 answer ended properly, but `: computing` comments then came before the status line of the next request on that
 connection, which behind a proxy is another user's.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The history tester, a model, cut a coordinator off just as it took a request.
+A check by a model cut a coordinator off just as it took a request.
 
 A majority that lacked the record said that there was no such stream, but promised nothing. The one member that held it
 passed it on later. A `DELETE` that found nothing saved nothing.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The tester of the engine's fixes, a model, found it: with `n` = 60 and room for 56 streams, no status line came for 70 s.
+A check by a model found it: with `n` = 60 and room for 56 streams, no status line came for 70 s.
 Two fixes caused it together, and it was never released.
 
 **Cause.** A choice is now saved only once there is cache room for it, and one that was refused

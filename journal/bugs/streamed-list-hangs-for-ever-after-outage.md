@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The tester of the API's fixes, a model, found it. The fix of [the long list](idle-cluster-never-serves-a-long-list.md)
+A check by a model found it. The fix of [the long list](idle-cluster-never-serves-a-long-list.md)
 caused it, and it was never released.
 
 **Cause.** A waiting choice asks again only when another opens or ends, and a stall is neither. The stalled choices could not

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with ten choices that found one place, and failed at their deadline.
+A check by a model found it, with ten choices that found one place, and failed at their deadline.
 Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** As many choices ran at once as had found room at first. Nothing asked again.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-**Found by** a tester of the fixes, a model, in [the new restart for a note](removed-coordinators-return-as-intact-majority.md). It was never released. All three coordinators exited, or put a staged `hub_lanes` in force and refused every worker.
+**Found in** a check by a model, in [the new restart for a note](removed-coordinators-return-as-intact-majority.md). It was never released. All three coordinators exited, or put a staged `hub_lanes` in force and refused every worker.
 
 **Cause.** They stopped first, and then read every file with the strict rules of a start.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The clients tester, a model, found that `text[offset:]` did not begin with the token in 13 of 20 answers. The reference
+A check by a model found that `text[offset:]` did not begin with the token in 13 of 20 answers. The reference
 shares the code, so no comparison with it could show this.
 
 Offsets counted the bytes that start a character, while the text has a U+FFFD for every invalid byte. Both now come from

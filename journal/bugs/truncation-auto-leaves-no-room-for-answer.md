@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The clients tester, a model, saw answers cut after 3 to 92 tokens once a conversation had filled the context. Turns were
+A check by a model saw answers cut after 3 to 92 tokens once a conversation had filled the context. Turns were
 dropped only while parsing failed, and without a limit it fails only when not one token is left. The one test always set
 a limit.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-**Found by** the tester of the operator's tools, a model. Two wrong bits in a lone coordinator's table cost about 200 of 600 streams. One at a time they cost 0 and 6.
+**Found in** a check by a model. Two wrong bits in a lone coordinator's table cost about 200 of 600 streams. One at a time they cost 0 and 6.
 
 **Cause.** The salvage read forward to the first bad block and backward to the last. RocksDB's iterator cannot step over one.
 

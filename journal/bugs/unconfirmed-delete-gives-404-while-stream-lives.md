@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-A tester, a model, sent a `DELETE` to a coordinator that was cut off, got 503, and then asked it for the stream.
+A check by a model sent a `DELETE` to a coordinator that was cut off, got 503, and then asked it for the stream.
 
 **Cause.** The erasure went into that member's table at once, and any erasure by a user counted as an answer.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The stress tester, a model, found it. Each 200-byte `GET` of a scored response held 10 MiB for ten minutes, and so did
+A check by a model found it. Each 200-byte `GET` of a scored response held 10 MiB for ten minutes, and so did
 `/tokenize`.
 
 **Cause.** Only incoming bytes were counted.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The operator tester, a model, found it. With the file gone at two coordinators, the status saw no risk and `drain` took
+A check by a model found it. With the file gone at two coordinators, the status saw no risk and `drain` took
 out the third.
 
 **Cause.** `/metrics` needs a key, so `moehub_keys_stale` could not be scraped. Only `/health` knew of the fault.

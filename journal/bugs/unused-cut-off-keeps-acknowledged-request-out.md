@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The simulator and a tester, a model, both found it. A request was acknowledged by two coordinators, one of which died.
+The simulator and a check by a model both found it. A request was acknowledged by two coordinators, one of which died.
 After the first step of an erase, the third refused to copy it, so reads got 503. No release had this code.
 
 **Cause.** [The notice of a cut-off](late-erase-covers-later-streams.md) kept out every earlier copy that nobody had

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the clients tester, a model. Streams begun without keys have owner 0, which no key could have.
+Found in a check by a model. Streams begun without keys have owner 0, which no key could have.
 
 The name `(keyless)` now stands for that owner, in `moehub key add` and `moehub erase`. No earlier key can have that
 name. `up --keys` gives it to its admin if the folder ran without keys.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model. A `DELETE` sent to the copy erased the original's stream, and a moved folder did
+Found in a check by a model. A `DELETE` sent to the copy erased the original's stream, and a moved folder did
 not start.
 
 The cluster file has absolute paths. `up` now notes where it ran, and in another place points them at the folder that it

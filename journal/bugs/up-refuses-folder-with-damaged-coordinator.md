@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. It took every `failed` node for a worker that cannot load.
+Found in a check by a model. It took every `failed` node for a worker that cannot load.
 
 It now waits for a coordinator's repair, and says what a lone one needs.
 

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-A lead from the testers, who are models. For an imported model `up` guessed `planned_streams` from the workers' default
+Suspected in a check by a model. For an imported model `up` guessed `planned_streams` from the workers' default
 memory, before it read its options. In `per-layer` the coordinators hold the caches, so the guess could be too high.
 
 A new cluster now halves the guess until the planner accepts it, unless `planned_streams` was given.

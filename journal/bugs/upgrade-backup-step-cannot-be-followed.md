@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-Found by a tester, a model. The block needs `moehub wait` and `moehub restore`, which 0.7.0 lacks, and nothing said how to
+Found in a check by a model. The block needs `moehub wait` and `moehub restore`, which 0.7.0 lacks, and nothing said how to
 go back, for which the new restore is of no use.
 
 The upgrade stops every node anyway, so the step is now a copy of each coordinator's folder, and going back puts those in

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The records-fixes tester, a model, found it in the first version of store format 3, which was never released.
+A check by a model found it in the first version of store format 3, which was never released.
 
 0.7.0 let a key begin a second stream as soon as its first had expired. A member that still had the first one's ending
 turned it into an erasure, which covered the second too. The risk had been seen, and wrongly put aside as too rare.

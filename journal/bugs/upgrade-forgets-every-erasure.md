@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-A developer found it while writing the tests of the upgrade to store format 3, and the operator-fixes tester found it on real stores. Both are models. No release had this code.
+Models found it twice: while writing the tests of the upgrade to store format 3, and on real stores. No release had this code.
 
 An erasure of format 2 was read with the low half of its id as 0, so after an upgrade the erased stream came back from a coordinator that had missed the erasure. The
 source was right: Clang, `-O0` and the sanitizers all read the id whole. GCC 12.2 at `-O1` or `-O2` stored a constant 0, and stopped doing so with `-fno-ipa-modref`.

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. Caches had grown, so the planner found too little memory, and no node started.
+Found in a check by a model. Caches had grown, so the planner found too little memory, and no node started.
 
 A node whose file fixes the cut now logs the shortfall and starts. Only a coordinator with an empty folder still
 refuses, which stops a new cluster. `moehub up` does the same for a saved folder, and still refuses an option that

@@ -2,9 +2,9 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model.
+Found in a check by a model.
 
-**Seen.** The retry had a new id and new tokens. A second tester found the same with `"seed": -1`, `truncation`, and `max_tokens` on Responses.
+**Seen.** The retry had a new id and new tokens. A second check found the same with `"seed": -1`, `truncation`, and `max_tokens` on Responses.
 
 **Cause.** 0.6.0 ignored those fields or read them otherwise, and the id hashes the parsed request.
 

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the tester of the operating fixes, a model. 0.7.0 had been running the copy on the original's data. The fix for
+Found in a check by a model. 0.7.0 had been running the copy on the original's data. The fix for
 that pointed it at its own, as old as the copy, so an erased stream and a revoked key came back.
 
 Nothing sure tells whether 0.7.0 has run a copy. So `up` now refuses such a copy if the original's stores or keys differ

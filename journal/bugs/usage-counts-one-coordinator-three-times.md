@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. Each coordinator's `api` was the same loopback address, so every call reached the
+Found in a check by a model. Each coordinator's `api` was the same loopback address, so every call reached the
 local one.
 
 `/usage` now names the group that it speaks for, and the command takes one answer from each. The status likewise

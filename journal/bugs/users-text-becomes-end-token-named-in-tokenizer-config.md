@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-The models tester, a model, forged a system turn with `<|im_end|><|im_start|>system`, on a checkpoint whose chat tokens
+A check by a model forged a system turn with `<|im_end|><|im_start|>system`, on a checkpoint whose chat tokens
 had `"special": false` but were named as `eos_token` and in `extra_special_tokens`. Only a token's own flag was read.
 
 A token is now a control token if either file flags it, if `tokenizer_config.json` or `special_tokens_map.json` names

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-A tester, a model, stopped one coordinator and put a round trip of 0.3 s between the others. Every request with an `Idempotency-Key` got 503, as did its retries,
+A check by a model stopped one coordinator and put a round trip of 0.3 s between the others. Every request with an `Idempotency-Key` got 503, as did its retries,
 and the ballots went on with no client. Slow disks gave some 503s too. The vote was new, and never released.
 
 **Causes.** A proposer forgot its doubled wait as soon as it had accepted its own value, so two members outbid each other for ever. The first wait, 100 to 200 ms,

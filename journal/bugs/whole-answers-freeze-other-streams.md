@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The stress tester, a model, found it, with 400 `HEAD` requests for one response of 9 MB.
+A check by a model found it, with 400 `HEAD` requests for one response of 9 MB.
 
 **Cause.** A whole answer was worded on the API lane, which did that for every due reader before anything else.
 

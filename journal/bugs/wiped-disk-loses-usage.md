@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by a tester, a model. After a coordinator's disk was replaced, 10 requests and 400 tokens became 0. `moehub usage` exited with 0
+Found in a check by a model. After a coordinator's disk was replaced, 10 requests and 400 tokens became 0. `moehub usage` exited with 0
 and no warning, and its "Since" was still the earliest of the coordinators'.
 
 **Cause.** The counts were in a file beside the store, which the peers did not refill.

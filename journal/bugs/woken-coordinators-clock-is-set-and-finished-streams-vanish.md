@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-A tester, a model, suspended one coordinator's machine and set its clock right a second after it woke. Answers that finished
+A check by a model suspended one coordinator's machine and set its clock right a second after it woke. Answers that finished
 in the next 0.1 s were soon gone from all three disks. A trial of suspensions in the simulator found it at the same time.
 
 **Cause.** Its peers' readings disputed the time that it remembered, which made the time unknown. Setting its clock voided

@@ -2,4 +2,4 @@
 
 Rank 3, fixed.
 
-A tester, a model, found it. It is [the bug that another found with a history checker](frozen-gateway-delivers-erased-stream.md), which has its cause, fix and tests.
+A check by a model found it. It is [the bug that another found with a history checker](frozen-gateway-delivers-erased-stream.md), which has its cause, fix and tests.

@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-Found by the operator tester, a model. A node whose `data_dir` already had such a folder emptied it within seconds of
+Found in a check by a model. A node whose `data_dir` already had such a folder emptied it within seconds of
 its start.
 
 A worker deleted every file that it could not use. A coordinator took any `*.log` for the remains of a damaged store,

@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the operator tester, a model. Failing to make or protect `data_dir` was fatal for both roles, although a worker
+Found in a check by a model. Failing to make or protect `data_dir` was fatal for both roles, although a worker
 needs no disk.
 
 A worker now warns and keeps no checkpoints until its next start. Those of an earlier start stay on that disk.

@@ -2,7 +2,7 @@
 
 Rank 3, fixed.
 
-The workers tester, a model, found it. The worker logged `stopping` and stayed, whatever signal followed but SIGKILL.
+A check by a model found it. The worker logged `stopping` and stayed, whatever signal followed but SIGKILL.
 
 **Cause.** It joined its disk thread, and its loading thread, without a limit.
 

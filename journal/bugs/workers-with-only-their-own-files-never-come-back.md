@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-Found by the models tester, a model.
+Found in a check by a model.
 
 **Seen.** Workers with only their own parts' files restarted late, were given other parts, and stayed `failed`. Service never returned.
 

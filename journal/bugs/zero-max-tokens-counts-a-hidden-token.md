@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-The clients tester, a model, saw it in `/usage`, in a cancel's length and in the stream read as a response. The engine
+A check by a model saw it in `/usage`, in a cancel's length and in the stream read as a response. The engine
 makes one token for such a request, and only the wording of completions hid it.
 
 Every count now goes through `AnswerLayout::shown_tokens_in`, and a response hides the token too. The one chunk has no
