@@ -97,6 +97,7 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options,
 // A trained model's caches are 15 times a preset's, so plan for as many streams as fill half the workers'
 // memory.
 void plan_streams_that_fit(const ModelConfig& model, ClusterConfig& config) {
+  if (model.arithmetic == Arithmetic::kNarrow) return;
   Settings& settings = config.settings;
   uint64_t memory = 0;
   for (const NodeConfig* worker : config.workers(config.groups().front())) memory += worker->memory / 2;
@@ -251,13 +252,14 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
       });
 }
 
-// Half the workers' memory is only a guess, which may not suit the layout or the memory in the options.
+// The default, or half the workers' memory, may not suit the layout or the memory in the options.
 void plan_fewer_streams_until_they_fit(const ModelConfig& model, ClusterConfig& config) {
   for (uint32_t streams = config.settings.planned_streams; streams > 0; streams /= 2) {
     ClusterConfig trial = config;
     trial.settings.planned_streams = streams;
     if (!settle_layout(trial, model)) continue;
-    config.settings.planned_streams = streams;
+    if (std::exchange(config.settings.planned_streams, streams) != streams)
+      fmt::print(stderr, "setting planned_streams to {}, so that their caches fit\n", streams);
     return;
   }
 }
@@ -267,7 +269,7 @@ Result<> apply_options(const LocalOptions& options, LocalCluster& cluster) {
   const auto plan_streams = [&](auto plan) -> Result<> {
     if (!is_new || overrides_key(options.overrides, "planned_streams")) return {};
     return change_each_pool(cluster, [&](const ModelConfig& model, ClusterConfig& pool) {
-      if (model.arithmetic != Arithmetic::kNarrow) plan(model, pool);
+      plan(model, pool);
       return Result<>();
     });
   };

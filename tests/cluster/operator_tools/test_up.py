@@ -247,6 +247,12 @@ def test_a_mistake_is_named_and_leaves_no_cluster_behind(tmp_path, options, comp
     assert not (tmp_path / "cluster.toml").exists()
 
 
+def test_a_preset_plans_for_fewer_streams_where_the_default_does_not_fit(start_cluster):
+    cluster = start_cluster(workers=2, worker_memory="70MiB", set=["spans=1"])
+    assert "planned_streams = 200" in (cluster.dir / "cluster.toml").read_text()
+    assert_answers(cluster)
+
+
 def test_a_taken_port_is_named(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]
