@@ -4,6 +4,7 @@
 #include <set>
 
 #include <fmt/format.h>
+#include <boost/asio/ip/address.hpp>
 
 #include "admin/certificates.h"
 #include "api/keys.h"
@@ -21,12 +22,20 @@ constexpr const char* kOwnAuthority = "authority.pem";
 
 uint64_t whole_mebibytes(uint64_t bytes) { return bytes >> 20 << 20; }
 
+// An inventory's `[section]` is not, nor an address with a mistake in it.
+bool is_host(const std::string& host) {
+  const auto endpoint = Endpoint::parse(Endpoint{host, 1}.to_string());
+  if (!endpoint) return false;
+  boost::system::error_code not_an_address;
+  boost::asio::ip::make_address(endpoint->host, not_an_address);
+  return !not_an_address ||
+         (host.find_first_of("[:") == host.npos && host.find_first_not_of("0123456789.") != host.npos);
+}
+
 Result<> check_hosts(const Deployment& deployment) {
   std::set<std::string> seen;
   for (const auto& [host, rack, site] : deployment.hosts) {
-    if (!Endpoint::parse(Endpoint{host, 1}.to_string()) || std::ranges::count(host, ':') == 1) {
-      return fail(fmt::format("{:?} is not a host name or address", host));
-    }
+    if (!is_host(host)) return fail(fmt::format("{:?} is not a host name or address", host));
     if (!seen.insert(host).second) return fail(host + " is listed twice");
   }
   const size_t least = deployment.groups * std::max(2U, deployment.coordinators) + deployment.spares;

@@ -133,3 +133,12 @@ def test_a_key_that_cannot_be_printed_is_a_failure(tmp_path):
     with Path("/dev/full").open("w") as full:
         argv = [MOEHUB, "key", "add", "--file", tmp_path / "keys.toml", "ana"]
         assert subprocess.run(argv, stdout=full, timeout=PATIENCE, check=False).returncode == 1
+
+
+@pytest.mark.parametrize("line", ["[workers]", "10.0.0.999", "10.0.0", "10.0.0.9:22", "fd00::1::2"])
+def test_init_takes_no_other_text_for_a_host(tmp_path, line):
+    moehub("synth", "--preset", "tiny", "--no-weights", "--out", tmp_path / "model")
+    (tmp_path / "hosts").write_text(f"10.0.0.1\nfd00::1\n7a.example\n{line}\n")
+    options = ("--hosts", "hosts", "--model", "model", "--memory", "4GiB", "--out", "out")
+    refused = moehub("init", *options, cwd=tmp_path, check=False)
+    assert f'"{line}" is not a host name or address' in refused.stderr
