@@ -36,7 +36,7 @@ Result<> for_each_line(const fs::path& path, const auto& handle) {
 }
 
 Result<Json> parse_line(std::string_view line) {
-  return parse_json_object(line, SIZE_MAX).map([&](const auto&) { return Json::parse(line); });
+  return parse_json_line(line).map([&](const auto&) { return Json::parse(line); });
 }
 
 Result<BatchRequest> request_in(Json line) {

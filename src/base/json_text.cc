@@ -77,6 +77,13 @@ Result<json> parse_json_object(std::string_view text, size_t max_values) {
   return value;
 }
 
+Result<json> parse_json_line(std::string_view line) {
+  Result<json> value = parse_json_object(line, SIZE_MAX);
+  if (!value)
+    return fail(value.error().message + "; write one whole object on each line, with no list around them");
+  return value;
+}
+
 uint64_t json_count(const json& value) {
   if (!value.is_number_unsigned())
     throw json::type_error::create(302, "a count must be a whole number", &value);

@@ -14,7 +14,7 @@ namespace {
 
 Result<> handle_line(const std::string& line, const std::function<Result<>(nlohmann::json&)>& handle) {
   try {
-    Result<nlohmann::json> value = parse_json_object(line, SIZE_MAX);
+    Result<nlohmann::json> value = parse_json_line(line);
     return value ? handle(*value) : fail("it " + value.error().message);
   } catch (const nlohmann::json::exception& error) {
     return fail(error.what());

@@ -76,6 +76,7 @@ def test_a_refused_request_gets_its_line_and_stops_no_other(shared_cluster, tmp_
     ("second", "out_name", "said"),
     [
         ("{", "out", "line 2"),
+        ("[", "out", "one whole object on each line"),
         (line("a", {}), "out", "repeats the `custom_id`"),
         (line("b", {}, "/admin/keys"), "out", "`url`"),
         (line("b", {}), "in", "name another file"),
