@@ -98,6 +98,11 @@ resume's start and its acknowledgement. On four local cores with `tiny` and 400 
 for 84 ms without TLS and 1,195 ms with it. There 300 new connections cost HAProxy 9 ms each, the generator 4 and a coordinator 2 to 4,
 and a P-256 certificate saved little over RSA. Ending a drain's readers a few at a time would spread that; it was not built.
 
+## What is off for secrecy
+
+TLS stays on at that price, since keys and prompts cross the network. `--plain-http` is for a network that is encrypted anyway, and for a gateway on loopback, whose host
+then needs no TLS key. Core dumps would hold the same secrets, so they need `MOEHUB_ALLOW_CORE_DUMPS`.
+
 ## The time of a keyed request
 
 With an `Idempotency-Key`, `created` was 0. Two attempts can reach different coordinators, each can be acknowledged by

@@ -38,6 +38,8 @@ void warn_the_folders_left_out(const std::string& name, const ClusterAddress& ad
 CommandAction declare(CLI::App& app) {
   app.footer("Only for a disk that is gone for good.");
   const auto accept_loss = std::make_shared<bool>(false);
+  // Ends a wait that only the absent disk could end. Off, since it can give up delivered tokens. Turn it on
+  // once that disk is gone for good. See journal/bugs/known-9-declare-lost-gives-up-tokens.md.
   app.add_flag("--accept-loss", *accept_loss,
                "Go on even if its disk may hold the only copy of delivered tokens");
   const std::shared_ptr<ClusterAddress> address = add_cluster_options(app);

@@ -36,6 +36,8 @@ struct DeploymentOptions {
         ->check(CLI::Range(1, 65534));
     app.add_option("--port", deployment.api_port, "The API's; a worker's metrics are on the next")
         ->check(CLI::Range(1, 65534));
+    // Saves certificates, and 2 to 4 ms for each new connection. Off, since anybody on the way can then read
+    // keys and prompts. Turn it on only where the network is itself encrypted. See journal/real-machines.md.
     app.add_flag("--plain-http", deployment.plain_http,
                  "No TLS: keys and prompts cross the network in the clear");
     app.add_option("--set", deployment.overrides, "Any key of the cluster file: layout=spans, w0.speed=50")

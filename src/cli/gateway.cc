@@ -26,8 +26,13 @@ CommandAction declare(CLI::App& app) {
       app.add_option("--tls-certificate", options->tls_certificate, "For this host [the cluster file's]");
   auto* key = app.add_option("--tls-key", options->tls_key, "That certificate's key")->needs(certificate);
   certificate->needs(key);
+  // Keeps the TLS key off this host. Off, since only loopback is safe without TLS. Turn it on beside a client
+  // program. See journal/real-machines.md.
   app.add_flag("--plain-http", options->plain_http, "Serve without TLS, which is allowed only on loopback")
       ->excludes(certificate);
+  // Lets a restart open the port again at once. Off, since the supervisor must then send SIGUSR2 and spare
+  // the child. Turn it on with one that does, as deploy/ has. See
+  // journal/bugs/known-27-gateway-restart-closes-port.md.
   app.add_flag(
       "--hand-over", options->hand_over,
       "Serve from a child process, so that on SIGUSR2 this one can end before the open answers have");

@@ -55,6 +55,7 @@ Command::Command(const char* name, const char* summary, CommandAction (*declare)
 
 int main(int argc, char** argv) {
   // A dump would hold prompts and secrets, and a limit of 0 does not stop one that is piped to a collector.
+  // Allow dumps only to debug a crash. See journal/real-machines.md.
   if (std::getenv("MOEHUB_ALLOW_CORE_DUMPS") == nullptr) prctl(PR_SET_DUMPABLE, 0);
   moehub::run_store_job_if_asked(argc, argv);
   try {

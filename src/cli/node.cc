@@ -17,6 +17,8 @@ CommandAction declare(CLI::App& app) {
   const auto span_cores = std::make_shared<std::vector<unsigned>>();
   app.add_option("--config", *config, "The cluster file")->required();
   app.add_option("--name", *name, "Which of its nodes to run")->required();
+  // Gains about a quarter where many small nodes share a machine. Off, since a node with its own machine
+  // gains nothing. `moehub up` turns it on. See journal/cores.md.
   app.add_option("--cores", *cores, "Run only on these, such as 2,3. A worker keeps the first for its lane")
       ->delimiter(',');
   // Older command lines list a worker's compute cores apart from its lane's. The empty group hides it.

@@ -39,6 +39,8 @@ CommandAction declare(CLI::App& app) {
       ->check(CLI::Range(size_t{0}, size_t{1} << 50).description(""))
       ->default_str("8GiB");
   app.add_flag("--checksums", options->checksums, "Add each token's hidden-state checksum");
+  // Off, since those answers are wrong. Turn it on to check a cluster that has `allow_outdated_model` set.
+  // See journal/outdated-folders.md.
   app.add_flag("--allow-outdated-model", options->allows_outdated_model,
                "Also answer what a folder from an earlier version's import gets wrong");
   app.footer(

@@ -68,6 +68,8 @@ CommandAction declare(CLI::App& app) {
   app.add_flag(
       "--logs", arguments->logs,
       "Read the coordinators' logs on standard input, and keep their erasures, cancels and revocations");
+  // Off, since erased text comes back. Turn it on only if no log is left. See
+  // journal/bugs/known-6-restore-undoes-erasure-and-cancel.md.
   app.add_flag(
       "--accept-undone-erasures", arguments->accept_undone_erasures,
       "Restore without --logs, though that undoes the erasures, cancels and revocations that no disk has");

@@ -32,11 +32,13 @@ CommandAction declare(CLI::App& app) {
       ->check(CLI::IsMember(preset_names()));
   app.add_option("--out", options->out, "The folder to write")->required();
   app.add_option("--seed", options->seed, "Chooses the weights")->capture_default_str();
-  // Off by default: 4 halves the experts' memory, but has only plain kernels, which are several times slower.
-  // Turn it on when memory is what is short. See journal/arithmetic-4.md.
+  // Off by default: 4 halves the experts' memory, but is another model, with other answers.
+  // Turn it on when memory or its bandwidth is what is short. See journal/arithmetic-4.md.
   app.add_option("--expert-bits", options->expert_bits, "4 halves the experts' memory")
       ->check(CLI::IsMember({4, 8}))
       ->capture_default_str();
+  // Saves writing and copying up to 122 GB. Off, since nodes then read no files, as a trained model's do.
+  // Turn it on for the large presets. See journal/model-folder.md.
   app.add_flag("--no-weights", options->no_weights, "Write no weight files: each node computes its own part");
   return [options] { return synthesize(*options); };
 }

@@ -30,6 +30,7 @@ CommandAction declare(CLI::App& app) {
                      ->check(CLI::IsMember(preset_names()))
                      ->default_str("fernhollow");
   app.add_option("--model", options->models, "A model folder. Likewise")->excludes(preset);
+  // Off, since 4 is another model. Turn it on when memory or its bandwidth is short: journal/arithmetic-4.md.
   app.add_option("--expert-bits", options->expert_bits, "4 halves the memory of a preset's experts")
       ->check(CLI::IsMember({4, 8}))
       ->default_str("8");
