@@ -27,7 +27,7 @@ def main(moehub: str, *bench_options: str) -> int:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2:
+    if len(sys.argv) < 2 or sys.argv[1].startswith("-"):
         sys.exit(__doc__)
     try:
         sys.exit(main(*sys.argv[1:]))

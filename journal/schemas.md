@@ -76,7 +76,9 @@ the requests had a schema. Four runs of 6 s each, taken in turn:
 | Objects with a string of up to 60 characters | 19.9 ms | 19.7 to 23.4 |
 | The same with the costliest kind of pattern | 20.0 ms | 19.7 to 21.5 |
 
+The Fernhollow run itself, on 32 cores of a Zen 3, in three pairs: p99 gaps of 12.5, 12.2 and 12.5 ms without `--traffic schemas`, and 13.0, 11.8 and 12.4 with it.
+
 ## Not done
 
-- The gaps above have not been measured at full scale, or with a trained model's vocabulary.
+- The gaps above have not been measured with a trained model's vocabulary.
 - One mask is not divided. At 12 ns a step, the costliest would hold a lane for about 4 ms with 150,000 tokens.
