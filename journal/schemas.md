@@ -52,6 +52,7 @@ The grammar and the reader take one saved list of the parameters that are string
 ## What went wrong
 
 - `<tool_call>` inside a JSON answer's string would have been read as a call. The saved format now says that the text is JSON.
+- A strict tool whose schema allows no value was refused only if nothing else could be answered. Otherwise it was silently never called. Each schema is now checked.
 - The queue first took turns by work done, as fair queueing does. Twenty costly streams then shared one turn, and a cheap one
   got 168 masks of 1,000, since it waited for them all. Each now has a time at which it is due.
 - Line breaks were first left out. Granite chose `{`, meaning to indent, and then had to go on with a token that it seldom

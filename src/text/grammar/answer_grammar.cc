@@ -24,6 +24,7 @@ class AnswerWriter {
     // Even where none is allowed, so that an end token with text is never taken for text.
     add_end(sketch_.add_state());
     format_.calls == CallSyntax::kHarmony ? add_messages() : add_tagged_answer();
+    check_each_schema_has_a_value();
     return sketch_.finish();
   }
   // The one that was being written.
@@ -38,6 +39,15 @@ class AnswerWriter {
     }
   }
 
+  void check_each_schema_has_a_value() {
+    const std::vector<bool> live = sketch_.live_states();
+    for (const auto& [start, schema] : schema_starts_) {
+      if (live[start]) continue;
+      field_ = schema->field;
+      throw GrammarError("allows no answer");
+    }
+  }
+
   void add_end(State from) {
     sketch_.control(from, limits_.eos_token, Sketch::kEnd);
     for (const Token token : limits_.other_end_tokens) sketch_.control(from, token, Sketch::kEnd);
@@ -45,7 +55,10 @@ class AnswerWriter {
 
   void add_by_schema(State from, const Demands::Schema& schema, const auto& add, State to) {
     std::string outer = std::exchange(field_, schema.field);
-    add(sketch_, from, schema.value, to);
+    const State start = sketch_.add_state();
+    sketch_.skip(from, start);
+    if (schema.value.is_defined()) schema_starts_.emplace_back(start, &schema);
+    add(sketch_, start, schema.value, to);
     field_ = std::move(outer);
   }
 
@@ -223,6 +236,7 @@ class AnswerWriter {
   const TokenLimits& limits_;
   std::string field_;
   Sketch sketch_;
+  std::vector<std::pair<State, const Demands::Schema*>> schema_starts_;
 };
 
 // Then some token is allowed wherever an answer can get to.

@@ -101,6 +101,15 @@ TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
   EXPECT_GE(seen_[Kind::kCall], calls == CallSyntax::kNone ? 0 : 50);
 }
 
+TEST(AnswerGrammar, AToolThatCannotBeCalledIsNamedThoughTextWouldDo) {
+  const Demands demands{
+      .tools = {{"get", schema_with("sku")}, {"put", {"second", jinja::from_json(R"({"type": "string"})")}}}};
+  const Parsed<Bytes> grammar =
+      answer_grammar(demands, {.calls = CallSyntax::kTagged}, *tokenizer_with_tags(false), kLimits);
+  ASSERT_FALSE(grammar);
+  EXPECT_EQ(grammar.error().message, "`second` allows no answer");
+}
+
 INSTANTIATE_TEST_SUITE_P(Syntaxes, AnswerGrammarTest,
                          testing::Values(CallSyntax::kNone, CallSyntax::kList, CallSyntax::kTagged,
                                          CallSyntax::kPairs, CallSyntax::kHarmony));
