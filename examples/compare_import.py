@@ -16,7 +16,8 @@ import torch
 from numpy.typing import NDArray
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-REPOSITORY = Path(__file__).resolve().parents[1]
+# Only a checkout has it, so the packaged script needs --texts.
+PROSE = Path(__file__).resolve().parents[1] / "journal/simulator.md"
 QUESTIONS = [
     "Why do the seasons differ between the two hemispheres?",
     "Write a polite letter that asks a landlord to repair a leaking roof.",
@@ -31,7 +32,7 @@ Scores = NDArray[np.float64]
 def default_texts() -> dict[str, str]:
     return {
         "prose, manual": pydoc_data.topics.topics["execmodel"] + pydoc_data.topics.topics["compound"],
-        "prose, unseen": (REPOSITORY / "journal/simulator.md").read_text(),
+        "prose, unseen": PROSE.read_text(),
         "code, Python": Path(statistics.__file__).read_text(),
         "code, unseen": Path(__file__).read_text(),
     }
@@ -75,7 +76,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checkpoint", type=Path)
     parser.add_argument("model", type=Path, help="what `moehub import` made of it")
-    parser.add_argument("--texts", type=Path, nargs="+", help="instead of the usual prose, code and chat")
+    parser.add_argument(
+        "--texts",
+        type=Path,
+        nargs="+",
+        required=not PROSE.exists(),
+        help="instead of the usual prose, code and chat",
+    )
     parser.add_argument("--tokens", type=int, default=2500, help="the most from each text")
     parser.add_argument("--moehub", default="moehub", help="the program")
     parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32")
