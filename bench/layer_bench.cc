@@ -96,9 +96,11 @@ class Share {
     const double mean = std::reduce(stage_seconds_.begin(), stage_seconds_.end()) * to_mean_ms;
     fmt::print("| {} |", threads);
     for (const double seconds : stage_seconds_) fmt::print(" {:.3f} |", seconds * to_mean_ms);
-    fmt::print(" {:.3f} | {:.2f} | {:.0f}% of {:.0f} G/s | {:.0f}% of {:.0f} GB/s |\n", mean,
-               1e3 * quantile(layer_seconds_, 0.99), 1e5 * multiply_adds() / unshared / mean, unshared / 1e9,
-               1e5 * bytes() / limits.bytes / mean, limits.bytes / 1e9);
+    fmt::print(
+        " {:.3f} | {:.2f} | {:.0f}% of {:.0f} G/s | {:.0f}% of {:.0f} G/s | {:.0f}% of {:.0f} GB/s |\n", mean,
+        1e3 * quantile(layer_seconds_, 0.99), 1e5 * multiply_adds() / unshared / mean, unshared / 1e9,
+        1e5 * multiply_adds() / limits.multiply_adds / mean, limits.multiply_adds / 1e9,
+        1e5 * bytes() / limits.bytes / mean, limits.bytes / 1e9);
   }
 
  private:
@@ -222,8 +224,9 @@ void run(const Options& options) {
   fmt::print("{} with {}-bit experts on {}, ms a layer\n\n", config.name, options.expert_bits,
              isa_name(active_isa()));
   fmt::print(
-      "| Threads | Attention | Shared | Routed | Combine | All | p99 | Unshared products | Memory |\n");
-  fmt::print("|-|-|-|-|-|-|-|-|-|\n");
+      "| Threads | Attention | Shared | Routed | Combine | All | p99 | Unshared products | Multiplying | "
+      "Memory |\n");
+  fmt::print("|-|-|-|-|-|-|-|-|-|-|\n");
   for (const size_t threads : options.threads) share.report(threads);
 }
 

@@ -4,13 +4,14 @@ template <uint32_t Size>
 constexpr size_t kTilesAhead = Size == kTile ? 16 : 8;
 
 // Goes through a TileList ahead of the keys or the values that are read, kTile dimensions of a tile in a step.
+// It asks for each line twice, for the reason that plane_fetcher.inc gives.
 template <uint32_t Size, bool Keys>
 class TileFetcher {
  public:
   static constexpr size_t kLinesReadInAStep = size_t{kTile} * kTile / kCacheLine;
 
   MOEHUB_INLINE explicit TileFetcher(std::span<const CacheTile> all)
-      : next_(all.data()), end_of_all_(next_ + all.size()) {
+      : first_(all.data()), next_(first_), end_of_all_(next_ + all.size()) {
     for (size_t i = 0; Keys && i < std::min(all.size(), kExponentsAhead); ++i) fetch_exponents(&all[i]);
     aim_beyond(next_);
     catch_up();
@@ -22,12 +23,10 @@ class TileFetcher {
   MOEHUB_INLINE void step() {
     if (next_ >= end_) return;
     const size_t offset = Size == kTile ? 0 : offset_;
-    const uint8_t* const lines = next_->keys + (Keys ? 0 : kPlaneBytes<Size>) + offset;
-    if (spares_caches_) {
-      MOEHUB_UNROLL for (size_t i = 0; i < kStep; i += kCacheLine) __builtin_prefetch(lines + i, 0, 0);
-    } else {
-      MOEHUB_UNROLL for (size_t i = 0; i < kStep; i += kCacheLine) __builtin_prefetch(lines + i);
-    }
+    const size_t to_lines = (Keys ? 0 : kPlaneBytes<Size>) + offset;
+    const uint8_t* const far = next_->keys + to_lines;
+    const uint8_t* const near = next_[-std::min<ptrdiff_t>(next_ - first_, kTilesAhead<Size> / 2)].keys + to_lines;
+    spares_caches_ ? fetch<0>(far, near) : fetch<3>(far, near);
     if (Keys) fetch_exponents(next_ + std::min<size_t>(end_of_all_ - next_ - 1, kExponentsAhead));
     const bool ends_tile = offset + kStep == kTile * Size;
     next_ += ends_tile;
@@ -42,11 +41,19 @@ class TileFetcher {
   // Exponents begin a page, and go further ahead, since its address takes as long to translate as a line to come.
   static constexpr size_t kExponentsAhead = 24;
 
+  template <int Locality>
+  static MOEHUB_INLINE void fetch(const uint8_t* far, const uint8_t* near) {
+    MOEHUB_UNROLL for (size_t i = 0; i < kStep; i += kCacheLine) {
+      __builtin_prefetch(far + i, 0, Locality);
+      __builtin_prefetch(near + i, 0, Locality);
+    }
+  }
   static MOEHUB_INLINE void fetch_exponents(const CacheTile* tile) {
     __builtin_prefetch(tile->exponents);
     if (kWide) __builtin_prefetch(tile->exponents + kToValueExponents);
   }
 
+  const CacheTile* first_;
   const CacheTile* next_;
   const CacheTile* end_;
   const CacheTile* end_of_all_;
