@@ -44,19 +44,14 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   return report;
 }
 
-// A coordinator on the same disk must never be refused room for the sake of checkpoints.
-uint64_t disk_reserve(const Settings& settings) {
-  return (uint64_t{settings.min_free_disk_mib} + 2048) << 20;
-}
-
 class WorkerRole final : public NodeRole, private Actor {
  public:
   WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, const DataDirLock& data_dir)
       : network_(network),
         lane_(network.lane(kControlLane)),
         loader_(model.weights, spec.layout, spec.self().threads),
-        disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints", disk_reserve(spec.config.settings),
-              [data_dir] { return data_dir.is_held(); }),
+        disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints",
+              checkpoint_reserve(spec.config.settings), [data_dir] { return data_dir.is_held(); }),
         compute_(std::in_place, lane_, "compute", spec.self().threads),
         disk_thread_(std::in_place, lane_, "checkpoints", 1),
         worker_(spec, clock_, lane_, loader_,
