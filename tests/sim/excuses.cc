@@ -21,6 +21,9 @@ void Clients::miscompute(TokenMade& made) {
   // A hub that made the end token would have ended the answer.
   while (made.token == right || made.token == cluster_.workload.model().eos_token)
     made.token = right ^ dice_.between(1, 7);
+  // With another token in the end token's place, a hub would have said that the answer was too long.
+  if (made.index + 1 == cluster_.workload.samples()[user.sample].generation.max_tokens)
+    made.finish = Finish::kLength;
 }
 
 // A disk whose damage went unnoticed may have forgotten the tokens or the ending of any older stream that it
