@@ -72,11 +72,13 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                           &Faults::jump_clock, &Faults::leave_wrong_clocks_alone}) {
     if (long_faults && dice_.one_in(short_lives ? 3 : 8)) kinds_.push_back(kind);
   }
-  for (const auto kind :
-       {&Faults::lose_workers_of_a_group, &Faults::cut_between_groups, &Faults::strike_a_visit}) {
+  for (const auto kind : {&Faults::lose_workers_of_a_group, &Faults::cut_between_groups,
+                          &Faults::strike_a_visit, &Faults::switch_groups}) {
     if (!cluster.neighbours.empty()) kinds_.insert(kinds_.end(), dice_.between(0, 4), kind);
   }
   if (declares_) kinds_.insert(kinds_.end(), {&Faults::declare_lost, &Faults::let_a_declaration_lapse});
+  // One that is declared lost could be left behind on the old release, which then refuses its group.
+  if (!declares_ && dice_.one_in(3)) kinds_.push_back(&Faults::upgrade);
 }
 
 void Faults::inflict_one() {

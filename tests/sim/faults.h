@@ -74,6 +74,8 @@ class Faults {
   void drain();
   void terminate();
   void add_worker();
+  void upgrade();
+  void switch_groups();
   void crash_two_holders();
   void restart_all_workers();
   void harm_checkpoints();
