@@ -39,6 +39,17 @@ A follow-up reads its parent, and may be saved 20 s later in any group.
 
 What is left takes a fault and a race together: a follow-up that read its parent before the erasure, and is acknowledged because the last step is delayed past the bar, then ends with 404.
 
+That, and the 409 for a parent that is gone, could be prevented, but not cheaply. A group with a bar cannot tell a `DELETE` that is frozen from one whose node has died. Nor can the parent's group
+tell it, since an erasure needs no vote: one that has reached a single member, which is then away, takes effect when that returns.
+
+| Option | Why not |
+|---|---|
+| Save the bar, and keep it until the `DELETE` lifts it | A node that dies in between stops a living conversation for good |
+| Vote on the erasure, so that a barred group can have it refused | Exact. But a vote needs current members, so `DELETE` would fail after a restart with a peer away. It is also another kind of erasure, which 0.11.0 would not honour |
+| A follow-up reads its parent again before it is acknowledged | Every turn pays a majority's read, and can fail after it is saved. It prevents only the 404 |
+
+In both cases no text stays after a 200, and a repeated `DELETE` with `follow_ups=erase` finishes the job.
+
 ## Which list to believe
 
 The union of a majority's lists would name a follow-up that one member has not yet heard was erased, so deleting a conversation from its end would meet false 409s.

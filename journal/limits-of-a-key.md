@@ -70,3 +70,16 @@ With this, all of 8,100 seeds pass with cut links, and all of 2,000 with the ear
 
 - Only coordinators relay, and only once. Coordinators that are split count apart even if a gateway reaches both sides; its streams then count on both.
 - A copy that overtakes an earlier message just as a link comes back makes that message count as lost, which can cost a want a second.
+
+## Why a split counts twice
+
+Take a key with one slot, and two groups that cannot reach each other, each with a request. To either, this looks exactly as if the other had been destroyed, and then it must serve. So both serve, and no protocol
+can do otherwise. The limit could hold only if one side refused, and it would then also refuse when the other is really gone:
+
+| Who may grant | Who is refused although their group works |
+|---|---|
+| A majority of all coordinators | Every limited key, once one group of two is lost |
+| A majority of the key's three counters | Each key that has two of them in a lost rack or group |
+| Each side, up to a share fixed beforehand | A client that calls one node; and a limit of 1 has no shares |
+
+Limits share out capacity, and no answer depends on them, so serving comes first. A side with no group's majority saves no stream, so it can add none.

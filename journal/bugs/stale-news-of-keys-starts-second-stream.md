@@ -24,10 +24,7 @@ has one without the other. A coordinator that learns of a difference gossips at 
 before it saved, so a majority there has seen its epoch. A member that is asked under two epochs says so for 5 s, and the retry then searches every group that is up.
 
 **Both at once.** Two unanswered attempts, at nodes whose files differ, could each find nothing and each save. Both search the key's old group, so a search now leaves a
-claim there, for as long as its request can take to be saved. An attempt that meets another epoch's claim joins a stream if it finds one, and otherwise gets 503.
-
-**Left.** A claim is kept only in memory, so the restart of the one member that both searches share loses it. A request that is sent back and dated again, or waits as `flex`, can outlast its claim. A second stream can also come from a node that has the old file and has exchanged no gossip with anyone since
-the others restarted with the new one, within one round of the retry. Neither was seen.
+claim there, for as long as its request can take to be saved. An attempt that meets another epoch's claim joins a stream if it finds one, and otherwise [waits](claim-on-a-key-is-lost-or-refuses.md).
 
 **Cost.** While cluster files differ in their holders, and for 30 s after, keyed requests ask every past holder. One that was already dead at the
 edit is waited for even if it last said that it had no keys.

@@ -7,6 +7,6 @@ Rank 2, fixed.
 **Cause.** A search claimed its key for its epoch, which includes the version, although both releases give the stream the same id. Where the ids did differ, one member's objection was enough, and each
 attempt claimed its own group first. So both could lose.
 
-**Fix.** A claim is for an id, and a majority's claims are enough. If both attempts ask the lower of their groups, that one alone decides.
+**Fix.** A claim is for an id, and a majority's claims are enough. If both attempts asked the lower of their groups, that one alone decided. Since then, [losers withdraw and try again](claim-on-a-key-is-lost-or-refuses.md) instead.
 
-**Tests.** `KeyClaims.ReleasesThatGiveOneIdAreNoRivals`, `OfTwoEpochsThatSearchAtOnceOneMaySave` and `OnlyTheLowerGroupDecidesBetweenTwoThatAskIt`.
+**Tests.** `KeyClaims.ReleasesThatGiveOneIdAreNoRivals` and `OfTwoEpochsThatSearchAtOnceOneMaySave`.

@@ -30,8 +30,9 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       lane_clock_(clock),
       clock_(clock),
       transport_(transport),
-      replica_(replica_options(options_.settings, options_.members, options_.takeover), clock, transport,
-               store, *this, seed),
+      replica_(
+          replica_options(options_.settings, options_.members, options_.takeover, options_.newest_format),
+          clock, transport, store, *this, seed),
       admissions_{admission_for(options_), admission_for(options_)},
       scheduler_(options_, condition_, clock_, transport, admissions_),
       hubs_(transport, options_.settings.hub_lanes),
@@ -88,8 +89,9 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
   const auto answer = [this, from, reader = find.reader](FindOutcome outcome) {
     if (outcome.answered)
-      return transport_.send(from, KeyedFound{reader, outcome.id, outcome.may_be_unmarked,
-                                              outcome.epochs_differ, outcome.has_rival});
+      return transport_.send(from,
+                             KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ,
+                                        outcome.has_rival, std::move(outcome.other_groups)});
     const std::string why =
         condition_.health.serving
             ? "no majority of coordinators can say whether this Idempotency-Key has a stream"

@@ -55,6 +55,7 @@ Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& t
 void Gossiper::reconfigure(const ClusterConfig& config) {
   const bool had_strangers = !strangers_.empty();
   listed_ = table_of(config, home_);
+  removed_.follow(config);
   const uint32_t placement = key_epoch_of(listed_.key_holders, digest_of(offers_of(config)));
   if (const uint32_t former = std::exchange(key_placement_, placement); former != 0 && former != placement)
     other_placement_at_ = clock_.now();
@@ -90,6 +91,7 @@ GroupTable Gossiper::table() const {
   };
   for (const auto& [group, heard] : heard_) fill(heard.news, clock_.now() - heard.seen_at);
   fill(observe_().news, 0);
+  removed_.take_out_of(table);
   for (GroupNews& row : table.groups) {
     row.keys = row.keys && row.fresh() ? unless_outdated(row.group, {*row.keys, clock_.now() - row.age})
                                        : keys_of_silent(row.group);

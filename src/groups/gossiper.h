@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "groups/distances.h"
+#include "groups/removed_groups.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
@@ -83,6 +84,7 @@ class Gossiper final : public Actor {
   std::mt19937_64 random_;
   Distances distances_;
   GroupTable listed_;
+  RemovedGroups removed_;
   std::vector<NodeId> peers_;      // this group's other coordinators
   std::vector<NodeId> strangers_;  // every other group's
   std::vector<Partner> partners_;

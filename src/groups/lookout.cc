@@ -45,6 +45,8 @@ Lookout::Lookout(const ClusterConfig& config, const Clock& clock, Transport& tra
 
 void Lookout::reconfigure(const ClusterConfig& config) {
   config_ = config;
+  removed_.follow(config);
+  if (removed_.take_out_of(table_)) tell_api_lanes(table_);
   choose_informants();
   next_round_ = 0;
 }
@@ -113,6 +115,7 @@ void Lookout::on_news(NodeId from, NewsForGateway& news) {
   table_at_ = clock_.now();
   table_.gateway = true;
   table_.draining = false;
+  removed_.take_out_of(table_);
   distances_.fill_in(table_);
   tell_api_lanes(table_);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "groups/distances.h"
+#include "groups/removed_groups.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
@@ -69,6 +70,7 @@ class Lookout final : public Actor {
   LinkDelays delays_;
   Distances distances_;
   ClusterConfig config_;
+  RemovedGroups removed_;
   const uint32_t api_lanes_;
   uint64_t cursor_;  // into the cluster file's coordinators
   std::vector<Informant> informants_;

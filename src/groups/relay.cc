@@ -16,6 +16,7 @@ using Trouble = CoordinatorWatch::Trouble;
 constexpr Micros kLookInterval = 200 * kMillisecond;
 // A request that has waited in one coordinator's queue is not made to wait in the next.
 constexpr Micros kPromptRefusal = kSecond;
+constexpr Micros kRestBetweenSearches = 50 * kMillisecond;
 constexpr size_t kMostMoves = 2;
 constexpr uint8_t kMostTimesLate = 8;
 constexpr const char* kMayBeUnmarked =
@@ -29,7 +30,8 @@ Relay::Relay(GroupTable table, const Clock& clock, Transport& transport, RelayLi
     : clock_(clock),
       transport_(transport),
       listener_(listener),
-      chooser_(std::move(table), transport.self(), seed) {}
+      chooser_(std::move(table), transport.self(), seed),
+      random_(seed + transport.self().bits) {}
 
 StreamId Relay::place(const StreamId& drawn, bool keyed, uint64_t model_fingerprint) {
   if (keyed) return drawn.in_group(chooser_.group_for_key(drawn));
@@ -52,7 +54,7 @@ std::optional<GroupId> Relay::group_with_room(const std::vector<GroupId>& left, 
 }
 
 void Relay::begin_round(Trip& trip) {
-  trip.begin_round(chooser_, clock_.now());
+  trip.begin_round(chooser_, clock_.now(), random_());
   trips_[trip.reader()] = &trip;
   send_or_strand(trip);
 }
@@ -131,27 +133,49 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
   wall_offsets_[trip.round_.control] = late.wall - clock_.now();
   boots_marks_[trip.round_.control] = late.boots_mark;
   trip.count_time_queued(clock_.now());
-  if (++trip.round_.times_late <= kMostTimesLate) return send_to_control(trip);
-  on_refused(
-      trip, {.why = Refusal::kUnavailable, .message = "the request keeps reaching its coordinator too late"});
+  if (++trip.round_.times_late > kMostTimesLate)
+    return on_refused(trip, {.message = "the request keeps reaching its coordinator too late"});
+  if (trip.search_overdue_by(clock_.now()) == 0) return send_to_control(trip);
+  leave_control(trip);
+  trip.begin_search(chooser_, clock_.now(), random_());
+  send_or_strand(trip);
 }
 
 void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   leave_control(trip);
-  if (answer.epochs_differ) trip.widen_search(chooser_.table());
-  if (!trip.on_searched(answer))
+  trip.widen_search(chooser_.table(), answer);
+  const Trip::Finding finding = trip.on_searched(answer);
+  if (finding == Trip::Finding::kMustWait) return wait_for_rival(trip);
+  if (finding == Trip::Finding::kMayBeUnmarked)
     return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
-  if (trip.stage() == kSent && !answer.id && trip.search_.has_rival) {
-    MOEHUB_PROBE("groups.key_has_rival");
-    return give_up(
-        trip, {.why = Refusal::kUnavailable,
-               .message = "the cluster's models or groups are being changed, and another attempt with this "
-                          "Idempotency-Key may be under way"});
-  }
   send_or_strand(trip);
   if (trip.saves()) return;
   MOEHUB_PROBE("groups.key_found_under_another_id");
   listener_.on_moved(trip.reader(), trip.id());
+}
+
+void Relay::wait_for_rival(Trip& trip) {
+  MOEHUB_PROBE("groups.key_has_rival");
+  const Micros now = clock_.now();
+  if (now - trip.round_.progress_at >= chooser_.table().stall_timeout) {
+    // A flex request goes back to its line.
+    return give_up(
+        trip, {.why = trip.unopened()->request.precedence.flex ? Refusal::kOverloaded : Refusal::kUnavailable,
+               .message = "the cluster's models or groups are being changed, and another attempt with this "
+                          "Idempotency-Key may be under way"});
+  }
+  // At random, so that two who have kept each other out do not meet again.
+  const Micros longest = kRestBetweenSearches + std::min(4 * (now - trip.search_.began_at), kHoldTime);
+  next_searches_.emplace(now + static_cast<Micros>(random_() % longest), trip.reader());
+}
+
+void Relay::search_again(Micros now) {
+  while (!next_searches_.empty() && next_searches_.begin()->first <= now) {
+    Trip* trip = find(next_searches_.extract(next_searches_.begin()).mapped());
+    if (trip == nullptr || trip->stage() != kSearching || trip->round_.control != 0) continue;
+    trip->begin_search(chooser_, now, random_());
+    send_or_strand(*trip);
+  }
 }
 
 void Relay::on_cut_off(Trip& trip, const CutOff& cut_off) {
@@ -373,8 +397,10 @@ void Relay::hand_over_if_lagging(Trip& trip) {
 }
 
 Micros Relay::poll() {
-  if (watch_.next_look() == kNever && stranded_.empty() && waiting_.empty()) return kNever;
+  if (watch_.next_look() == kNever && stranded_.empty() && waiting_.empty() && next_searches_.empty())
+    return kNever;
   const Micros now = clock_.now();
+  search_again(now);
   if (now >= watch_.next_look()) {
     for (const auto& [node, trouble] : watch_.look()) leave(node, trouble);
   }
@@ -385,11 +411,14 @@ Micros Relay::poll() {
       Trip* trip = find(reader);
       if (trip == nullptr || trip->round_.control != 0) continue;
       trip->round_.tried.clear();
+      // Its whole group may have restarted, and lost its claim.
+      if (trip->rests_on_a_claim()) trip->begin_search(chooser_, now, random_());
       send_or_strand(*trip);
     }
   }
   settle_stranded();
-  return stranded_.empty() ? std::min(watch_.next_look(), next_look_) : now;
+  const Micros next_search = next_searches_.empty() ? kNever : next_searches_.begin()->first;
+  return stranded_.empty() ? std::min({watch_.next_look(), next_look_, next_search}) : now;
 }
 
 void Relay::settle_stranded() {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <random>
 #include <vector>
 
 #include "groups/trip.h"
@@ -67,6 +68,8 @@ class Relay final : public Actor {
   Trip* find_asked(NodeId from, ReaderId wire_id) const;
   Trip* find_sent(NodeId from, ReaderId wire_id) const;
   void on_searched(Trip& trip, const KeyedFound& answer);
+  void wait_for_rival(Trip& trip);
+  void search_again(Micros now);
   void on_cut_off(Trip& trip, const CutOff& cut_off);
   void on_delivered(NodeId from, Micros now, Micros as_of);
   void on_refused(Trip& trip, Refused refused);
@@ -82,12 +85,14 @@ class Relay final : public Actor {
   Transport& transport_;
   RelayListener& listener_;
   Chooser chooser_;
+  std::mt19937_64 random_;
   CoordinatorWatch watch_{chooser_, clock_, transport_};
   // Those that are on their way. Flat, because every token looks here.
   boost::unordered_flat_map<ReaderId, Trip*> trips_;
   std::vector<ReaderId> held_;
-  std::vector<ReaderId> stranded_;         // to be refused in the next poll
-  std::vector<ReaderId> waiting_;          // to try every coordinator again at the next look
+  std::vector<ReaderId> stranded_;  // to be refused in the next poll
+  std::vector<ReaderId> waiting_;   // to try every coordinator again at the next look
+  std::multimap<Micros, ReaderId> next_searches_;
   std::map<NodeId, Micros> wall_offsets_;  // from this lane's monotonic clock, of those that have told theirs
   std::map<NodeId, uint64_t> boots_marks_;
   Delivered delivered_;

@@ -20,7 +20,7 @@ void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
   submit.may_displace_mirrors = may_displace_mirrors;
 }
 
-void Trip::begin_round(const Chooser& chooser, Micros now) {
+void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
   wait_in_line();
   ++rounds_;
   round_ = {.progress_at = now};
@@ -30,8 +30,22 @@ void Trip::begin_round(const Chooser& chooser, Micros now) {
   id_ = submit->id;
   submit->boots_mark.reset();
   if (submit->key.digest == 0) return stage_.enter(kSent);
-  submit->key.epoch = chooser.key_epoch(search_.catalogue);
-  search_.groups = chooser.groups_to_search(id_, submit->key.epoch);
+  begin_search(chooser, now, claimant);
+}
+
+// Rivals could each hold some claims for ever, so one that has met another only looks until it meets none.
+void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
+  // It keeps its id if the keys' groups change while it waits.
+  const bool is_misplaced = chooser.group_for_key(id_) != id_.group();
+  uint32_t& epoch = std::get<Submit>(order_).key.epoch;
+  epoch =
+      is_misplaced ? key_epoch_of({id_.group()}, search_.catalogue) : chooser.key_epoch(search_.catalogue);
+  search_.groups = chooser.groups_to_search(id_, epoch);
+  if (is_misplaced) widen_search(chooser.table(), {.other_groups = chooser.table().key_holders});
+  search_.withdraws = search_.has_rival;
+  if (!search_.withdraws) search_.claimant = claimant;
+  search_.began_at = now;
+  round_.tried.clear();
   search_.asked = 0;
   search_.may_be_unmarked = search_.has_rival = false;
   stage_.enter(kSearching);
@@ -43,8 +57,8 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   const Address address = Address::of(round_.control);
   Submit* submit = std::get_if<Submit>(&order_);
   if (stage_ == kSearching) {
-    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest,
-                   search_.unmarked,      submit->key.epoch,     search_.groups};
+    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.unmarked,
+                   submit->key.epoch,     search_.groups,        search_.claimant,   search_.withdraws};
     for (StreamId& id : query.unmarked.ids) id = id.in_group(group());
     return transport.send(address, FindKeyed{wire_id(), std::move(query)});
   }
@@ -60,7 +74,8 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   }
   const auto send = [&](auto& order) {
     order.reader = wire_id();
-    if constexpr (requires { order.sent_wall; }) order.sent_wall = to.wall;
+    if constexpr (requires { order.sent_wall; })
+      order.sent_wall = std::max<Micros>(to.wall - search_overdue_by(now), 0);
     if constexpr (requires { order.failed; }) order.failed = to.failed;
     transport.send(address, order);
   };
@@ -77,22 +92,32 @@ void Trip::move_to(GroupId group) {
   id_ = std::get<Submit>(order_).id = id_.in_group(group);
 }
 
-// A group that has only just been given the key is up.
-void Trip::widen_search(const GroupTable& table) {
+void Trip::widen_search(const GroupTable& table, const KeyedFound& answer) {
   for (const GroupNews& news : table.groups) {
-    if (news.fresh() && !news.coordinators.empty() && std::ranges::count(search_.groups, news.group) == 0)
+    // A group that has only just been given the key is up.
+    const bool may_have_it =
+        (answer.epochs_differ && news.fresh()) || std::ranges::count(answer.other_groups, news.group) > 0;
+    if (may_have_it && !news.coordinators.empty() && std::ranges::count(search_.groups, news.group) == 0)
       search_.groups.push_back(news.group);
   }
 }
 
-bool Trip::on_searched(const KeyedFound& answer) {
+Trip::Finding Trip::on_searched(const KeyedFound& answer) {
   round_.tried.clear();
   search_.may_be_unmarked |= answer.may_be_unmarked;
   search_.has_rival |= answer.has_rival;
-  if (!answer.id && ++search_.asked < search_.groups.size()) return true;
-  stage_.enter(kSent);
+  if (!answer.id && ++search_.asked < search_.groups.size()) return Finding::kGoOn;
+  search_.asked = 0;
   id_ = answer.id.value_or(id_);
-  return answer.id || !search_.may_be_unmarked;
+  if (answer.id) {
+    search_.began_at = kNever;
+  } else if (search_.may_be_unmarked) {
+    return Finding::kMayBeUnmarked;
+  } else if (search_.has_rival || search_.withdraws) {
+    return Finding::kMustWait;
+  }
+  stage_.enter(kSent);
+  return Finding::kGoOn;
 }
 
 void Trip::on_opened(Micros now) {

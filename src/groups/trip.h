@@ -89,6 +89,14 @@ class Trip {
     size_t asked = 0;              // of those, in vain
     bool may_be_unmarked = false;  // these two are as in KeyedFound
     bool has_rival = false;
+    uint64_t claimant = 0;  // these two are as in KeyQuery
+    bool withdraws = false;
+    Micros began_at = kNever;  // stays so without a key, and once its stream is found
+  };
+  enum class Finding : uint8_t {
+    kGoOn,           // to the next group, or to its stream
+    kMustWait,       // for another attempt to be saved, or to give up
+    kMayBeUnmarked,  // it may have a stream that no search can find
   };
   // What a message needs to know of the coordinator that it goes to.
   struct Addressee {
@@ -108,13 +116,20 @@ class Trip {
   // No other copy of its request can exist, so nothing ties it to its id.
   bool is_only_copy() const { return has<Submit>() && !has_key_ && !may_be_saved_ && !round_.left_a_copy; }
 
-  void begin_round(const Chooser& chooser, Micros now);
+  bool rests_on_a_claim() const {
+    return stage_ == RequestStage::kSent && saves() && search_.began_at != kNever;
+  }
+  Micros search_overdue_by(Micros now) const {
+    return rests_on_a_claim() ? std::max<Micros>(now - search_.began_at - kSearchLife, 0) : 0;
+  }
+
+  void begin_round(const Chooser& chooser, Micros now, uint64_t claimant);
+  void begin_search(const Chooser& chooser, Micros now, uint64_t claimant);
   void send(Transport& transport, const Addressee& to, Micros now);
   void count_time_queued(Micros now);
   void move_to(GroupId group);
-  void widen_search(const GroupTable& table);
-  // False if it must not be saved, because it may have a stream that no search can find.
-  bool on_searched(const KeyedFound& answer);
+  void widen_search(const GroupTable& table, const KeyedFound& answer);
+  Finding on_searched(const KeyedFound& answer);
   void on_opened(Micros now);
   // Drops the tokens that it has had. False if that leaves no news.
   bool on_delivered(Delivered& delivered);

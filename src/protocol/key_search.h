@@ -8,8 +8,12 @@
 
 #include "protocol/key_mark.h"
 #include "protocol/reading.h"
+#include "protocol/time_limits.h"
 
 namespace moehub {
+
+// A request is dated no later than this after its search began, so that it cannot outlast its claim.
+constexpr Micros kSearchLife = 2 * kHoldTime;
 
 // What a retry can tell of a stream that an earlier release saved without today's key mark.
 struct UnmarkedClues {
@@ -26,6 +30,8 @@ struct KeyQuery {
   UnmarkedClues unmarked;
   uint32_t epoch = 0;           // as in KeyMark
   std::vector<GroupId> groups;  // all that are asked before it is saved, which is in the first
+  uint64_t claimant = 0;        // drawn for each time that an attempt claims the key
+  bool withdraws = false;       // that claim has met a rival, and led to no save
 };
 
 // From an API lane to a control lane. Answered by KeyedFound or Refused.
@@ -43,10 +49,11 @@ struct KeyedFound {
   bool may_be_unmarked = false;  // it may have a stream of another model, which nothing can identify
   // Somebody who places keys otherwise has just searched here, perhaps sooner than gossip could tell of that.
   bool epochs_differ = false;
-  bool has_rival = false;  // one who places this key otherwise searched first, and may yet save it
+  bool has_rival = false;             // one who places this key otherwise searched first, and may yet save it
+  std::vector<GroupId> other_groups;  // in which those who searched here under other epochs were to save
 };
 
-// These two pass between a group's members, as the messages in protocol/records.h do.
+// These pass between a group's members, as the messages in protocol/records.h do.
 struct AskForKey {
   static constexpr MessageKind kKind = 0x0340;
   uint64_t search = 0;
@@ -61,6 +68,37 @@ struct KeyAnswer {
   bool may_be_unmarked = false;
   bool epochs_differ = false;
   bool has_rival = false;
+  std::vector<GroupId> other_groups;
+};
+
+// The right to save a key's stream under this id.
+struct KeyClaim {
+  uint64_t digest = 0;
+  StreamId id;
+  uint64_t claimant = 0;
+
+  auto operator<=>(const KeyClaim&) const = default;
+};
+
+// Another group, which was to be given a key under this epoch.
+struct KeyTarget {
+  GroupId group = 0;
+  uint32_t epoch = 0;
+
+  auto operator<=>(const KeyTarget&) const = default;
+};
+
+template <typename Fact>
+struct Lapsing {
+  Fact fact;
+  Micros time_left = 0;
+};
+
+// To a member that has started or returned.
+struct KeyClaimsHeld {
+  static constexpr MessageKind kKind = 0x0342;
+  std::vector<Lapsing<KeyClaim>> claims;
+  std::vector<Lapsing<KeyTarget>> targets;
 };
 
 }  // namespace moehub

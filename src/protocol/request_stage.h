@@ -45,7 +45,7 @@ constexpr bool may_follow(RequestStage from, RequestStage to) {
     case kHeld:
       return is_one_of({kSent, kInterrupted, kOver});
     case kSent:
-      return is_one_of({kHeld, kReading, kEnded, kInterrupted, kOver});
+      return is_one_of({kSearching, kHeld, kReading, kEnded, kInterrupted, kOver});
     case kArrived:
       return is_one_of({kQueued, kOpening});
     case kQueued:

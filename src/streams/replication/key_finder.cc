@@ -19,6 +19,7 @@ void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   may_be_unmarked |= answer.may_be_unmarked;
   epochs_differ |= answer.epochs_differ;
   if (!answer.has_rival) without_rival |= only(from);
+  other_groups.insert(answer.other_groups.begin(), answer.other_groups.end());
 }
 
 KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock,
@@ -27,10 +28,10 @@ KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock
       group_(group),
       table_(table),
       searches_(clock, kAskForKeyAgain, options.open_timeout),
-      claim_life_(options.longest_delay + options.open_timeout) {}
+      claims_(clock, options) {}
 
 void KeyFinder::find(KeyQuery query, FindDone done) {
-  searches_.begin({std::move(query)}, [done = std::move(done)](std::optional<FindOutcome> outcome) {
+  searches_.begin({std::move(query)}, [done = std::move(done)](const std::optional<FindOutcome>& outcome) {
     done(outcome.value_or(FindOutcome{}));
   });
 }
@@ -67,33 +68,27 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   return std::nullopt;
 }
 
-// Two majorities of a group share a member, so at most one of two ids gets a majority's claims. Each could
-// get one group's, and then neither be saved. So if both ask the lower of their groups, that one alone
-// decides.
-bool KeyFinder::claim(const KeyQuery& query) {
-  const Micros now = clock_.now();
-  for (; !claims_by_end_.empty() && claims_by_end_.front().first <= now; claims_by_end_.pop_front())
-    claims_.erase(claims_.lower_bound(claims_by_end_.front().second));
-  const GroupId target = query.groups.empty() ? query.id.group() : query.groups.front();
-  const StreamId id = query.id.in_group(target);
-  for (auto [next, end] = claims_.equal_range(query.digest); next != end; ++next) {
-    const Claim& other = next->second;
-    const bool is_decided_elsewhere = target != query.id.group() && target <= other.id.group() &&
-                                      std::ranges::count(other.groups, target) > 0;
-    if (other.id != id && !is_decided_elsewhere) return false;
+// A member that starts answers only once it has caught up, and by then this has reached it.
+void KeyFinder::pass_claims_on() {
+  for (Seat peer = 0; peer < group_.size(); ++peer) {
+    const uint64_t session = (group_.live_peers() & only(peer)) != 0 ? group_.session(peer) : 0;
+    if (std::exchange(told_in_session_[peer], session) == session || session == 0) continue;
+    if (const KeyClaimsHeld held = claims_.held(); !held.claims.empty() || !held.targets.empty())
+      group_.send(only(peer), held);
   }
-  claims_.emplace(query.digest, Claim{id, query.groups});
-  claims_by_end_.emplace_back(now + claim_life_, query.digest);
-  return true;
 }
 
 KeyAnswer KeyFinder::answer(uint64_t search, const KeyQuery& query) {
   if (const uint32_t last = std::exchange(last_epoch_, query.epoch); last != 0 && last != query.epoch)
     epochs_differ_until_ = clock_.now() + kNewsLife;
-  return {search, look_up(query),
+  const bool has_rival = !claims_.note(query);
+  return {search,
+          look_up(query),
           table_.index().keys().old_keys().may_have_other_model(query.owner, query.unmarked.key_seconds,
                                                                 query.unmarked.model_fingerprint),
-          clock_.now() < epochs_differ_until_, !claim(query)};
+          clock_.now() < epochs_differ_until_,
+          has_rival,
+          claims_.groups_of_other_epochs(query.epoch)};
 }
 
 void KeyFinder::on_message(Seat from, const Envelope& envelope) {
@@ -103,9 +98,11 @@ void KeyFinder::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) {
     if (Search* search = searches_.find(answer.search)) search->note(from, answer);
   });
+  envelope.handle<KeyClaimsHeld>([this](const KeyClaimsHeld& held) { claims_.adopt(held); });
 }
 
 Micros KeyFinder::poll() {
+  pass_claims_on();
   const auto ask = [this](uint64_t number, Search& search) {
     if (remembers_every_key()) search.note(group_.self(), answer(number, search.query));
     group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
@@ -116,7 +113,12 @@ Micros KeyFinder::poll() {
         group_.is_majority(search.without_rival | (group_.live_peers() & ~search.answered));
     if (!group_.is_majority(search.answered) || (has_rival && may_yet_win && !search.found))
       return std::nullopt;
-    return FindOutcome{true, search.found, search.may_be_unmarked, search.epochs_differ, has_rival};
+    return FindOutcome{true,
+                       search.found,
+                       search.may_be_unmarked,
+                       search.epochs_differ,
+                       has_rival,
+                       {search.other_groups.begin(), search.other_groups.end()}};
   });
 }
 

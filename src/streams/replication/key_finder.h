@@ -1,11 +1,12 @@
 #pragma once
 
-#include <deque>
-#include <map>
+#include <array>
 #include <optional>
+#include <set>
 
 #include "protocol/key_search.h"
 #include "streams/records/record_table.h"
+#include "streams/replication/key_claim_book.h"
 #include "streams/replication/searches.h"
 
 namespace moehub {
@@ -31,21 +32,16 @@ class KeyFinder {
     bool may_be_unmarked = false;
     bool epochs_differ = false;
     MemberSet without_rival = 0;
+    std::set<GroupId> other_groups;
 
     void note(Seat from, const KeyAnswer& answer);
-  };
-
-  struct Claim {
-    StreamId id;
-    std::vector<GroupId> groups;  // as in KeyQuery
   };
 
   bool remembers_every_key() const;
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
-  // False if the key may be saved under another id.
-  bool claim(const KeyQuery& query);
+  void pass_claims_on();
   KeyAnswer answer(uint64_t search, const KeyQuery& query);
 
   const Clock& clock_;
@@ -54,9 +50,8 @@ class KeyFinder {
   Searches<Search, FindOutcome> searches_;
   uint32_t last_epoch_ = 0;  // that was asked about
   Micros epochs_differ_until_ = 0;
-  const Micros claim_life_;                // from a search until its request is saved
-  std::multimap<uint64_t, Claim> claims_;  // by digest, and then oldest first
-  std::deque<std::pair<Micros, uint64_t>> claims_by_end_;
+  KeyClaimBook claims_;
+  std::array<uint64_t, kMaxMembers> told_in_session_{};  // 0 for a peer that is away
 };
 
 }  // namespace moehub

@@ -1,6 +1,7 @@
 """A request that is repeated with its Idempotency-Key finds its stream, whatever has changed meanwhile."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from availability.test_edits import edit, without_node
@@ -65,6 +66,21 @@ def test_after_key_groups_is_raised_and_lowered(start_cluster):
         assert ids_and_tokens(node, sent) == sent
         sent |= ids_and_tokens(node, keys)
     assert {stream_id[:4] for stream_id, _ in sent.values()} == {"0000", "0001"}
+
+
+def test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream(start_cluster):
+    cluster = start_cluster(groups=2, workers=8, rtt_ms=10, set="key_groups=1")
+    shared, edited = cluster.dir / "cluster.toml", cluster.dir / "edited.toml"
+    edited.write_text(with_key_groups(shared.read_text(), 2))
+    for node in cluster.coordinators[::3]:
+        node.argv[node.argv.index(str(shared))] = str(edited)
+        node.restart()
+    cluster.wait_calm()
+    with ThreadPoolExecutor(len(cluster.coordinators)) as pool:
+        for key in KEYS:
+            answers = list(pool.map(lambda node, key=key: send(node, key).read(), cluster.coordinators))
+            assert {answer.status for answer in answers} == {200}
+            assert len({(answer.stream_id, *answer.tokens) for answer in answers}) == 1
 
 
 def test_after_the_lowest_group_is_removed(start_cluster):

@@ -353,6 +353,7 @@ TEST_F(ApiBounds, AKeyedRequestIsNotSentAgainAfterALongFreeze) {
     network_.run_for(frozen);
     network_.resume(lane_.self().node());
     settle();
+    reply(KeyedFound{last<FindKeyed>().reader});
     EXPECT_EQ(control_.count<Submit>() - sent, frozen < 60 * kSecond);
     EXPECT_EQ(client->response.status, frozen < 60 * kSecond ? 0 : 503);
     if (frozen < 60 * kSecond) accept();

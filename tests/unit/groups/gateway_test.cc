@@ -146,6 +146,17 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
   std::optional<AdminOutcome> outcome_;
 };
 
+class GatewayOfTwoGroups : public GatewayTest {
+ protected:
+  GatewayOfTwoGroups() : GatewayTest(2) {}
+};
+
+TEST_F(GatewayOfTwoGroups, DropsAGroupThatLeavesItsFileBeforeAnyCoordinatorDoes) {
+  lookout_.reconfigure(groups_of_three(1));
+  network_.run_for(kMillisecond);
+  EXPECT_FALSE(network_.run_until([&] { return relay_.table().groups.size() != 1; }));
+}
+
 TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {
   const SimLane& coordinators_lane = network_.lane(Address::of(coordinator(0)));
   for (const Micros skew : {-3 * 86'400 * kSecond, 3600 * kSecond, Micros{0}}) {

@@ -10,9 +10,10 @@ namespace {
 
 class GossiperTest : public testing::Test {
  protected:
-  void start(uint32_t groups) {
+  // The first `unedited` keep their file.
+  void start(uint32_t groups, size_t unedited = 0) {
     const ClusterConfig config = groups_of_three(groups);
-    for (Gossiper& gossiper : gossipers_) gossiper.reconfigure(config);
+    for (size_t i = unedited; i < gossipers_.size(); ++i) gossipers_[i].reconfigure(config);
     for (size_t i = gossipers_.size(); i < config.nodes.size(); ++i) {
       SimLane& lane = network_.lane(Address::of(coordinator(i)));
       lane.add(gossipers_.emplace_back(config, lane, lane, delays_.emplace_back(lane, lane), i, [this, i] {
@@ -186,12 +187,22 @@ TEST_F(GossiperTest, AnAddedGroupIsLearntAndTakesNoKeys) {
 }
 
 TEST_F(GossiperTest, AGroupMissingFromTheFileIsListedWithoutCoordinators) {
-  start(3);
-  gossipers_[0].reconfigure(groups_of_three(2));
+  start(2);
+  start(3, /*unedited=*/1);
   network_.run_for(2 * kSecond);
   const GroupTable table = gossipers_[0].table();
   ASSERT_EQ(table.groups.size(), 3);
   EXPECT_TRUE(table.groups[2].coordinators.empty());
+}
+
+TEST_F(GossiperTest, AGroupThatIsTakenOutOfTheFileLeavesTheTableAtOnceAndUntilItIsPutBack) {
+  start(3);
+  network_.run_for(2 * kSecond);
+  gossipers_[0].reconfigure(groups_of_three(2));
+  EXPECT_FALSE(network_.run_until([&] { return gossipers_[0].table().groups.size() != 2; }));
+  start(3);
+  network_.run_for(2 * kSecond);
+  EXPECT_EQ(known_to(0), 3);
 }
 
 }  // namespace

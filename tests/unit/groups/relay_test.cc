@@ -20,6 +20,7 @@ class RelayTest : public testing::Test, public RelayListener {
     MessageKind kind = 0;
     ReaderId reader = 0;
     StreamId id;
+    KeyQuery query;
   };
 
   class Control final : public Actor {
@@ -33,7 +34,10 @@ class RelayTest : public testing::Test, public RelayListener {
       envelope.handle<Attach>(note);
       envelope.handle<Cancel>(note);
       envelope.handle<Detach>([&](const Detach& detach) { detached.push_back(detach.reader); });
-      envelope.handle<FindKeyed>([&](const FindKeyed& find) { note(Attach{find.reader, find.query.id}); });
+      envelope.handle<FindKeyed>([&](const FindKeyed& find) {
+        note(Attach{find.reader, find.query.id});
+        asked_.back().query = find.query;
+      });
       if (envelope.kind == AreYouThere::kKind) lane_.send(envelope.from, StillHere{});
     }
     Micros poll() override { return kNever; }
@@ -67,7 +71,7 @@ class RelayTest : public testing::Test, public RelayListener {
     settle();
   }
   template <typename Message>
-  void answer(Asked asked, Message message) {
+  void answer(const Asked& asked, Message message) {
     message.reader = asked.reader;
     network_.lane(Address::of(asked.node)).send(lane_.self(), message);
     settle();
@@ -76,10 +80,17 @@ class RelayTest : public testing::Test, public RelayListener {
   void answer(Message message) {
     answer(asked_.back(), std::move(message));
   }
+  // Until the relay asks again or gives up.
+  void answer_and_await(const KeyedFound& found) {
+    const size_t asked = asked_.size();
+    answer(found);
+    network_.run_until([&] { return asked_.size() > asked || refusal_; });
+  }
   // Group 1 has the slot of kAway.
-  void share_keys(const std::vector<std::optional<KeysHeld>>& held) {
+  void share_keys(const std::vector<std::optional<KeysHeld>>& held,
+                  std::vector<GroupId> holders = {0, 1, 2}) {
     GroupTable table = relay_.table();
-    table.key_holders = {0, 1, 2};
+    table.key_holders = std::move(holders);
     for (size_t group = 0; group < held.size(); ++group) table.groups[group].keys = held[group];
     network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
     settle();
@@ -149,13 +160,86 @@ TEST_F(RelayTest, AKeyIsSoughtEverywhereIfItsGroupHasJustBeenSearchedUnderAnothe
   expect_asked(Attach::kKind, kAway.in_group(2));
 }
 
+TEST_F(RelayTest, AKeyIsSoughtWhereItsGroupSaysThatOthersHavePutKeys) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  answer(KeyedFound{.other_groups = {2, 7}});
+  expect_asked(FindKeyed::kKind, kAway.in_group(2));
+  answer(KeyedFound{.other_groups = {1}});
+  expect_asked(Submit::kKind, kAway);
+}
+
 TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedIsNotSaved) {
   share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
   submit_keyed();
-  answer(KeyedFound{.has_rival = true});
-  answer(KeyedFound{});
+  const Micros began = network_.now();
+  while (!refusal_ && network_.now() < began + 31 * kSecond) {
+    answer(KeyedFound{.has_rival = true});
+    answer_and_await(KeyedFound{});
+  }
+  EXPECT_GT(network_.now() - began, 29 * kSecond);
   EXPECT_EQ(refusal_, Refusal::kUnavailable);
   EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
+}
+
+TEST_F(RelayTest, TheLaterOfTwoAttemptsWaitsAndJoins) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  answer_and_await(KeyedFound{.has_rival = true});
+  answer(KeyedFound{.id = StreamId{7, 7}.in_group(1)});
+  expect_asked(Attach::kKind, StreamId{7, 7}.in_group(1));
+  EXPECT_EQ(refusal_, std::nullopt);
+}
+
+TEST_F(RelayTest, ItWithdrawsItsClaimMeanwhileAndClaimsAgainIfItsRivalSavesNothing) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  const uint64_t first = asked_.back().query.claimant;
+  for (const bool has_rival : {true, true, false}) {
+    answer_and_await(KeyedFound{.has_rival = has_rival});
+    expect_asked(FindKeyed::kKind, kAway);
+    EXPECT_EQ(asked_.back().query.withdraws, has_rival);
+    EXPECT_EQ(asked_.back().query.claimant == first, has_rival);
+  }
+  answer(KeyedFound{});
+  expect_asked(Submit::kKind, kAway);
+}
+
+TEST_F(RelayTest, ARequestIsNotDatedPastItsClaimAndSearchesAgainIfThatMakesItLate) {
+  std::optional<Micros> date;
+  network_.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<Submit>([&](const Submit& submit) { date = submit.sent_wall; });
+  };
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}}, {0});
+  const Micros began = lane_.wall();
+  begin(Submit{.reader = kReader, .id = kAtHome, .idempotent = true, .key = {9}});
+  network_.run_for(5 * kSearchLife);
+  answer(KeyedFound{});
+  EXPECT_EQ(date, began + kSearchLife);
+  answer(TooLate{.wall = lane_.wall()});
+  expect_asked(FindKeyed::kKind, kAtHome);
+  answer(KeyedFound{});
+  EXPECT_GT(date, began + 5 * kSearchLife);
+}
+
+TEST_F(RelayTest, AGatewayThatHasWaitedForAKeysGroupSearchesAgain) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  GroupTable table = relay_.table();
+  table.gateway = true;
+  lane_.send(lane_.self(), table);
+  submit_keyed();
+  answer(KeyedFound{});
+  for (int coordinators = 3; coordinators > 0; --coordinators) answer(Refused{});
+  network_.run_for(kSecond / 4);
+  expect_asked(FindKeyed::kKind, kAway);
+}
+
+TEST_F(RelayTest, AKeyThatWasPlacedBeforeAnEditAsksTheNewHoldersAndKeepsAnotherEpoch) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}}, {2});
+  submit_keyed();
+  EXPECT_NE(asked_.back().query.epoch, key_epoch_of({2}, 0));
+  answer(KeyedFound{});
+  expect_asked(FindKeyed::kKind, kAway.in_group(2));
 }
 
 TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedJoinsThatOnesStream) {

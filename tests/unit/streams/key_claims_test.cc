@@ -1,3 +1,4 @@
+#include "streams/replication/key_claim_book.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -5,6 +6,17 @@ namespace {
 
 class KeyClaims : public GroupFixture {
  protected:
+  static constexpr Micros kClaimLife = 30 * kSecond;
+  static constexpr Micros kStreamLife = 120 * kSecond;
+
+  KeyClaims() : GroupFixture({.retention = kStreamLife / 2, .longest_deadline = kStreamLife / 2}) {}
+
+  FindOutcome outcome_of(const KeyQuery& query) {
+    FindOutcome outcome;
+    a_->find_keyed(query, [&](const FindOutcome& given) { outcome = given; });
+    EXPECT_TRUE(network_.run_until([&] { return outcome.answered; }));
+    return outcome;
+  }
   void search(SimMember& member, uint64_t digest, uint32_t epoch) {
     search(member, {.id = {digest, epoch}, .digest = digest, .epoch = epoch});
   }
@@ -31,19 +43,55 @@ TEST_F(KeyClaims, ReleasesThatGiveOneIdAreNoRivals) {
   EXPECT_THAT(free_to_save_, testing::ElementsAre(2, 3));
 }
 
-// Group 1 is asked. The first of each pair would save there, and the second in the first group of its list.
-TEST_F(KeyClaims, OnlyTheLowerGroupDecidesBetweenTwoThatAskIt) {
-  using Groups = std::vector<GroupId>;
-  const std::vector<std::pair<Groups, Groups>> pairs{{{1, 0}, {0, 1}}, {{1}, {0, 1}}, {{1, 2}, {2, 1}}};
-  for (uint32_t epoch = 0; const auto& [first, second] : pairs) {
-    const uint64_t digest = epoch + 1;
-    for (const Groups& groups : {first, second}) {
-      ++epoch;
-      search(a_, {.id = StreamId{0, epoch}.in_group(1), .digest = digest, .epoch = epoch, .groups = groups});
-      wait();
-    }
+// The other may have lost all its claims.
+TEST_F(KeyClaims, EachGroupThatTwoAttemptsAskKeepsTheSecondOut) {
+  search(a_, {.id = kId.in_group(1), .digest = 7, .epoch = 2, .groups = {1, 0}});
+  wait();
+  search(a_, {.id = kId.in_group(1), .digest = 7, .epoch = 3, .groups = {0, 1}});
+  wait();
+  EXPECT_THAT(free_to_save_, testing::ElementsAre(2));
+}
+
+TEST_F(KeyClaims, AClaimOutlivesTheRestartOfEachMemberInTurnAndStillLapses) {
+  search(a_, 7, 2);
+  wait();
+  for (const auto& member : members_) {
+    restart(*member);
+    wait();
   }
-  EXPECT_THAT(free_to_save_, testing::ElementsAre(1, 2, 3, 5));
+  search(b_, 7, 3);
+  wait(kClaimLife - 8 * kSecond);
+  search(b_, 7, 4);
+  wait();
+  EXPECT_THAT(free_to_save_, testing::ElementsAre(2, 4));
+}
+
+TEST_F(KeyClaims, OneThatHasJustLapsedIsNotAdopted) {
+  KeyClaimBook book(network_.lane(Address::of(a_.node)), {});
+  book.adopt({.claims = {{{.digest = 7, .id = {2, 2}}, -1}}});
+  EXPECT_TRUE(book.note({.id = kId, .digest = 7}));
+}
+
+TEST_F(KeyClaims, AKeyIsFreeOnceEveryClaimantHasWithdrawn) {
+  for (const uint64_t claimant : {1, 2}) outcome_of({.id = kId, .digest = 7, .claimant = claimant});
+  for (const uint64_t claimant : {1, 2}) {
+    EXPECT_TRUE(outcome_of({.id = {2, 2}, .digest = 7}).has_rival);
+    outcome_of({.id = kId, .digest = 7, .claimant = claimant, .withdraws = true});
+  }
+  EXPECT_FALSE(outcome_of({.id = {2, 2}, .digest = 7}).has_rival);
+}
+
+TEST_F(KeyClaims, AGroupTellsWhereAnotherEpochPutKeysForAsLongAsTheirStreamsLast) {
+  const KeyQuery old_file{.id = kId, .digest = 7, .epoch = 2, .groups = {0}};
+  EXPECT_THAT(outcome_of({.id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}}).other_groups,
+              testing::IsEmpty());
+  for (const auto& member : members_) {
+    restart(*member);
+    wait(kClaimLife);
+  }
+  EXPECT_THAT(outcome_of(old_file).other_groups, testing::ElementsAre(1));
+  wait(kStreamLife);
+  EXPECT_THAT(outcome_of(old_file).other_groups, testing::IsEmpty());
 }
 
 TEST_F(KeyClaims, AClaimHoldsUpOnlyItsKeyUnderOtherEpochsAndLapses) {
@@ -51,7 +99,7 @@ TEST_F(KeyClaims, AClaimHoldsUpOnlyItsKeyUnderOtherEpochsAndLapses) {
     search(epoch == 2 ? a_ : b_, digest, epoch);
     wait();
   }
-  wait(ReplicaOptions{}.longest_delay);
+  wait(ReplicaOptions{}.longest_delay + kSearchLife);
   search(b_, 7, 3);
   wait();
   EXPECT_THAT(free_to_save_, testing::ElementsAre(2, 2, 4, 3));
