@@ -39,6 +39,15 @@ bool flip_bit(const Descriptor& file, off_t offset, uint64_t bit) {
   return pwrite(file.get(), &byte, 1, offset) == 1;
 }
 
+// A file holds many blocks, of which few are read again, and one wrong bit seldom changes a token.
+bool flip_many_bits(const Descriptor& file, off_t size, std::mt19937_64& random) {
+  for (off_t flips = 1 + size / 1024; flips > 0; --flips) {
+    const auto offset = static_cast<off_t>(random() % size);
+    if (!flip_bit(file, offset, random() % 8)) return false;
+  }
+  return true;
+}
+
 auto any_of(const auto& choices, std::mt19937_64& random) {
   return *std::next(choices.begin(), static_cast<ptrdiff_t>(random() % choices.size()));
 }
@@ -98,7 +107,7 @@ size_t harm_some_files(const fs::path& folder, std::mt19937_64& random) {
         fs::resize_file(path, offset);
       } else if (harm == 2) {
         fs::remove(path);
-      } else if (!flip_bit(Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC)), offset, random() % 8)) {
+      } else if (!flip_many_bits(Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC)), size, random)) {
         throw ChaosFailure("cannot damage " + path.string());
       }
       ++harmed;
