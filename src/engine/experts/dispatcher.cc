@@ -80,6 +80,8 @@ void Dispatcher::send(Calls calls, Micros now) {
     server.silence.expect(now);
     call.sent_at = now;
     ++call.tries;
+    // Nobody would tell us if the hub's link to the server broke.
+    if (server.via) call.may_be_lost = true;
     send_via(context_.transport, server.via, call.server, message_);
   }
   calls_.splice(calls_.end(), calls);

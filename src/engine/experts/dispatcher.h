@@ -43,7 +43,7 @@ class Dispatcher {
     Address server;                    // nobody while they have no holder
     Micros sent_at = 0;
     uint32_t tries = 0;
-    bool may_be_lost = false;  // it was refused, or its link has broken since it was sent
+    bool may_be_lost = false;  // it was refused or went through a hub, or its link has broken since
   };
   using Calls = std::list<Call>;
 
