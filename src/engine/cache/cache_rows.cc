@@ -8,7 +8,6 @@ namespace moehub {
 
 SpanCache* CacheRows::prepare_to_write(uint32_t from, uint32_t end, bool with_window_layers) {
   written_from_ = from;
-  storage_.prefetch_tables(from);
   const uint32_t open_block = length_ / kBlockRows;
   const bool has_its_pages = length_ % kBlockRows != 0 && window_from_ < length_;
   if (has_its_pages && from / kBlockRows == open_block && blocks_for(end) == open_block + 1) return &storage_;

@@ -40,7 +40,9 @@ uint32_t StreamCache::prepare_step(const Step& step, std::span<uint8_t> hidden) 
 SpanCache* StreamCache::lend(uint32_t end) {
   MOEHUB_CHECK(stage_ == Stage::kBusy);
   stage_ = Stage::kLent;
-  return rows_.prepare_to_write(std::exchange(next_position_, end), end);
+  SpanCache* storage = rows_.prepare_to_write(next_position_, end);
+  storage->prefetch_tables(std::exchange(next_position_, end));
+  return storage;
 }
 
 void StreamCache::note_result(uint32_t end, ByteView outputs, size_t row_bytes, uint32_t outputs_to_keep) {
