@@ -89,6 +89,9 @@ inline Micros longest_restore(Micros stall_timeout) { return stall_timeout / 3; 
 constexpr Micros kCacheIdle = 60 * kSecond;
 constexpr Micros kCacheIdleWhenPressed = 5 * kSecond;
 constexpr Micros kCacheRenewal = kSecond;
+// Between the keep-alives of a stream that waits its turn. The first may take two of these, and another
+// coordinator takes the stream over after half of `stall_timeout`.
+inline Micros keep_alive_period(Micros stall_timeout) { return std::min(kCacheRenewal, stall_timeout / 8); }
 // Messages that a release has overtaken lease nothing for this long.
 constexpr Micros kReleaseMemory = 5 * kSecond;
 // Kept prefixes, and checkpoints without a cache, come from users' text, which must go within five minutes.

@@ -104,6 +104,12 @@ void Lockstep::on_promise(Address runner, const NextCalls& next, Micros now) {
     std::tie(heard.load.streams, heard.streams_until) = std::tie(next.load.streams, heard.prompts_until);
 }
 
+// Only calls that were made once are timed, and over slow links the first ones are all made twice.
+Micros Lockstep::round_trip_us(PartId span) const {
+  const auto probed = context_.delays.usual(holders_.team(span), &LinkDelays::Reading::at_best);
+  return std::max<Micros>(wire_us(), probed.value_or(0));
+}
+
 RoundLoad Lockstep::others_load(PartId span, Micros now) const {
   RoundLoad all;
   for (const auto& [runner, heard] : spans_[span].others) {

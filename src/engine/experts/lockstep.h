@@ -35,6 +35,8 @@ class Lockstep {
   Micros poll(Micros now);
 
   Micros wire_us() const { return static_cast<Micros>(wire_us_); }
+  // The same, or what probes of the span's team say, if that is more.
+  Micros round_trip_us(PartId span) const;
   Micros patience() const { return patience_.us(); }
 
  private:

@@ -271,11 +271,11 @@ class Hub final : public Actor {
   Micros renew_waiting_streams() {
     if (streams_.size() == 0) return kNever;
     if (now_ < renew_at_) return renew_at_;
+    const Micros period = waits::keep_alive_period(context_.settings.stall_timeout);
     std::map<Address, RenewCaches> renewals;
     StreamsInLine in_line;
     streams_.for_each([&](const HubStream& stream) {
-      if (now_ - stream.progress_at < waits::kCacheRenewal || stream.phase != Phase::kRunning ||
-          stream.awaits_saving)
+      if (now_ - stream.progress_at < period || stream.phase != Phase::kRunning || stream.awaits_saving)
         return;
       for (const Address runner : runners_of(stream.route)) renewals[runner].names.push_back(stream.name());
       if (!stream.decoding && stream.setbacks <= kMostExcusedSetbacks) in_line.ids.push_back(stream.id);
@@ -283,7 +283,7 @@ class Hub final : public Actor {
     for (const auto& [runner, renewal] : renewals) context_.transport.send(runner, renewal);
     if (!in_line.ids.empty() && now_ - piece_done_at_ < waits::kCacheRenewal)
       context_.transport.send(control_, in_line);
-    return renew_at_ = now_ + waits::kCacheRenewal;
+    return renew_at_ = now_ + period;
   }
 
   Micros report() {

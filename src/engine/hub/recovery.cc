@@ -267,7 +267,7 @@ bool Recovery::waits_only_for_room(const HubStream& stream) const {
 
 void Recovery::keep_alive(HubStream& stream, Micros now) {
   if (now < stream.search.next_keep_alive) return;
-  stream.search.next_keep_alive = now + std::min(waits::kCacheRenewal, context_.settings.stall_timeout / 4);
+  stream.search.next_keep_alive = now + waits::keep_alive_period(context_.settings.stall_timeout);
   context_.transport.send(Address::of(context_.transport.self().node()),
                           StreamsInLine{{stream.id}, stream.phase == Phase::kWaiting});
 }

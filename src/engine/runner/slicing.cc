@@ -53,9 +53,22 @@ uint32_t slice_of(const Slicing& it, double usual_rows, double least_rows) {
   return left <= most ? most : divide_up(left, divide_up(left, most));
 }
 
+// Over slow links a round is mostly wire, and so many rows fit in the prompts' share of its time.
+uint32_t rows_beside_the_wire(const Slicing& it) {
+  // For one row's experts and messages in a layer, which all runners wait for.
+  constexpr double kTeamRowUs = 10;
+  constexpr double kMostPiecesInARound = 6;
+  const uint32_t prompts = std::max(it.team.prompts, 1U);
+  const double row_us = it.load.layer_row_us.value_or(0) * row_cost(it) + kTeamRowUs * prompts;
+  return std::min(1.0 * it.round_trip_us * it.share / (100 - it.share) / row_us,
+                  kMostPiecesInARound * prompt_rows_in_a_pass(it.model) / prompts);
+}
+
 }  // namespace
 
 uint32_t Slicing::runners_wanted() const {
+  // A crew takes from only one piece in a round.
+  if (std::min(rows_beside_the_wire(*this), load.pieces.ready_rows) > load.piece_rows) return 1;
   const uint32_t most = std::min(slice_of(*this, rows_of_a_crew(*this), kLeastRows), load.piece_rows);
   const uint32_t parts = std::ceil(most / std::max(kRowsOfAPart / row_cost(*this), kLeastRows / 2));
   const uint32_t runners = std::clamp(parts, 1U, kLargestCrew);
@@ -69,8 +82,9 @@ uint32_t Slicing::rows(uint32_t runners) const {
   const double usual = runners == 1 ? kRowsAlone : runners * kRowsOfAPart * kStretch;
   const double rows = std::min(usual / row_cost(*this), rows_of_a_crew(*this));
   // Where few runners have many streams each, more prompts come to each too.
-  return slice_of(*this, std::max(rows, own_streams / row_cost(*this)),
-                  std::max(kLeastRows, runners * kLeastRows / 2));
+  const uint32_t slice = slice_of(*this, std::max(rows, own_streams / row_cost(*this)),
+                                  std::max(kLeastRows, runners * kLeastRows / 2));
+  return std::max(slice, rows_beside_the_wire(*this));
 }
 
 }  // namespace moehub

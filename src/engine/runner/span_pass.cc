@@ -1,5 +1,7 @@
 #include "engine/runner/span_pass.h"
 
+#include "plan/cost_model.h"
+
 namespace moehub {
 
 void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
@@ -46,12 +48,13 @@ void SpanPass::end() {
   weights_.reset();
 }
 
-// After each layer a piece gives way to decoding, and the lane to its messages.
+// After each layer a piece gives way to decoding, and the lane to its messages. Large experts stop
+// there to show that they are getting on.
 bool SpanPass::run_slice() {
   const Micros started = context_.clock.now();
   if (layer_index_ == 0) fill_batch();
   const size_t left = weights_->layers.size() - layer_index_;
-  const size_t count = is_urgent && !on_lane ? left : 1;
+  const size_t count = is_urgent && !on_lane && !has_large_experts(context_.config) ? left : 1;
   if (nobody_reads_next_layer()) {
     batch_->fill_caches(weights_->layers.back());
   } else {
@@ -60,7 +63,9 @@ bool SpanPass::run_slice() {
   }
   layer_index_ += count;
   if (count == left) end();
-  busy_us_ += context_.clock.now() - started;
+  const Micros ended = context_.clock.now();
+  layer_ended_at_.store(ended, std::memory_order_relaxed);
+  busy_us_ += ended - started;
   return count == left;
 }
 
@@ -114,6 +119,7 @@ void SpanPass::advance_with_remote_experts(Dispatcher& dispatcher) {
       stage_ = Stage::kCombine;
       return start(shared_expert_);
     case Stage::kCombine:
+      layer_ended_at_.store(advanced_at_, std::memory_order_relaxed);
       if (++layer_index_ < weights_->layers.size() && batch_->rows() > 0) return begin_layer();
       if (batch_->rows() > 0) batch_->finish_layer();
       end();

@@ -50,6 +50,8 @@ class SpanPass final : public Job {
   // The part of that for attention and projections, but for a slice's.
   Micros attention_us() const { return attention_us_; }
   uint32_t layers_done() const { return layer_index_; }
+  // Even while a thread runs it.
+  bool has_ended_a_layer_since(Micros time) const { return layer_ended_at_ > std::max<Micros>(time, 0); }
   uint32_t rows() const { return rows_; }
   // Once done: the new cache rows of the step that begins at `row`.
   ByteView cache_rows(size_t row) const { return batch_->cache_rows(row); }
@@ -111,6 +113,7 @@ class SpanPass final : public Job {
   LayerJob shared_expert_{*this, &SpanPass::add_shared_expert};
   Micros began_ = 0;
   Micros advanced_at_ = 0;
+  std::atomic<Micros> layer_ended_at_ = 0;  // also in its last use
   Micros busy_us_ = 0;
   Micros attention_us_ = 0;
 };

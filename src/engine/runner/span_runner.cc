@@ -44,7 +44,7 @@ class SpanRunner final : public Actor {
     if (tuning_.has_crews) sharing_.on_message(envelope);
     envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(),
-                                                now() < pieces_move_until_, check.asked_at});
+                                                pieces_move(now()), check.asked_at});
       if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);
     });
   }
@@ -131,7 +131,7 @@ class SpanRunner final : public Actor {
             queue_.prompt_share(),
             team,
             context_.settings.planned_streams,
-            dispatcher_.lockstep().wire_us(),
+            dispatcher_.lockstep().round_trip_us(span),
             streams};
   }
 
@@ -300,6 +300,16 @@ class SpanRunner final : public Actor {
     }
     if (tuning_.has_crews) work_.tell(pace, context_.clock.now());
     return pace;
+  }
+
+  // A round of large experts may take many seconds. Pieces that are not in it go with the next.
+  bool pieces_move(Micros now) const {
+    return now < pieces_move_until_ || std::ranges::any_of(
+                                           passes_,
+                                           [&](const SpanPass& pass) {
+                                             return (pass.has_own_pieces() || tuning_.gathers) &&
+                                                    pass.has_ended_a_layer_since(now - waits::kCacheRenewal);
+                                           });
   }
 
   bool is_stuck(Micros now) {
