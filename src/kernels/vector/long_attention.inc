@@ -5,7 +5,7 @@ constexpr size_t kPanelsInAPage = kBlockRows / kPanelOutputs;
 constexpr size_t kMostGroups = 4;
 
 template <uint32_t Size, uint32_t Heads>
-class HeadGroup {
+class alignas(kCacheLine) HeadGroup {
  public:
   using Softmax = SoftmaxOf<Size, Heads>;
   using PageScores = typename Softmax::Panel[kPanelsInAPage];
@@ -16,7 +16,17 @@ class HeadGroup {
         softmax_(attention, queries_.exponents),
         first_(attention.first),
         last_(attention.last),
-        out_(attention.out + first_head * Size) {}
+        out_(attention.out + first_head * Size) {
+    // GCC would clear them with a string instruction, which is slow to start.
+    const Vec zero = splat(unknown(0));
+    const auto wide_zero = reinterpret_cast<Wide>(zero);
+    MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+      recent_totals_[h] = zero;
+      totals_[h] = wide_zero;
+      MOEHUB_UNROLL for (Vec& sum : recent_sums_[h]) sum = zero;
+      MOEHUB_UNROLL for (WideSums& sum : sums_[h]) sum = {wide_zero, wide_zero};
+    }
+  }
 
   // `start` is the page's first position.
   __attribute__((flatten, noinline)) void score(const uint8_t* keys, int32_t start, PageScores& scores, auto fetcher) {
@@ -86,17 +96,17 @@ class HeadGroup {
 
   Queries<Size, Heads> queries_;
   Softmax softmax_;
-  Vec recent_totals_[Heads] = {};
-  Vec recent_sums_[Heads][Size / kLanes] = {};
-  Wide totals_[Heads] = {};
-  WideSums sums_[Heads][Size / kLanes] = {};
+  Vec recent_totals_[Heads];
+  Vec recent_sums_[Heads][Size / kLanes];
+  Wide totals_[Heads];
+  WideSums sums_[Heads][Size / kLanes];
   int32_t first_;
   int32_t last_;
   int32_t* out_;
 };
 
 template <uint32_t Size, uint32_t Heads, size_t Sharers>
-__attribute__((noinline)) void attend_groups(std::span<std::optional<HeadGroup<Size, Heads>>> groups, PageRun own,
+__attribute__((noinline)) void attend_groups(std::span<HeadGroup<Size, Heads>> groups, PageRun own,
                                              PageRun next, int32_t* scratch) {
   using Fetcher = PlaneFetcher<Size, Sharers>;
   const auto pass = [&]<bool OverKeys>() __attribute__((always_inline)) {
@@ -104,13 +114,13 @@ __attribute__((noinline)) void attend_groups(std::span<std::optional<HeadGroup<S
     for (size_t page = 0; page < own.count; ++page) {
       const size_t turn = OverKeys ? page : own.count + page;
       const uint8_t* const near = plane_at<Size>(turn + Fetcher::kTurnsAhead, own, next);
-      const uint8_t* const far = plane_at<Size>(turn + 2 * Fetcher::kTurnsAhead, own, next);
+      const uint8_t* const far = Fetcher::kAsksTwice ? plane_at<Size>(turn + 2 * Fetcher::kTurnsAhead, own, next) : near;
       const int32_t start = own.start + page * kBlockRows;
       for (size_t i = 0; i < (Sharers == 1 ? 1 : groups.size()); ++i, ++scores) {
         if constexpr (OverKeys) {
-          groups[i]->score(own.keys(page), start, *scores, Fetcher(near, far, i));
+          groups[i].score(own.keys(page), start, *scores, Fetcher(near, far, i));
         } else {
-          groups[i]->weigh(own.keys(page) + kPlaneBytes<Size>, start, *scores, Fetcher(near, far, i));
+          groups[i].weigh(own.keys(page) + kPlaneBytes<Size>, start, *scores, Fetcher(near, far, i));
         }
       }
     }
@@ -118,10 +128,10 @@ __attribute__((noinline)) void attend_groups(std::span<std::optional<HeadGroup<S
   for (bool are_scored = false; !are_scored;) {
     pass.template operator()<true>();
     are_scored = true;
-    for (auto& group : groups) are_scored &= group->is_scored();
+    for (auto& group : groups) are_scored &= group.is_scored();
   }
   pass.template operator()<false>();
-  for (auto& group : groups) group->finish();
+  for (auto& group : groups) group.finish();
 }
 
 // Of each row's heads from `first`: as many as make groups of Heads, and then the rest.
@@ -129,15 +139,15 @@ template <uint32_t Size, uint32_t Heads>
 __attribute__((noinline)) void attend_rows(std::span<const Attention> rows, size_t first, const PageRun& next,
                                            int32_t* scratch) {
   while (first + Heads <= rows[0].heads) {
-    std::optional<HeadGroup<Size, Heads>> groups[kMostGroups];
-    size_t count = 0;
-    for (; first + Heads <= rows[0].heads && count + rows.size() <= kMostGroups; first += Heads) {
-      for (const Attention& row : rows) groups[count++].emplace(row, first);
+    boost::container::static_vector<HeadGroup<Size, Heads>, kMostGroups> groups;
+    for (; first + Heads <= rows[0].heads && groups.size() + rows.size() <= kMostGroups; first += Heads) {
+      for (const Attention& row : rows) groups.emplace_back(row, first);
     }
+    const size_t count = groups.size();
     const auto attend = count == 1            ? attend_groups<Size, Heads, 1>
                         : count < kMostGroups ? attend_groups<Size, Heads, 2>
                                               : attend_groups<Size, Heads, kMostGroups>;
-    attend({groups, count}, PageRun(rows.front(), rows.back()), next, scratch);
+    attend({groups.data(), count}, PageRun(rows.front(), rows.back()), next, scratch);
   }
   if constexpr (Heads > 1) attend_rows<Size, Heads / 2>(rows, first, next, scratch);
 }

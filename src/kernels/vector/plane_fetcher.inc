@@ -40,6 +40,8 @@ template <uint32_t Size, size_t Sharers>
 class PlaneFetcher {
  public:
   static constexpr size_t kLinesReadInAStep = Sharers;
+  // More sharers ask so slowly that few are dropped.
+  static constexpr bool kAsksTwice = Sharers <= 2;
   // To the near plane, and from there to the far one.
   static constexpr size_t kTurnsAhead = std::max<size_t>(kCachePrefetchBytes / kPlaneBytes<Size>, 1);
 
@@ -48,7 +50,9 @@ class PlaneFetcher {
 
   MOEHUB_INLINE void step() {
     __builtin_prefetch(near_);
-    if (Sharers <= 2) __builtin_prefetch(far_);
+    if (kAsksTwice) __builtin_prefetch(far_);
+    // Or GCC would gather a loop's fetches at its start.
+    asm volatile("");
     near_ += kCacheLine;
     far_ += kCacheLine;
   }

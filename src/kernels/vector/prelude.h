@@ -11,10 +11,11 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
-#include <optional>
 #include <span>
 #include <type_traits>
 #include <utility>
+
+#include <boost/container/static_vector.hpp>
 
 #include "kernels/kernels.h"
 #include "kernels/staged_rows.h"
