@@ -16,7 +16,7 @@ constexpr float kPromptsStretch = 0.4;
 constexpr float kFlexStretch = 0.125;
 // More flex streams than this may only double a step, and so a first token's time, or take it to a third of
 // the target, which nearly fills the workers.
-constexpr float kFlexPerPerson = 2;
+constexpr float kFlexPerPerson = 1;
 // A stream cannot be sent away again, so those past the plan are kept out while prompts can still give way.
 constexpr float kAdmissionOfTarget = 0.95;
 constexpr float kClearMiss = 1.1;

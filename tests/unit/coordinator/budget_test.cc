@@ -174,6 +174,17 @@ TEST(NearlyIdleGroup, FlexTakesHalfOfItWithoutSlowingPeopleToTheKeptPace) {
   EXPECT_GT(group.flex.tokens_per_s, 0.5 * 50'000 / 1.5);
 }
 
+TEST(PartlyIdleGroup, FlexTakesWhatIsIdleButOnlyDoublesAStep) {
+  Group group(2000, 20);
+  group.people.users = 200;
+  group.run_for(30 * kSecond);
+  const float alone = group.people.tokens_per_s;
+  group.flex.users = 8000;
+  group.run_for(60 * kSecond);
+  EXPECT_GT(group.people.tokens_per_s, 0.5 * alone);
+  EXPECT_GT(group.flex.tokens_per_s, 50'000 / 1.5 - alone);
+}
+
 TEST(SlowGroup, EveryPlannedUserHasAStreamAndNobodyElse) {
   Group group(30'000, 200);
   group.people.users = 1000;
