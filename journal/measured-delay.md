@@ -48,6 +48,22 @@ No echo shows slow cores or distant experts. At first one track of users' stream
 | The same made-up step at a working holder, to compare | Not built. With large experts it would cost users a reading of the weights |
 | **A made-up step with a track's rows, against the quickest holder's real steps** | Chosen. Its route leads back to the hub after one span, so runners need no code for it |
 
+## Tracing 0.11.0's ratios
+
+Single runs had given 1.65 for three workers in `mixed`, and 1.29 to 1.41 for a coordinator in `per-layer`. My guess was that streams stayed on a remote primary, or that mirrors were catching up.
+A trace of every batch, on 16 shared cores of a Zen 5, showed neither. From 1 s on, no batch went through a lagging worker, and a lagging coordinator's streams ran on their new hubs' own runners. The faults were the benchmark's:
+
+- **One thread relayed all of a node's links.** In `per-layer` that took the coordinator's steps to 42 to 67 ms against its peers' 27, with no delay set. It had few streams, and lost those before its lag began. Each link has a thread now.
+  That coordinator's steps are still a third longer than its peers'.
+- **A drained coordinator gets few streams back in 4 s,** so later lags had little to move. A lag now comes first, and `--lags` chooses which.
+- **Prompts set the p99.** With `heavy-tail`, seconds with over 10,000 prompt rows had a p99 gap of 45 to 78 ms, drained or not, and the quietest had 31. A phase of 3 s holds only a few long prompts.
+  With `hot`, the new prompts now come at the same moment of each phase.
+
+A coordinator that has handed its streams over goes on computing them for a few seconds, at a step every few seconds. Nobody waits for those.
+
+The simulator's slow cores make each turn of a worker longer. That rests a runner about three times in 1,000 seeds, since only a crowd keeps a hub balancing for long enough.
+Charging each look at the clock instead reached it no more often.
+
 ## Still open
 
 - A made-up step has no context, so a runner that is slow only in attention passes its trial. Streams then find it out, ever more rarely.

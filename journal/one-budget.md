@@ -63,7 +63,8 @@ Each row is one run at ten times the capacity on that Zen 3, with answers unchec
 | Admission to 95% of the target, and haste for 1% of late gaps | 21.4 | 40 | 34; 39 | 77% |
 | **The same with no clock** | 16.3 | 39 | 29; 37 | 86% |
 
-With early admission the clock swung between 16 and 23 ms and left workers idle. Streams that run freely never do, so a crowd now has no clock, and the step has one target. The last row had gap to spare, so 1.5% may be late.
+With early admission the clock swung between 16 and 23 ms and left workers idle. Streams that run freely never do, so a crowd now has no clock, and the step has one target. The last row had gap to spare, so 0.11.0 let 1.5% be late, and raised a test's bound to suit.
+It is 1% again: a closed loop fills the workers at any step time, so the rate hardly depends on it. That change was not measured by itself.
 
 The last two rows understate their rate. Answers were then uniform in length, so a slow crowd had finished few of them, and asked for fewer prompts for each token than a quick one. They are now exponential.
 Refusals also cost: on one machine their generator takes a core more.
@@ -78,6 +79,34 @@ Pieces were ranked only while they waited for a pass, so a person's piece still 
 I had set that aside as noise, having measured it on a crowded host. Beside 40 people on the Zen 3, whose first tokens alone took 62 ms, it took them from 169 to 112 ms under a flood. Flex made 25,800 tokens/s instead of 28,900. That is one pair.
 
 Flex steps in batches of their own, behind people's pieces, would gain more. They would need a second measure to bound them, and were not built.
+
+## Tracing 0.11.0's misses
+
+Marks at the hubs timed each request's way to its first token, beside the budget of each period. Figures are from the 32 cores of the Zen 3, one run each, unless they say otherwise.
+
+| Miss | Guess | Cause | Before | After |
+|---|---|---|---|---|
+| People's p99 first token beside flex | Flex pieces that have been passed too often | [A rest that did not end](bugs/a-rest-holds-prompts-for-a-second.md), which both traces of such runs showed | 668 ms | 340 ms |
+| The crowd's p99 gap at ten times the capacity | Refusals come in waves, and each is parsed | The load generator woke each of 14,000 refused users ten times a second, on the threads that time the tokens. The first users' generator, with the same service, saw 33 and 31 ms | 41.7 ms | 33.5 ms |
+| 86% of the peak at three times | Haste admits too few | None found. The same build made 99% in a second run, and 85% at ten times instead of 93%. Each figure compares two fresh clusters, and those [differ by 15%](small-model-first-token.md) | | |
+
+So the second row is a fault of the measurement, and no client is served better for its fix.
+
+## How much flex may slow people
+
+A first token takes about as many steps under a flood as without one. Beside 400 people, 1.35 flex streams for each took the step from 8.8 to 19.1 ms, and the median first token to 1.9 times its usual time.
+So flex may only double the step as soon as it outnumbers the people, and not from two for each.
+
+Beside a few people, it may still take the step to a third of the target. These are single runs on 16 shared cores of a Zen 5, where 20 people alone had median first tokens of 28 and 41 ms.
+
+| Flex may take a step to | Beside 20 people: their first token, ms | Flex tokens/s | Beside one: first token, ms | Flex tokens/s |
+|---|---|---|---|---|
+| **Twice its time, or a third of the target** | 65; 83 in another run | 20,000; 13,700 | 62 | 25,700 |
+| Twice, or a quarter | 55 | 21,100 | | |
+| [Only twice](one-budget-doubling-only.patch) | 45 | 19,700 | 50 | 8,900 |
+
+The last row keeps first tokens within twice their time, but one person then costs a batch two thirds of its rate, to save 12 ms. In the fluid model of `budget_test.cc` it gives flex only 44% of the idle capacity,
+and a quarter fails that test too. So a nearly idle group's first tokens may take two to three times as long.
 
 ## Results
 
