@@ -109,14 +109,20 @@ template <uint32_t Size, uint32_t Heads, size_t Sharers>
 __attribute__((noinline)) void attend_groups(std::span<HeadGroup<Size, Heads>> groups, PageRun own,
                                              PageRun next, int32_t* scratch) {
   using Fetcher = PlaneFetcher<Size, Sharers>;
+  using PageScores = typename HeadGroup<Size, Heads>::PageScores;
+  // More would leave the second-level cache.
+  constexpr size_t kMostScoreBytesAtHand = 1 << 20;
+  const bool fetches_scores = own.count * groups.size() * sizeof(PageScores) > kMostScoreBytesAtHand;
   const auto pass = [&]<bool OverKeys>() __attribute__((always_inline)) {
-    auto* scores = reinterpret_cast<typename HeadGroup<Size, Heads>::PageScores*>(scratch);
+    auto* scores = reinterpret_cast<PageScores*>(scratch);
     for (size_t page = 0; page < own.count; ++page) {
       const size_t turn = OverKeys ? page : own.count + page;
       const uint8_t* const near = plane_at<Size>(turn + Fetcher::kTurnsAhead, own, next);
       const uint8_t* const far = Fetcher::kAsksTwice ? plane_at<Size>(turn + 2 * Fetcher::kTurnsAhead, own, next) : near;
       const int32_t start = own.start + page * kBlockRows;
       for (size_t i = 0; i < (Sharers == 1 ? 1 : groups.size()); ++i, ++scores) {
+        for (size_t line = 0; fetches_scores && line < sizeof *scores; line += kCacheLine)
+          __builtin_prefetch(reinterpret_cast<const uint8_t*>(scores + 2) + line);
         if constexpr (OverKeys) {
           groups[i].score(own.keys(page), start, *scores, Fetcher(near, far, i));
         } else {
