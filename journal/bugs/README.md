@@ -1,10 +1,11 @@
 # Bugs
 
 Rank 1 loses data, answers wrongly, crashes or is a serious security hole. Rank 2 is a hang, an outage, a leak of erased text or a lesser wrong value. Rank 3 is any other broken promise.
-The testers who found them are models, and the ranks are model-labelled.
+Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Partly fixed | [While groups changed, one Idempotency-Key got 503 or two streams](claim-on-a-key-is-lost-or-refuses.md) |
 | 1 | Partly fixed | [Files that were copied back over a data folder went unnoticed, and undid a `DELETE`](files-copied-over-folder-go-unnoticed.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](known-6-restore-undoes-erasure-and-cancel.md) |
@@ -60,6 +61,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [One coordinator's clock jump ended every running stream](one-jumping-clock-ends-every-running-stream.md) |
 | 1 | Fixed | [A `DELETE` that no majority saved gave open readers `stream_not_found`, and the stream lived on](open-reader-told-404-by-unconfirmed-delete.md) |
 | 1 | Fixed | [A paused coordinator brought an expired stream back](paused-coordinator-revives-expired-stream.md) |
+| 1 | Fixed | [A removed group took its usage with it](removed-group-takes-its-usage-along.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](renaming-coordinators-loses-saved-streams.md) |
 | 1 | Fixed | [A restarted coordinator took the time of a peer whose machine had been suspended](restarted-coordinator-takes-suspended-peers-time.md) |
 | 1 | Fixed | [A restore replaced a key's second stream with its expired first one](restore-deletes-second-stream-of-a-key.md) |
@@ -250,12 +252,12 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
-| 3 | Open | [A key got one stream too many when its counter died](heir-of-a-counter-grants-too-soon.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bench-reports-false-violations.md) |
+| 3 | Fixed | [A call to large experts that was lost behind a hub was repeated only after 5 s](call-lost-behind-a-hub.md) |
 | 3 | Fixed | [Two `certify` at once broke the TLS pair, and two `plan --write` lost a change](certify-and-plan-write-race.md) |
 | 3 | Fixed | [A new certificate authority could not be rolled in](changing-the-authority-cannot-be-rolled.md) |
 | 3 | Fixed | [`make chat` died on input that was not UTF-8](chat-dies-on-input-that-is-not-utf8.md) |
@@ -266,6 +268,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A coordinator that is cut off gains time from each jump of its monotonic clock](cut-off-coordinator-gains-time-from-jumps.md) |
 | 3 | Fixed | [A coordinator that was cut off with its site kept its readers waiting](cut-off-site-keeps-its-readers.md) |
 | 3 | Fixed | [A declaration without a ticket took effect however long it had waited](declaration-without-ticket-has-no-time-limit.md) |
+| 3 | Fixed | [Every `DELETE` got 503 for 7 s after a group was removed](delete-waits-for-a-removed-group.md) |
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](drain-ignores-cut-between-other-coordinators.md) |
 | 3 | Fixed | [Choices that had ended counted against `--max-streams` until their slowest sibling did](ended-choices-keep-their-slots.md) |
@@ -288,10 +291,12 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A gateway with a wrong clock saved its own time as each stream's `created`](gateway-with-wrong-clock-dates-streams.md) |
 | 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](haproxy-blocks-erase-and-read-without-workers.md) |
 | 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](haproxy-errors-lack-documented-fields.md) |
+| 3 | Fixed | [A key got one stream too many when its counter died](heir-of-a-counter-grants-too-soon.md) |
 | 3 | Fixed | [A request that a gateway held got 503 although another group had found room](held-request-uses-up-its-moves.md) |
 | 3 | Fixed | [A log that was held up dropped the erasures that a restore needs](held-up-log-drops-erasures.md) |
 | 3 | Fixed | [An idle cluster refused a long streamed list on every try](idle-cluster-never-serves-a-long-list.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
+| 3 | Fixed | [`moehub init` took an inventory's heading for a host](init-takes-a-heading-for-a-host.md) |
 | 3 | Fixed | [With a user's key, `key add` gave away a former name with no warning](key-add-with-users-key-reuses-name-silently.md) |
 | 3 | Fixed | [Commands reported success when their output was lost](key-is-lost-when-output-fails.md) |
 | 3 | Fixed | [A key's limits held on each node, not in the cluster](key-limits-are-for-each-node.md) |
@@ -343,6 +348,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](preflight-passes-missing-weights-and-wrong-certificate.md) |
 | 3 | Fixed | [A prompt that filled the context could not be scored](prompt-that-fills-the-context-cannot-be-scored.md) |
 | 3 | Fixed | [The count of computed prompt positions missed whole pieces](prompt-tokens-metric-misses-pieces.md) |
+| 3 | Fixed | [Replays that queued at one runner paused for seconds, and could end in `stalled`](queued-replays-stall.md) |
 | 3 | Fixed | [A read while the clocks disagreed blocked a stream's retry and `DELETE`](read-at-unknown-time-blocks-retry-and-delete.md) |
 | 3 | Fixed | [A read beside a keyed request makes both get 503](read-beside-keyed-post-gives-both-503.md) |
 | 3 | Fixed | [A refused call to large experts was repeated only after 5 s](refused-call-waits-five-seconds.md) |
@@ -381,6 +387,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
 | 3 | Fixed | [An interrupted `moehub erase` made an acknowledged stream unreadable for 49 s](unused-cut-off-keeps-acknowledged-request-out.md) |
 | 3 | Fixed | [`moehub up --keys` failed once `api-key` had been deleted](up-keys-fails-once-key-is-deleted.md) |
+| 3 | Fixed | [`moehub up` refused a small cluster that 0.9.0 had run](up-refuses-a-preset-that-used-to-fit.md) |
 | 3 | Fixed | [`up --model` refused some layouts instead of planning fewer streams](up-refuses-layout-instead-of-planning-fewer-streams.md) |
 | 3 | Fixed | [`moehub up` saved an option with which the folder could not start](up-saves-option-that-cannot-start.md) |
 | 3 | Fixed | [`moehub up --set model=OTHER` changed a folder's model, and never became ready](up-set-model-bypasses-refusal.md) |

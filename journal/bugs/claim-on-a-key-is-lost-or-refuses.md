@@ -33,3 +33,4 @@ Nodes whose files differ give a key different ids. Each attempt searches first, 
 
 **Tests.** `test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream`; four of `KeyClaims`, from `EachGroupThatTwoAttemptsAskKeepsTheSecondOut` on; and seven of `RelayTest`, from
 `AKeyIsSoughtWhereItsGroupSaysThatOthersHavePutKeys` on.
+The two `KeyClaims` tests with `Should` in their names expect the cases that are left.

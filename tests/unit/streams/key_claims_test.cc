@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "streams/replication/key_claim_book.h"
 #include "unit/streams/group_fixture.h"
 
@@ -92,6 +94,29 @@ TEST_F(KeyClaims, AGroupTellsWhereAnotherEpochPutKeysForAsLongAsTheirStreamsLast
   EXPECT_THAT(outcome_of(old_file).other_groups, testing::ElementsAre(1));
   wait(kStreamLife);
   EXPECT_THAT(outcome_of(old_file).other_groups, testing::IsEmpty());
+}
+
+// These two are open: journal/bugs/claim-on-a-key-is-lost-or-refuses.md.
+TEST_F(KeyClaims, AGroupThatStopsWholeShouldStillTellWhereAnotherEpochPutKeys) {
+  outcome_of({.id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}});
+  for (const auto& member : members_) restart(*member);
+  wait();
+  const auto told = outcome_of({.id = kId, .digest = 7, .epoch = 2, .groups = {0}}).other_groups;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, testing::ElementsAre(1)), "told");
+}
+
+TEST_F(KeyClaims, AnAttemptThatOnlyAnAbsentMemberHoldsShouldNotOutliveItsRetry) {
+  c_->create(kId, make_request(c_->wall(), kMaxTokens), true, {.digest = 7, .epoch = 2});
+  ASSERT_TRUE(network_.run_until([&] { return c_.replica().holds(kId); }));
+  network_.isolate(c_.node);
+  for (SimMember* peer : {&a_, &b_}) restart(*peer);
+  wait(kClaimLife);
+  const FindOutcome retry = outcome_of({.id = {2, 2}, .digest = 7, .epoch = 3});
+  ASSERT_FALSE(retry.id || retry.has_rival);
+  network_.heal();
+  wait();
+  const bool has_come_back = !open(c_).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_come_back), "has_come_back");
 }
 
 TEST_F(KeyClaims, AClaimHoldsUpOnlyItsKeyUnderOtherEpochsAndLapses) {
