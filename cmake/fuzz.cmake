@@ -2,9 +2,9 @@
 
 file(GLOB fuzz_sources CONFIGURE_DEPENDS tests/fuzz/*_fuzz.cc)
 if(MOEHUB_FUZZ)
-  # Clang ignores their target pragmas. No fuzzer runs them.
+  # Clang ignores their target pragmas. No fuzzer runs them, and instrumenting each takes over 15 minutes.
   set_source_files_properties(src/kernels/vector/avx2.cc src/kernels/vector/avx512.cc src/kernels/vector/amx.cc
-    PROPERTIES COMPILE_OPTIONS -march=icelake-server)
+    PROPERTIES COMPILE_OPTIONS "-march=icelake-server;-fno-sanitize=all;-g0")
   add_custom_target(fuzzers)
   foreach(source ${fuzz_sources})
     cmake_path(GET source STEM name)
