@@ -25,8 +25,21 @@ bool has_longer_copy(const auto& running_by_member, const std::vector<Charge>& s
       [&](const RunningCharge& one) { return one.tokens_on_disk > lengths[one.saved.id]; });
 }
 
-// It has the time before which that member has charged all the streams that it held.
+// It has the time before which that member has charged all the streams that it held, and its last_expiries_.
 RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
+
+FoldingTimes folding_times(Micros wall, std::span<const LedgerRow> marks, MemberSet read) {
+  FoldingTimes times{.before = wall};
+  for (Seat member = 0; member < marks.size(); ++member) {
+    if ((read & only(member)) == 0) continue;
+    times.before = std::min<Micros>(times.before, count_at(marks[member], 0));
+    for (Seat other = 0; other < marks.size(); ++other) {
+      if ((read & only(other)) == 0)
+        times.unread_until = std::max<Micros>(times.unread_until, count_at(marks[member], 1 + other));
+    }
+  }
+  return times;
+}
 
 LedgerRow row_of_name(OwnerId owner, const std::string& name) {
   return {.key = key_of(RowKind::kOwnerName, owner), .value = {name.begin(), name.end()}};
@@ -66,6 +79,7 @@ void Usage::read(ReadDone done, Try attempt) {
 }
 
 void Usage::on_message(Seat from, const Envelope& envelope) {
+  unheard_ &= ~only(from);
   envelope.handle<AskRunningCharges>([&](const AskRunningCharges& ask) {
     group_.send(only(from), RunningCharges{ask.number, running(kMostRunningCharges)});
   });
@@ -210,14 +224,24 @@ void Usage::fail_all() {
 Micros Usage::fold() {
   if (!table_.ready()) return kNever;
   if (clock_.now() < fold_at_) return fold_at_;
-  if (folding_before_ == 0) {
+  if (folding_.before == 0) {
+    note_members_heard();
     begin_folding();
-  } else if (table_.tally().fold_some_before(folding_before_)) {
+  } else if (table_.tally().fold_some(folding_)) {
     return fold_at_ = clock_.now() + kFoldingGap;
   } else {
-    folding_before_ = 0;
+    folding_ = {};
   }
   return fold_at_ = clock_.now() + kFoldPeriod;
+}
+
+// A member makes a keyed record only after asking a majority.
+void Usage::note_members_heard() {
+  const MemberSet unheard = std::exchange(unheard_, group_.peers());
+  for (Seat member = 0; member < group_.size(); ++member) {
+    if ((unheard & only(member)) == 0)
+      last_expiries_[member] = std::max(last_expiries_[member], later_by(group_.last_expiry_wall(), margin_));
+  }
 }
 
 // Every saved stream was on a majority. So once a trusted majority has charged all that it held before some
@@ -226,21 +250,17 @@ void Usage::begin_folding() {
   Micros wall = group_.time().confirmed_wall() - margin_;
   if (!table_.tally().has_charges_before(wall)) return;
   for (const RunningCharge& one : running()) wall = std::min(wall, one.saved.fold_wall);
-  table_.ledger().merge(
-      {.key = key_of_mark(group_.node(group_.self())), .counts = {static_cast<uint64_t>(wall)}});
+  LedgerRow own_mark{.key = key_of_mark(group_.node(group_.self())), .counts = {static_cast<uint64_t>(wall)}};
+  own_mark.counts.insert(own_mark.counts.end(), last_expiries_.begin(), last_expiries_.end());
+  table_.ledger().merge(own_mark);
   table_.ledger().merge(since_row());
-  std::array<Micros, kMaxMembers> marks{};
-  for (Seat member = 0; member < group_.size(); ++member) {
-    if (const std::optional<LedgerRow> mark = ledger_.rows().find(key_of_mark(group_.node(member))))
-      marks[member] = static_cast<Micros>(mark->counts.at(0));
-  }
+  std::array<LedgerRow, kMaxMembers> marks;
+  for (Seat member = 0; member < group_.size(); ++member)
+    marks[member] = ledger_.rows().find(key_of_mark(group_.node(member))).value_or(LedgerRow{});
   ledger_.read([this, wall, marks](MemberSet read) {
     if (read == 0) return;
-    folding_before_ = wall;
-    for (Seat member = 0; member < group_.size(); ++member) {
-      if ((read & only(member)) != 0) folding_before_ = std::min(folding_before_, marks[member]);
-    }
-    if (folding_before_ != 0) fold_at_ = 0;
+    folding_ = folding_times(wall, marks, read);
+    if (folding_.before != 0) fold_at_ = 0;
   });
 }
 

@@ -77,6 +77,7 @@ class Usage {
   std::string name_of(OwnerId owner) const;
   std::string name_in_ledger(const OldUsage& old) const;
   Micros fold();
+  void note_members_heard();
   void begin_folding();
 
   ReplicaGroup& group_;
@@ -89,7 +90,9 @@ class Usage {
   std::multimap<Micros, ReadDone> awaiting_repair_;
   uint64_t numbers_ = 0;
   Micros fold_at_ = 0;
-  Micros folding_before_ = 0;
+  FoldingTimes folding_;
+  MemberSet unheard_ = 0;                         // since folding last began; none before that
+  std::array<Micros, kMaxMembers> last_expiries_{};  // by member, of the records that this one can have let it make
 };
 
 }  // namespace moehub

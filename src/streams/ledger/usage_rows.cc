@@ -30,10 +30,6 @@ enum Field : uint8_t {
   kFields = kFirstSeat + kMaxMembers,
 };
 
-uint64_t count_at(const LedgerRow& row, size_t place) {
-  return place < row.counts.size() ? row.counts[place] : 0;
-}
-
 // Counts merge by maximum, so that an absent one is the least.
 uint64_t count_of(std::optional<uint64_t> number) { return number ? *number + 1 : 0; }
 std::optional<uint64_t> number_in(uint64_t count) {
@@ -67,7 +63,8 @@ void join(Charge& stream, const Charge& other) {
 // A receipt can come before its total, which takes the place of such a charge.
 bool is_early_receipt(const Charge& receipt, const std::vector<Charge>& charges) {
   return receipt.folded_at != 0 && std::ranges::any_of(charges, [&](const Charge& one) {
-           return one.account == receipt.account && one.fold_wall <= receipt.folded_at;
+           return one.account == receipt.account && one.fold_wall <= receipt.folded_at &&
+ !is_later_stream(one.created_wall, receipt.created_wall, receipt.expires_wall);
          });
 }
 
@@ -232,6 +229,10 @@ Account account_in(const RowKey& key) {
   if (key.name.size() == sizeof account.owner + sizeof account.era)
     std::memcpy(&account.era, &key.name[sizeof account.owner], sizeof account.era);
   return account;
+}
+
+uint64_t count_at(const LedgerRow& row, size_t place) {
+  return place < row.counts.size() ? row.counts[place] : 0;
 }
 
 UsageCounts counts_in(std::span<const uint64_t> stored) {

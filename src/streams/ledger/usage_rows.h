@@ -85,6 +85,7 @@ OwnerId owner_in(const RowKey& key);
 // Of its total, whose parts are its charges.
 RowKey key_of(const Account& account);
 Account account_in(const RowKey& key);
+uint64_t count_at(const LedgerRow& row, size_t place);
 UsageCounts counts_in(std::span<const uint64_t> stored);
 
 void add(UsageCounts& sum, const UsageCounts& counts);

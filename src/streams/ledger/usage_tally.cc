@@ -10,8 +10,7 @@ namespace {
 
 // Keeps one turn of the lane under a millisecond.
 constexpr size_t kFoldedPerTurn = 64;
-// For so long after a restore, a later backup can add to the streams of the first, and among them.
-constexpr Micros kEarlierErasStayOpen = 30 * 24 * 3600 * kSecond;
+constexpr Micros kShortestRenewal = 30 * kSecond;
 // Below any restore's era, which is its time.
 constexpr uint64_t kFirstEras = uint64_t{1} << 48;
 
@@ -36,6 +35,18 @@ Charge moved_to(const Charge& stream, Charge charge) {
   charge.fold_wall = std::max(charge.fold_wall, stream.fold_wall);
   charge.folded_at = std::min<Micros>(charge.folded_at, 1);
   return charge;
+}
+
+// One that must stay moves on in whole steps, so that members which fold at once make the same rows.
+std::optional<Charge> receipt_for(const Charge& stream, const FoldingTimes& times) {
+  const bool is_receipt = stream.folded_at != 0;
+  const bool must_stay = stream.created_wall < times.unread_until;
+  if (is_receipt ? !must_stay : stream.spread == 0) return std::nullopt;
+  Charge receipt = is_receipt ? stream : stream.receipt();
+  if (!is_receipt && (!must_stay || receipt.fold_wall >= times.before)) return receipt;
+  receipt.spread = std::max(kShortestRenewal, receipt.expires_wall - receipt.created_wall);
+  receipt.fold_wall += std::max<Micros>(0, times.before - receipt.fold_wall) / receipt.spread * receipt.spread;
+  return receipt.receipt();
 }
 
 }  // namespace
@@ -149,9 +160,10 @@ Micros UsageTally::folded_before(const Account& account) const {
   return !total ? 0 : static_cast<Micros>(total->version);
 }
 
+// An era that a restore ended is folded no further, since a later backup can add streams among its charges.
 Micros UsageTally::due_before(const Account& account, Micros wall) const {
   const Micros restored = restored_era();
-  return restored == 0 || account.era == restored ? wall : wall - kEarlierErasStayOpen;
+  return restored == 0 || account.era == restored ? wall : 0;
 }
 
 auto UsageTally::parts_before(const Account& account, Micros wall) const {
@@ -168,12 +180,12 @@ bool UsageTally::has_charges_before(Micros wall) const {
   });
 }
 
-bool UsageTally::fold_some_before(Micros wall) {
+bool UsageTally::fold_some(const FoldingTimes& times) {
   size_t left = kFoldedPerTurn;
   auto next = next_to_fold_ ? accounts_.find(*next_to_fold_) : accounts_.begin();
   for (; next != accounts_.end(); ++next) {
     next_to_fold_ = *next;
-    const auto [rows, parts] = fold(*next, due_before(*next, wall), left);
+    const auto [rows, parts] = fold(*next, times, left);
     if (parts == 0) continue;
     MOEHUB_PROBE("usage.folded");
     // Peers pull them in this order, so none has the total without its receipts.
@@ -186,7 +198,8 @@ bool UsageTally::fold_some_before(Micros wall) {
 }
 
 // The total must not end between two rows of one stream, or the later one would count again.
-UsageTally::Folding UsageTally::fold(const Account& account, Micros wall, size_t limit) const {
+UsageTally::Folding UsageTally::fold(const Account& account, const FoldingTimes& times, size_t limit) const {
+  const Micros wall = due_before(account, times.before);
   const std::optional<LedgerRow> stored = ledger_.find(key_of(account));
   LedgerRow total = !stored ? LedgerRow{key_of(account)} : *stored;
   UsageCounts sum = counts_in(total.counts);
@@ -211,9 +224,9 @@ UsageTally::Folding UsageTally::fold(const Account& account, Micros wall, size_t
       left_behind.push_back(row_of(moved_to(*stream, charge)));
     } else if (stream && charge.created_wall != 0) {
       reach = std::max(reach, stream->fold_wall);
-      if (stream->fold_wall != charge.fold_wall || stream->folded_at != 0) continue;
+      if (stream->fold_wall != charge.fold_wall) continue;
       add(sum, stream->cost_at(kNever));
-      if (stream->spread != 0) left_behind.push_back(row_of(stream->receipt()));
+      if (const auto receipt = receipt_for(*stream, times)) left_behind.push_back(row_of(*receipt));
     }
   }
   if (seen > folding.parts && reach < wall) end_total();

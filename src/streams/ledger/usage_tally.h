@@ -15,6 +15,12 @@ class ReplicaGroup;
 
 using UsageSums = std::map<OwnerId, UsageCounts>;
 
+struct FoldingTimes {
+  Micros before = 0;  // every charge before this that counts is in the ledger
+  // A member that was not read may have a copy, in another era, of a keyed stream that was made before this.
+  Micros unread_until = 0;
+};
+
 // The streams' charges in one member's ledger, added up as they change. So a reading takes time only for the
 // streams that still run.
 class UsageTally {
@@ -42,9 +48,8 @@ class UsageTally {
   // The account's charges with an earlier `fold_wall` are in its total, and no more of them are taken.
   Micros folded_before(const Account& account) const;
   bool has_charges_before(Micros wall) const;
-  // Moves some such charges into their totals, and returns false once none is left. The ledger must
-  // have every one that counts.
-  bool fold_some_before(Micros wall);
+  // Moves some such charges into their totals, and returns false once none is left.
+  bool fold_some(const FoldingTimes& times);
 
  private:
   using OwnedId = std::pair<OwnerId, StreamId>;
@@ -59,7 +64,7 @@ class UsageTally {
   Micros restored_era() const;
   Micros due_before(const Account& account, Micros wall) const;
   auto parts_before(const Account& account, Micros wall) const;
-  Folding fold(const Account& account, Micros wall, size_t limit) const;
+  Folding fold(const Account& account, const FoldingTimes& times, size_t limit) const;
 
   LedgerCopy& ledger_;
   UsageSums sums_;  // with those that await a verdict

@@ -384,8 +384,7 @@ TEST_F(Usages, ABackupAddsItsChargesThoughItsEraWasFoldedPastThem) {
   save(row_of(keyed_charge(kId, /*era=*/1, long_ago)));
   wait(kLongAfter);
   save(row_of(keyed_charge({2, 2}, /*era=*/1, long_ago - kSecond)));
-  // A known issue: an earlier era's charges are kept apart for only 30 days.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(b_)[kRequests], 2), "Which is: 1");
+  EXPECT_EQ(read(b_)[kRequests], 2);
 }
 
 TEST_F(TwoBackups, BothAddToAGroupThatBeganAnew) {

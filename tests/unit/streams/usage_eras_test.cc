@@ -1,0 +1,69 @@
+#include "unit/streams/usage_fixture.h"
+
+namespace moehub {
+namespace {
+
+// Two attempts with one key are let through at once, by members of which only one has heard of an era.
+class AttemptsInTwoEras : public Usages, public testing::WithParamInterface<std::tuple<Micros, Micros>> {
+ protected:
+  void SetUp() override {
+    for (const SimMember* peer : {&a_, &b_}) {
+      mute(c_, *peer);
+      c_.muted.erase({peer->node, AskRecords::kKind});
+      for (const MessageKind kind : {SaveRows::kKind, RowChanges::kKind}) c_.muted.emplace(peer->node, kind);
+    }
+    c_->ledger().save({LedgerRow{key_of(Account{0, std::get<0>(GetParam())})}}, [](bool) {});
+    wait(10 * kMillisecond);
+    const Request request = request_at(a_);
+    c_->create(kId, request, /*may_exist=*/true);
+    ASSERT_TRUE(network_.run_until([&] { return c_.replica().holds(kId); }));
+    wait(100 * kMillisecond);
+    mute(c_, a_);
+    mute(c_, b_);
+    begin(a_, request, 10, kId, /*keyed=*/true);
+    wait(kSecond);
+    c_.crash();
+    c_.muted.clear();
+    drive(a_, kMaxTokens);
+    a_->close(kId);
+  }
+
+  void let_both_rest() {
+    a_.crash();
+    b_.crash();
+    wait(std::get<1>(GetParam()));
+    a_.start();
+    b_.start();
+    wait();
+  }
+};
+
+TEST_P(AttemptsInTwoEras, CountOnceHoweverLongOneOfTheMembersIsAway) {
+  wait(kDeadline + kSecond);
+  begin(a_, kMaxTokens, {2, 2});
+  let_both_rest();
+  wait(5 * kLongAfter);
+  c_.start();
+  for (int reading = 0; reading < 20; ++reading) {
+    wait(kLongAfter / 2);
+    ASSERT_EQ(read(*members_[reading % 3]), counts_of(2, 2 * kMaxTokens));
+  }
+  EXPECT_EQ(usage_rows(b_), 2) << "only the eras' totals are left";
+}
+
+TEST_P(AttemptsInTwoEras, LaterStreamsLeaveNoReceiptsWhileThatMemberIsAway) {
+  let_both_rest();
+  wait(kLongAfter);
+  for (uint64_t number = 0; number < 10; ++number) begin(a_, kMaxTokens, {2, number}, /*keyed=*/true);
+  wait(2 * kLongAfter);
+  EXPECT_EQ(usage_rows(b_), 2) << "the total, and the first stream's receipt";
+}
+
+constexpr Micros kLowestEra = 1;
+constexpr Micros kHighestFirstEra = Micros{1} << 48;
+INSTANTIATE_TEST_SUITE_P(ErasAndRests, AttemptsInTwoEras,
+                         testing::Combine(testing::Values(kLowestEra, kHighestFirstEra),
+                                          testing::Values(0, 2 * kLongAfter)));
+
+}  // namespace
+}  // namespace moehub
