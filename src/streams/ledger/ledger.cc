@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/check.h"
 #include "streams/store/committer.h"
 
 namespace moehub {
@@ -10,7 +11,7 @@ namespace {
 
 // These keep one turn of the lane well under a millisecond.
 constexpr size_t kRowsPerPage = 512;
-constexpr size_t kMostRowsPassed = 8192;
+constexpr size_t kMostRowsPassed = 32'768;
 
 std::string stored_key_of(const RowKey& key) {
   Bytes encoded;
@@ -36,23 +37,15 @@ bool merge_into(LedgerRow& row, const LedgerRow& other) {
   return changed;
 }
 
-void LedgerCopy::load(std::vector<std::unique_ptr<PackedRow>> rows) {
-  // Wholes come before their parts, since a salvage can bring back a part that had gone.
-  std::vector<std::pair<uint64_t, size_t>> order;
-  order.reserve(rows.size());
-  for (const Item& held : rows) order.emplace_back(held->serial(), order.size());
-  std::ranges::sort(order);
-  for (size_t next = 0; next < order.size(); ++next) {
-    constexpr size_t kFetchedAhead = 8;
-    __builtin_prefetch(rows[order[(next + kFetchedAhead) % order.size()].second].get());
-    Item& held = rows[order[next].second];
-    const LedgerRow row = held->unpack();
-    if (is_retired(row.key)) {
-      committer_.add({stored_key_of(row.key)});
-    } else {
-      list(**rows_.insert(std::move(held)).first, nullptr, row);
-    }
-  }
+void LedgerCopy::load(PackedRows rows) {
+  MOEHUB_CHECK(changes_ == 0 && watchers_.empty());
+  packed_ = std::move(rows);
+  const std::vector<Slot> slots = packed_.sort();
+  by_key_.insert(slots.begin(), slots.end());
+  for (Slot slot = 0; slot < slots.size(); ++slot) note_change(slot);
+  // A salvage can bring back a part that had gone.
+  for (Slot slot = 0; slot < slots.size() && packed_.serial(slot) == 0; ++slot)
+    retire_parts_of(packed_.unpack(slot));
 }
 
 bool LedgerCopy::merge(const LedgerRow& row) {
@@ -74,21 +67,21 @@ uint64_t LedgerCopy::save(const std::vector<LedgerRow>& rows) {
 bool LedgerCopy::is_committed(uint64_t commit) const { return commit <= committer_.commits(); }
 
 std::optional<LedgerRow> LedgerCopy::find(const RowKey& key) const {
-  const auto found = rows_.find(key);
-  return found == rows_.end() ? std::nullopt : std::optional((*found)->unpack());
+  const auto found = by_key_.find(key);
+  return found == by_key_.end() ? std::nullopt : std::optional(packed_.unpack(*found));
 }
 
 RowChanges LedgerCopy::changes_after(uint64_t after, std::span<const BucketSum> held) const {
-  const BucketSums::Buckets same = sums_.same_as(held);
+  const BucketSums::Buckets same = sums().same_as(held);
   RowChanges changes{.through = changes_};
   size_t passed = 0;
-  for (const PackedRow* row : std::ranges::subrange(by_change_.upper_bound(after), by_change_.end())) {
+  for (const Slot slot : std::ranges::subrange(by_change_.upper_bound(Change{after}), by_change_.end())) {
     if (changes.rows.size() == kRowsPerPage || ++passed > kMostRowsPassed) {
-      changes.through = row->change - 1;
+      changes.through = packed_.change(slot) - 1;
       changes.more = true;
       break;
     }
-    if (!same[BucketSums::bucket_of(row->serial())]) changes.rows.push_back(row->unpack());
+    if (!same[BucketSums::bucket_of(packed_.serial(slot))]) changes.rows.push_back(packed_.unpack(slot));
   }
   return changes;
 }
@@ -100,47 +93,47 @@ bool LedgerCopy::is_retired(const RowKey& key) const {
 
 // Empty if that changes nothing.
 std::optional<LedgerRow> LedgerCopy::take(const LedgerRow& row) {
-  const auto item = rows_.lower_bound(row.key);
-  if (item == rows_.end() || (*item)->key() != PackedRow::view_of(row.key)) {
-    list(**rows_.insert(item, std::make_unique<PackedRow>(row)), nullptr, row);
+  const auto next = by_key_.lower_bound(row.key);
+  if (next == by_key_.end() || packed_.key(*next) != PackedRows::view_of(row.key)) {
+    const Slot slot = *by_key_.insert(next, packed_.add(row));
+    note_change(slot);
+    tell(nullptr, &row, slot);
     return row;
   }
-  PackedRow& held = **item;
-  const LedgerRow before = held.unpack();
+  const Slot slot = *next;
+  const LedgerRow before = packed_.unpack(slot);
   LedgerRow merged = before;
   if (!merge_into(merged, row)) return std::nullopt;
-  unlist(held);
-  held = PackedRow(merged);
-  list(held, &before, merged);
+  by_change_.erase(slot);
+  packed_.replace(slot, merged);
+  note_change(slot);
+  tell(&before, &merged, slot);
   return merged;
 }
 
-void LedgerCopy::list(PackedRow& held, const LedgerRow* before, const LedgerRow& after) {
-  held.change = last_changes_[static_cast<uint8_t>(after.key.kind)] = ++changes_;
-  by_change_.insert(by_change_.end(), &held);
-  sums_.add(held.serial(), held.hash());
-  tell(before, &after, held);
-}
-
-void LedgerCopy::unlist(const PackedRow& held) {
-  by_change_.erase(held.change);
-  sums_.remove(held.serial(), held.hash());
+void LedgerCopy::note_change(Slot slot) {
+  last_changes_[static_cast<uint8_t>(std::get<RowKind>(packed_.key(slot)))] = ++changes_;
+  packed_.set_change(slot, changes_);
+  by_change_.insert(by_change_.end(), slot);
 }
 
 void LedgerCopy::retire_parts_of(const LedgerRow& whole) {
   const RowKey end{whole.key.kind, whole.key.name, whole.version};
-  for (auto next = rows_.lower_bound(RowKey{end.kind, end.name, 1});
-       next != rows_.end() && ByKey()(*next, end); next = rows_.erase(next)) {
-    const LedgerRow part = (*next)->unpack();
-    unlist(**next);
+  auto next = by_key_.lower_bound(RowKey{end.kind, end.name, 1});
+  while (next != by_key_.end() && packed_.key(*next) < PackedRows::view_of(end)) {
+    const Slot slot = *next;
+    const LedgerRow part = packed_.unpack(slot);
     committer_.add({stored_key_of(part.key)});
-    tell(&part, nullptr, **next);
+    tell(&part, nullptr, slot);
+    next = by_key_.erase(next);
+    by_change_.erase(slot);
+    packed_.remove(slot);
   }
 }
 
-void LedgerCopy::tell(const LedgerRow* before, const LedgerRow* after, const PackedRow& held) {
+void LedgerCopy::tell(const LedgerRow* before, const LedgerRow* after, Slot slot) {
   const auto watcher = watchers_.find((after != nullptr ? after : before)->key.kind);
-  if (watcher != watchers_.end()) watcher->second(before, after, held);
+  if (watcher != watchers_.end()) watcher->second(before, after, slot);
 }
 
 }  // namespace moehub

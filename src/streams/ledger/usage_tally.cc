@@ -51,8 +51,31 @@ std::optional<Charge> receipt_for(const Charge& stream, const FoldingTimes& time
 
 }  // namespace
 
-UsageTally::UsageTally(LedgerCopy& ledger) : ledger_(ledger) {
-  ledger.watch(RowKind::kUsage, std::bind_front(&UsageTally::on_change, this));
+void UsageTally::load() {
+  const PackedRows& rows = ledger_.packed();
+  LedgerRow row;
+  for (const LedgerCopy::Slot slot : ledger_.slots()) {
+    rows.unpack_into(slot, row);
+    if (row.key.kind != RowKind::kUsage) continue;
+    UsageCounts& sum = sum_for(account_in(row.key));
+    if (row.key.serial == 0) {
+      add(sum, counts_in(row.counts));
+      continue;
+    }
+    by_id_.load(row.key.id, slot);
+    if (const Charge charge = charge_in(row); charge.created_wall != 0) count(charge, sum);
+  }
+  // That took each charge for a stream, which is right unless it shares its id.
+  std::set<OwnedId> shared;
+  for (const LedgerCopy::Slot slot : by_id_.finish_loading())
+    shared.emplace(owner_in(rows.unpack(slot).key), rows.id(slot));
+  for (const OwnedId& stream : shared) {
+    std::vector<Charge> charges = charges_of(stream);
+    UsageCounts& sum = sums_[stream.first];
+    for (const Charge& charge : charges) subtract(sum, cost_of({charge}));
+    count_anew(stream, std::move(charges), sum);
+  }
+  ledger_.watch(RowKind::kUsage, std::bind_front(&UsageTally::on_change, this));
 }
 
 // 0 if there was no restore.
@@ -91,13 +114,11 @@ void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
   ledger_.merge(row_of(*charge));
 }
 
-void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after, const PackedRow& held) {
+void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after, LedgerCopy::Slot slot) {
   const RowKey& key = (after != nullptr ? after : before)->key;
   const Account account = account_in(key);
   const OwnedId stream{account.owner, key.id};
-  accounts_.insert(account);
-  if (account.era != 0) first_era_ = std::min(first_era_, account.era);
-  UsageCounts& sum = sums_[stream.first];
+  UsageCounts& sum = sum_for(account);
   if (key.serial == 0) {
     if (before != nullptr) subtract(sum, counts_in(before->counts));
     return add(sum, counts_in(after->counts));
@@ -108,31 +129,40 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after, cons
     return one.account == account && static_cast<uint64_t>(one.fold_wall) == key.serial;
   };
   if (before == nullptr) {
-    by_id_.emplace(key.id.low, &held);
+    by_id_.add(key.id, slot);
     present.push_back(charge_in(*after));
   } else if (after == nullptr) {
-    by_id_.erase(std::find_if(by_id_.lower_bound(key.id.low), by_id_.end(),
-                              [&](const auto& entry) { return entry.second == &held; }));
+    by_id_.remove(key.id, slot);
     std::erase_if(present, is_it);
   } else {
     *std::ranges::find_if(former, is_it) = charge_in(*before);
   }
   subtract(sum, cost_of(std::move(former)));
+  count_anew(stream, std::move(present), sum);
+}
 
+UsageCounts& UsageTally::sum_for(const Account& account) {
+  accounts_.insert(account);
+  if (account.era != 0) first_era_ = std::min(first_era_, account.era);
+  return sums_[account.owner];
+}
+
+void UsageTally::count(const Charge& stream, UsageCounts& sum) {
+  add(sum, stream.cost_at(kNever));
+  if (stream.awaits_verdict()) awaiting_verdict_.emplace(stream.account.owner, stream.id);
+  first_created_wall_ = std::min(first_created_wall_, stream.created_wall);
+  group_ = stream.id.group();
+}
+
+void UsageTally::count_anew(const OwnedId& stream, std::vector<Charge> charges, UsageCounts& sum) {
   awaiting_verdict_.erase(stream);
-  for (const Charge& one : streams_among(std::move(present))) {
-    add(sum, one.cost_at(kNever));
-    if (one.awaits_verdict()) awaiting_verdict_.insert(stream);
-    first_created_wall_ = std::min(first_created_wall_, one.created_wall);
-    group_ = key.id.group();
-  }
+  for (const Charge& one : streams_among(std::move(charges))) count(one, sum);
 }
 
 std::vector<Charge> UsageTally::charges_of(const OwnedId& stream) const {
   std::vector<Charge> charges;
-  const uint64_t low = stream.second.low;
-  for (auto next = by_id_.lower_bound(low); next != by_id_.end() && next->first == low; ++next) {
-    const Charge charge = charge_in(next->second->unpack());
+  for (const LedgerCopy::Slot slot : by_id_.candidates(stream.second)) {
+    const Charge charge = charge_in(ledger_.packed().unpack(slot));
     if (OwnedId(charge.account.owner, charge.id) == stream) charges.push_back(charge);
   }
   return charges;

@@ -4,10 +4,9 @@
 #include <set>
 #include <vector>
 
-#include <absl/container/btree_map.h>
-
 #include "streams/ledger/ledger.h"
 #include "streams/ledger/usage_rows.h"
+#include "streams/records/id_index.h"
 
 namespace moehub {
 
@@ -25,8 +24,10 @@ struct FoldingTimes {
 // streams that still run.
 class UsageTally {
  public:
-  // The ledger must not have been loaded yet.
-  explicit UsageTally(LedgerCopy& ledger);
+  explicit UsageTally(LedgerCopy& ledger) : ledger_(ledger) {}
+
+  // Call right after the ledger has been loaded.
+  void load();
 
   // The last restore's, or else the lowest in the ledger, or else a new one.
   Micros era(const ReplicaGroup& group) const;
@@ -59,7 +60,10 @@ class UsageTally {
     size_t parts = 0;             // that it replaces
   };
 
-  void on_change(const LedgerRow* before, const LedgerRow* after, const PackedRow& held);
+  void on_change(const LedgerRow* before, const LedgerRow* after, LedgerCopy::Slot slot);
+  UsageCounts& sum_for(const Account& account);
+  void count(const Charge& stream, UsageCounts& sum);
+  void count_anew(const OwnedId& stream, std::vector<Charge> charges, UsageCounts& sum);
   std::vector<Charge> charges_of(const OwnedId& stream) const;
   Micros restored_era() const;
   Micros due_before(const Account& account, Micros wall) const;
@@ -70,7 +74,7 @@ class UsageTally {
   UsageSums sums_;  // with those that await a verdict
   // Higher eras are folded first, since their rows can move to a lower one.
   std::set<Account, std::greater<>> accounts_;
-  absl::btree_multimap<uint64_t, const PackedRow*> by_id_;  // by its low half
+  IdIndex by_id_;
   std::set<OwnedId> awaiting_verdict_;
   Micros first_created_wall_ = kNever;
   std::optional<GroupId> group_;

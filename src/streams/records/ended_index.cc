@@ -22,26 +22,45 @@ RecordSummary EndedIndex::Packed::summary() const {
   return {.id = id, .length = length, .saved = length, .created_wall = created_wall, .ended = true};
 }
 
+std::optional<uint64_t> EndedIndex::change_of(const StreamId& id) const {
+  for (const IdIndex::Place low_half : by_id_.candidates(id)) {
+    const uint64_t change = forgotten_ + static_cast<IdIndex::Place>(low_half - forgotten_);
+    if (changes_[place_of(change)].id == id) return change;
+  }
+  return std::nullopt;
+}
+
 std::optional<EndedIndex::Item> EndedIndex::find(const StreamId& id) const {
-  const auto found = by_id_.find(id);
-  if (found == by_id_.end()) return std::nullopt;
-  return Item{changes_[place_of(found->second)].entry(), found->second};
+  const std::optional<uint64_t> change = change_of(id);
+  if (!change) return std::nullopt;
+  return Item{changes_[place_of(*change)].entry(), *change};
 }
 
 void EndedIndex::add(const StreamId& id, const EndedEntry& entry) {
+  append(id, entry);
+  by_id_.add(id, head());
+}
+
+void EndedIndex::load(const StreamId& id, const EndedEntry& entry) {
+  append(id, entry);
+  by_id_.load(id, head());
+}
+
+void EndedIndex::append(const StreamId& id, const EndedEntry& entry) {
   Rare rare{entry.key, entry.retention_to_time, entry.sources};
   changes_.push_back({id, entry.created_wall, entry.expires_wall, entry.last_expiry_wall, entry.owner,
                       rare == Rare{} ? nullptr : std::make_unique<Rare>(std::move(rare)), entry.length,
                       entry.reason});
-  by_id_.emplace(id, head());
+  ++size_;
   by_expiry_.emplace(entry.expires_wall, head());
   sums_.add(entry.created_wall, changes_.back().summary());
 }
 
 void EndedIndex::erase(const StreamId& id) {
-  const uint64_t change = by_id_.at(id);
+  const uint64_t change = change_of(id).value();
   Packed& packed = changes_[place_of(change)];
-  by_id_.erase(id);
+  by_id_.remove(id, change);
+  --size_;
   sums_.remove(packed.created_wall, packed.summary());
   packed = {.is_erased = true};
   for (; !changes_.empty() && changes_.front().is_erased; ++forgotten_) changes_.pop_front();

@@ -6,9 +6,8 @@
 #include <queue>
 #include <vector>
 
-#include <absl/container/btree_map.h>
-
 #include "streams/records/bucket_sums.h"
+#include "streams/records/id_index.h"
 #include "streams/store/disk_format.h"
 
 namespace moehub {
@@ -29,11 +28,14 @@ class EndedIndex {
   std::optional<Item> find(const StreamId& id) const;
   // The id must be new. Counts as a change.
   void add(const StreamId& id, const EndedEntry& entry);
+  // The same for a start, which must then call finish_loading() before anything else.
+  void load(const StreamId& id, const EndedEntry& entry);
+  void finish_loading() { by_id_.finish_loading(); }
   void erase(const StreamId& id);
   std::optional<StreamId> first_expired(Micros wall) const;
   // In order of change. `visit` may add and erase, and is not called for what it adds.
   void for_each(const std::function<void(const StreamId&, const EndedEntry&)>& visit) const;
-  size_t size() const { return by_id_.size(); }
+  size_t size() const { return size_; }
 
   uint64_t head() const { return forgotten_ + changes_.size(); }
   const BucketSums& sums() const { return sums_; }
@@ -64,15 +66,10 @@ class EndedIndex {
     RecordSummary summary() const;
   };
 
-  // That of the stored keys, so that a start only appends.
-  struct StoredOrder {
-    bool operator()(const StreamId& left, const StreamId& right) const {
-      if (left.high != right.high) return __builtin_bswap64(left.high) < __builtin_bswap64(right.high);
-      return __builtin_bswap64(left.low) < __builtin_bswap64(right.low);
-    }
-  };
   using Expiry = std::pair<Micros, uint64_t>;  // and the change
 
+  void append(const StreamId& id, const EndedEntry& entry);
+  std::optional<uint64_t> change_of(const StreamId& id) const;
   bool is_erased(uint64_t change) const {
     return change <= forgotten_ || changes_[place_of(change)].is_erased;
   }
@@ -80,7 +77,8 @@ class EndedIndex {
 
   std::deque<Packed> changes_;
   uint64_t forgotten_ = 0;
-  absl::btree_map<StreamId, uint64_t, StoredOrder> by_id_;
+  size_t size_ = 0;
+  IdIndex by_id_;  // with the low half of each change
   // An erased record leaves it once it would be first.
   std::priority_queue<Expiry, std::deque<Expiry>, std::greater<>> by_expiry_;
   BucketSums sums_;

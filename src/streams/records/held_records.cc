@@ -1,6 +1,7 @@
 #include "streams/records/held_records.h"
 
 #include <algorithm>
+#include <thread>
 
 #include <spdlog/spdlog.h>
 
@@ -125,16 +126,22 @@ void HeldRecords::merge(RecordCopy copy, bool takes_new) {
 
 void HeldRecords::add_ending(const StreamId& id, const EndedEntry& entry) {
   ended_.add(id, entry);
-  index_ending(id, entry);
-}
-
-void HeldRecords::take_endings(EndedIndex stored) {
-  ended_ = std::move(stored);
-  ended_.for_each(std::bind_front(&HeldRecords::index_ending, this));
-}
-
-void HeldRecords::index_ending(const StreamId& id, const EndedEntry& entry) {
   index_.add(id, entry);
+  note_if_misdated(id, entry);
+}
+
+void HeldRecords::take(PackedRows rows, EndedIndex endings) {
+  ended_ = std::move(endings);
+  // The ledger and the endings share nothing.
+  const std::jthread beside([this] {
+    index_.add_all(ended_);
+    ended_.for_each(std::bind_front(&HeldRecords::note_if_misdated, this));
+  });
+  ledger_.load(std::move(rows));
+  tally_.load();
+}
+
+void HeldRecords::note_if_misdated(const StreamId& id, const EndedEntry& entry) {
   // A start begins this again, since no disk says how long ago the ending was.
   if (entry.retention_to_time != 0)
     misdated_.emplace(later_by(group_.time().time_seen_to_pass(), entry.retention_to_time),

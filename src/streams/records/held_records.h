@@ -81,7 +81,7 @@ class HeldRecords {
               const ReplicaOptions& options);
 
   // These two take what a start has read.
-  void take_endings(EndedIndex stored);
+  void take(PackedRows rows, EndedIndex endings);
   void add_unfinished(Record stored);
   // `takes_new` is false while nothing can be written.
   void merge(RecordCopy copy, bool takes_new);
@@ -108,7 +108,7 @@ class HeldRecords {
  private:
   Record& insert(Record record);
   void add_ending(const StreamId& id, const EndedEntry& entry);
-  void index_ending(const StreamId& id, const EndedEntry& entry);
+  void note_if_misdated(const StreamId& id, const EndedEntry& entry);
   void store_ending(const Record& record, bool may_be_misdated = false);
   void forget_ending(const StreamId& id);
   void erase_ending(const StreamId& id);

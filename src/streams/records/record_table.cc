@@ -63,12 +63,15 @@ void RecordTable::on_recovered(Recovered recovered) {
   old_retention_.load(recovered.old_retention);
   if (recovered.old_retention) old_streams_retention_ = recovered.old_retention->retention;
   committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
-  ledger().load(std::move(recovered.rows));
-  take_endings(std::move(recovered.ended));
+  take(std::move(recovered.rows), std::move(recovered.ended));
   for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
   for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
   // A salvage can bring back what had been erased.
-  ended_.for_each([this](const StreamId& id, const EndedEntry& entry) { erase_if_covered(id, entry); });
+  for (const Erasure& erasure : recovered.erasures) {
+    for (const StreamId& id : held_under(erasure)) {
+      if (ended_.find(id)) erase_if_covered(id);
+    }
+  }
   for (const auto& [id, stored] : recovered.unfinished) erase_if_covered(id);
 }
 

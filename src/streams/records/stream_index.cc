@@ -2,18 +2,22 @@
 
 #include <algorithm>
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 namespace moehub {
 
 void StreamIndex::add(const StreamId& id, OwnerId owner, const KeyMark& key,
                       std::span<const StreamId> sources) {
-  by_owner_.emplace(owner, id);
+  by_owner_[owner].insert(id);
   keys_.add(id, key);
   follow_ups_.add(owner, id, sources);
 }
 
 void StreamIndex::remove(const StreamId& id, OwnerId owner, const KeyMark& key,
                          std::span<const StreamId> sources) {
-  by_owner_.erase(by_owner_.find({owner, id}));
+  auto& ids = by_owner_.at(owner);
+  ids.erase(ids.find(id));
+  if (ids.empty()) by_owner_.erase(owner);
   keys_.remove(id, key);
   follow_ups_.remove(owner, id, sources);
 }
@@ -37,6 +41,20 @@ void StreamIndex::remove(const StreamId& id, const EndedEntry& entry) {
   remove(id, entry.owner, entry.key, entry.sources);
 }
 
+void StreamIndex::add_all(const EndedIndex& endings) {
+  std::map<OwnerId, std::vector<StreamId>> owned;
+  endings.for_each([&](const StreamId& id, const EndedEntry& entry) {
+    owned[entry.owner].push_back(id);
+    keys_.add(id, entry.key);
+    follow_ups_.add(entry.owner, id, entry.sources);
+    note_created(entry.owner, entry.created_wall);
+  });
+  for (auto& [owner, ids] : owned) {
+    boost::sort::pdqsort_branchless(ids.begin(), ids.end());
+    by_owner_[owner].insert(ids.begin(), ids.end());
+  }
+}
+
 void StreamIndex::add(const Erasure& erasure) {
   if (erasure.cause == Erasure::Cause::kErased) return add(erasure.id, erasure.owner, erasure.key, {});
   keys_.add(erasure.id, erasure.key);
@@ -48,8 +66,10 @@ void StreamIndex::remove(const Erasure& erasure) {
 }
 
 std::optional<StreamId> StreamIndex::first_of(OwnerId owner, const StreamId& after) const {
-  const auto next = by_owner_.upper_bound({owner, after});
-  return next != by_owner_.end() && next->first == owner ? std::optional(next->second) : std::nullopt;
+  const auto ids = by_owner_.find(owner);
+  if (ids == by_owner_.end()) return std::nullopt;
+  const auto next = ids->second.upper_bound(after);
+  return next != ids->second.end() ? std::optional(*next) : std::nullopt;
 }
 
 void StreamIndex::note_created(OwnerId owner, Micros wall) {

@@ -6,9 +6,9 @@
 
 #include <absl/container/btree_set.h>
 
+#include "streams/records/ended_index.h"
 #include "streams/records/follow_up_index.h"
 #include "streams/records/key_index.h"
-#include "streams/store/disk_format.h"
 
 namespace moehub {
 
@@ -20,6 +20,8 @@ class StreamIndex {
   void remove(const Record& record);
   void add(const StreamId& id, const EndedEntry& entry);
   void remove(const StreamId& id, const EndedEntry& entry);
+  // Adds each, but faster.
+  void add_all(const EndedIndex& endings);
   void add(const Erasure& erasure);
   void remove(const Erasure& erasure);
 
@@ -37,7 +39,7 @@ class StreamIndex {
   void add(const StreamId& id, OwnerId owner, const KeyMark& key, std::span<const StreamId> sources);
   void remove(const StreamId& id, OwnerId owner, const KeyMark& key, std::span<const StreamId> sources);
 
-  absl::btree_multiset<std::pair<OwnerId, StreamId>> by_owner_;
+  std::map<OwnerId, absl::btree_multiset<StreamId>> by_owner_;
   KeyIndex keys_;
   FollowUpIndex follow_ups_;
   std::map<OwnerId, Micros> latest_created_wall_;

@@ -36,6 +36,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
   Store::ReadDone then(void (DiskReader::*step)(const Store::Entries&)) {
     return [self = shared_from_this(), step](Result<Store::Entries> entries) {
+      if (self->stopped_) return;
       if (entries) return (*self.*step)(*entries);
       self->done_(tl::unexpected(entries.error()));
     };
@@ -46,8 +47,12 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   }
 
   void on_page(const Store::Entries& entries) {
-    if (!take_all(entries)) return;
-    if (entries.size() == kEntriesPerScan) return scan_from(entries.back().key + '\0');
+    const bool more = entries.size() == kEntriesPerScan;
+    // The store reads the next page while this one is taken.
+    if (more) scan_from(entries.back().key + '\0');
+    stopped_ = !take_all(entries);
+    if (stopped_ || more) return;
+    recovered_.ended.finish_loading();
     if (recovered_.salvaged) return scan_bodies_from(key_of(KeyKind::kFinished));
     std::vector<std::string> keys;
     for (const auto& [id, found] : found_) {
@@ -138,14 +143,14 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   bool take_row(const Store::Entry& entry) {
     LedgerRow row;
     if (!decode_entry(entry, row)) return false;
-    recovered_.rows.push_back(std::make_unique<PackedRow>(row));
+    recovered_.rows.add(row);
     return true;
   }
 
   bool take_ending(const StreamId& id, const Store::Entry& entry) {
     EndedEntry ending;
     if (!decode_entry(entry, ending)) return false;
-    recovered_.ended.add(id, ending);
+    recovered_.ended.load(id, ending);
     return true;
   }
 
@@ -238,6 +243,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   Recovered recovered_;
   std::map<StreamId, Found> found_;
   std::vector<LogEntry> log_;
+  bool stopped_ = false;
 };
 
 }  // namespace

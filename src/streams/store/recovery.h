@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "streams/ledger/packed_row.h"
+#include "streams/ledger/packed_rows.h"
 #include "streams/records/ended_index.h"
 #include "streams/store/disk_format.h"
 #include "streams/store/store.h"
@@ -19,7 +19,7 @@ struct Recovered {
   std::optional<StoredHeader> header;
   EndedIndex ended;
   std::vector<Erasure> erasures;
-  std::vector<std::unique_ptr<PackedRow>> rows;
+  PackedRows rows;
   // With the log replayed; `rewrite` is set on those that it extended.
   std::map<StreamId, Record> unfinished;
   // For the first commit: it empties the log and erases the remains of lost records.

@@ -7,6 +7,7 @@
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/wal_filter.h>
 
+#include "base/parallel.h"
 #include "streams/store/rocks/isolation.h"
 
 namespace moehub::rocks {
@@ -14,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using rocksdb::WALRecoveryMode;
+
+constexpr unsigned kTablesReadAtOnce = 8;
 
 // Counts the commits in the logs, and notices writes that are missing between them.
 class CommitCounter final : public rocksdb::WalFilter {
@@ -143,6 +146,21 @@ Status naming_the_table(const fs::path& folder, const Status& failure) {
   return failure;
 }
 
+Status admit_all(const fs::path& folder, const std::vector<ListedTable>& tables, TableGuard& guard) {
+  for (const auto& [name, checksum] : tables) {
+    if (Status status = checksum.empty() ? check_table_alone(folder / name) : Status::OK(); !status.ok())
+      return status;
+  }
+  std::vector<Status> admitted(tables.size());
+  const auto admit = [&](size_t table) {
+    admitted[table] = guard.admit(folder / tables[table].name, tables[table].checksum);
+    return Result<>();
+  };
+  std::ignore = run_in_parallel(tables.size(), admit, kTablesReadAtOnce);
+  const auto failed = std::ranges::find_if_not(admitted, &Status::ok);
+  return failed == admitted.end() ? Status::OK() : *failed;
+}
+
 bool is_new(const fs::path& folder, const Witness& witness) {
   return !witness.stamp() && std::ranges::all_of(std::array{"CURRENT", ".log", ".sst"}, [&](auto ending) {
     return names_ending_in(folder, ending).empty();
@@ -163,12 +181,7 @@ Status inspect(const fs::path& folder, const Witness& witness, TableGuard& guard
   if (!replayed.ok()) return naming_the_table(folder, replayed);
   const std::optional<Stamp> synced = witness.stamp();
   if (synced ? !follows(found.stamp, *synced) : found.ends_torn) return log_damaged(folder);
-  for (const auto& [name, checksum] : found.tables) {
-    Status status = checksum.empty() ? check_table_alone(folder / name) : Status::OK();
-    if (status.ok()) status = guard.admit(folder / name, checksum);
-    if (!status.ok()) return status;
-  }
-  return Status::OK();
+  return admit_all(folder, found.tables, guard);
 }
 
 Status check_table_alone(const fs::path& table) {
