@@ -1,12 +1,15 @@
 #include "streams/records/ended_index.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace moehub {
 namespace {
 
-// Keeps one turn of the lane well under a millisecond.
+// These keep one turn of the lane well under a millisecond.
 constexpr uint64_t kMostChangesPassed = 16'384;
+constexpr size_t kMostSwept = 2048;
+constexpr uint64_t kSweptHeadBits = INT32_MAX;
 
 static_assert(boost::pfr::tuple_size_v<EndedEntry> == 9, "a new field needs a place in Packed or Rare");
 
@@ -24,7 +27,7 @@ RecordSummary EndedIndex::Packed::summary() const {
 
 std::optional<uint64_t> EndedIndex::change_of(const StreamId& id) const {
   for (const IdIndex::Place low_half : by_id_.candidates(id)) {
-    const uint64_t change = forgotten_ + static_cast<IdIndex::Place>(low_half - forgotten_);
+    const uint64_t change = change_with(low_half);
     if (changes_[place_of(change)].id == id) return change;
   }
   return std::nullopt;
@@ -83,6 +86,9 @@ void EndedIndex::for_each(const std::function<void(const StreamId&, const EndedE
 uint64_t EndedIndex::list(uint64_t after, size_t limit, std::span<const BucketSum> held,
                           std::vector<RecordSummary>& summaries) const {
   const BucketSums::Buckets same = sums_.same_as(held);
+  if (after == 0 && 2 * same.count() < sums_.list().size())
+    return sweep({0, head() & kSweptHeadBits, true}, limit, same, summaries);
+  if (const auto from = std::bit_cast<Sweep>(after); from.is_sweep) return sweep(from, limit, same, summaries);
   uint64_t change = std::clamp(after, forgotten_, head());
   for (const uint64_t last = std::min(head(), change + kMostChangesPassed); change < last && limit > 0;) {
     const Packed& packed = changes_[place_of(++change)];
@@ -91,6 +97,23 @@ uint64_t EndedIndex::list(uint64_t after, size_t limit, std::span<const BucketSu
     --limit;
   }
   return change;
+}
+
+uint64_t EndedIndex::sweep(Sweep from, size_t limit, const BucketSums::Buckets& same,
+                           std::vector<RecordSummary>& summaries) const {
+  const uint64_t first_head = head() - ((head() - from.first_head) & kSweptHeadBits);
+  const size_t full = summaries.size() + limit;
+  size_t passed = 0;
+  for (const auto [digest, low_half] : by_id_.entries_from(from.next_digest)) {
+    const bool may_stop = digest != from.next_digest;
+    from.next_digest = digest;
+    if (may_stop && (summaries.size() >= full || ++passed > kMostSwept)) return std::bit_cast<uint64_t>(from);
+    const uint64_t change = change_with(low_half);
+    const Packed& packed = changes_[place_of(change)];
+    if (change <= first_head && !same[BucketSums::bucket_of(packed.created_wall)])
+      summaries.push_back(packed.summary());
+  }
+  return first_head;
 }
 
 }  // namespace moehub

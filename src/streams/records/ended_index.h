@@ -39,8 +39,8 @@ class EndedIndex {
 
   uint64_t head() const { return forgotten_ + changes_.size(); }
   const BucketSums& sums() const { return sums_; }
-  // Appends up to `limit` of the later changes that a peer with those sums may lack, and returns the change
-  // that they reach.
+  // Appends about `limit` of the endings that a peer with those sums may lack. `after` is 0 or an earlier
+  // result, and the result is head() once none is left.
   uint64_t list(uint64_t after, size_t limit, std::span<const BucketSum> held,
                 std::vector<RecordSummary>& summaries) const;
 
@@ -66,13 +66,22 @@ class EndedIndex {
     RecordSummary summary() const;
   };
 
+  // A peer that lacks most endings first gets them in order of stored key, so that both disks work in
+  // sequence. This is a result of list() meanwhile, and no change is so high.
+  struct Sweep {
+    uint64_t next_digest : 32;
+    uint64_t first_head : 31;  // its low bits; later changes are listed afterwards
+    uint64_t is_sweep : 1;
+  };
   using Expiry = std::pair<Micros, uint64_t>;  // and the change
 
   void append(const StreamId& id, const EndedEntry& entry);
   std::optional<uint64_t> change_of(const StreamId& id) const;
+  uint64_t sweep(Sweep from, size_t limit, const BucketSums::Buckets& same, std::vector<RecordSummary>& summaries) const;
   bool is_erased(uint64_t change) const {
     return change <= forgotten_ || changes_[place_of(change)].is_erased;
   }
+  uint64_t change_with(uint32_t low_half) const { return forgotten_ + static_cast<uint32_t>(low_half - forgotten_); }
   size_t place_of(uint64_t change) const { return change - forgotten_ - 1; }
 
   std::deque<Packed> changes_;

@@ -289,7 +289,7 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor, const HeldSums& he
   }
   changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, held.finished, changes.summaries),
                      erasures_.stored().list(cursor.erased, kEndedPerPage, held.erased, changes.erasures)};
-  changes.more = changes.through.finished < ended_.head() || changes.through.erased < head().erased;
+  changes.more = changes.through.finished != ended_.head() || changes.through.erased < head().erased;
   return changes;
 }
 
