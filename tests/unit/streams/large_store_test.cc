@@ -1,3 +1,4 @@
+#include "streams/ledger/ledger_exchange.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -65,6 +66,21 @@ TEST_F(LargeStore, AnEmptyDiskIsFilledInBulkBeforeItIsCurrent) {
   EXPECT_EQ(c_->health().finished_records, kRecords - kErased);
   EXPECT_TRUE(c_->is_erased(id(kErased - 1)));
   EXPECT_LT(fetches_, kRecords / 64);
+}
+
+TEST_F(LargeStore, AStartFindsAnErasedRecordAndAFoldedChargeThatCameBack) {
+  const auto old = c_.disk.contents;
+  a_->erase(0, id(kErased), [](auto) {});
+  const RowKey charge = (*a_->ledger().rows().rows_of(RowKind::kUsage).begin()).key;
+  a_->ledger().save({{{charge.kind, charge.name}, charge.serial + 1}}, [](bool) {});
+  wait();
+  const size_t rows = c_->ledger().rows().size();
+  for (const auto& member : members_) member->crash();
+  c_.disk.contents.insert(old.begin(), old.end());
+  c_.start();
+  wait();
+  EXPECT_EQ(c_->health().finished_records, kRecords - kErased - 1);
+  EXPECT_EQ(c_->ledger().rows().size(), rows);
 }
 
 }  // namespace
