@@ -32,7 +32,9 @@ SECONDS_OF_LOAD = 10
 
 def ask(url: str, body: object = None) -> Any:
     data = None if body is None else json.dumps(body).encode()
-    with urllib.request.urlopen(urllib.request.Request(url, data, {"Content-Type": "application/json"})) as reply:
+    with urllib.request.urlopen(
+        urllib.request.Request(url, data, {"Content-Type": "application/json"})
+    ) as reply:
         return json.load(reply)
 
 
@@ -51,14 +53,18 @@ def resident_mib(node: Node) -> int:
 
 class LargeStore(Trial):
     def load(self, options: str) -> Any:
-        return json.loads(self.command("bench", "--dir", str(self.folder), *options.split(), "--quiet", "--json"))
+        return json.loads(
+            self.command("bench", "--dir", str(self.folder), *options.split(), "--quiet", "--json")
+        )
 
     def fill(self, streams: int, traffic: str) -> list[Any]:
         """Gives a sample of the answers."""
         began, first, samples = time.monotonic(), self.coordinators[0], []
         for _ in range(PARTS_OF_THE_FILL):
             part = streams // PARTS_OF_THE_FILL
-            self.load(f"--users 900 --ramp 0 --requests {part} --prompt-tokens 8 --max-tokens 2 --traffic {traffic}")
+            self.load(
+                f"--users 900 --ramp 0 --requests {part} --prompt-tokens 8 --max-tokens 2 --traffic {traffic}"
+            )
             for number in range(SAMPLES_OF_EACH_PART):
                 body = {"input": str(number), "max_output_tokens": 16}
                 samples.append(ask(first["url"] + "/v1/responses", body))

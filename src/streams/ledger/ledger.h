@@ -41,8 +41,9 @@ class LedgerCopy {
   // In order of key, for as long as they are of its kind.
   auto rows_from(const RowKey& first) const {
     return std::ranges::subrange(by_key_.lower_bound(first), by_key_.end()) |
-           std::views::take_while(
-               [this, kind = first.kind](Slot slot) { return std::get<RowKind>(packed_.key(slot)) == kind; }) |
+           std::views::take_while([this, kind = first.kind](Slot slot) {
+             return std::get<RowKind>(packed_.key(slot)) == kind;
+           }) |
            std::views::transform([this](Slot slot) { return packed_.unpack(slot); });
   }
   auto rows_of(RowKind kind) const { return rows_from({kind}); }

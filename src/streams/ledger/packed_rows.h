@@ -23,7 +23,8 @@ class PackedRows {
   Slot add(const LedgerRow& row);
   void replace(Slot slot, const LedgerRow& row);
   void remove(Slot slot);
-  // Only before any has been removed. Gives them new slots in order of serial, and lists those in order of key.
+  // Only before any has been removed. Gives them new slots in order of serial, and lists those in order of
+  // key.
   std::vector<Slot> sort();
 
   KeyView key(Slot slot) const;

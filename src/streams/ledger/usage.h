@@ -91,8 +91,9 @@ class Usage {
   uint64_t numbers_ = 0;
   Micros fold_at_ = 0;
   FoldingTimes folding_;
-  MemberSet unheard_ = 0;                         // since folding last began; none before that
-  std::array<Micros, kMaxMembers> last_expiries_{};  // by member, of the records that this one can have let it make
+  MemberSet unheard_ = 0;  // since folding last began; none before that
+  std::array<Micros, kMaxMembers>
+      last_expiries_{};  // by member, of the records that this one can have let it make
 };
 
 }  // namespace moehub

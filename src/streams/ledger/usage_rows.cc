@@ -64,7 +64,7 @@ void join(Charge& stream, const Charge& other) {
 bool is_early_receipt(const Charge& receipt, const std::vector<Charge>& charges) {
   return receipt.folded_at != 0 && std::ranges::any_of(charges, [&](const Charge& one) {
            return one.account == receipt.account && one.fold_wall <= receipt.folded_at &&
- !is_later_stream(one.created_wall, receipt.created_wall, receipt.expires_wall);
+                  !is_later_stream(one.created_wall, receipt.created_wall, receipt.expires_wall);
          });
 }
 

@@ -45,7 +45,8 @@ std::optional<Charge> receipt_for(const Charge& stream, const FoldingTimes& time
   Charge receipt = is_receipt ? stream : stream.receipt();
   if (!is_receipt && (!must_stay || receipt.fold_wall >= times.before)) return receipt;
   receipt.spread = std::max(kShortestRenewal, receipt.expires_wall - receipt.created_wall);
-  receipt.fold_wall += std::max<Micros>(0, times.before - receipt.fold_wall) / receipt.spread * receipt.spread;
+  receipt.fold_wall +=
+      std::max<Micros>(0, times.before - receipt.fold_wall) / receipt.spread * receipt.spread;
   return receipt.receipt();
 }
 

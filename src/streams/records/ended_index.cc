@@ -88,7 +88,8 @@ uint64_t EndedIndex::list(uint64_t after, size_t limit, std::span<const BucketSu
   const BucketSums::Buckets same = sums_.same_as(held);
   if (after == 0 && 2 * same.count() < sums_.list().size())
     return sweep({0, head() & kSweptHeadBits, true}, limit, same, summaries);
-  if (const auto from = std::bit_cast<Sweep>(after); from.is_sweep) return sweep(from, limit, same, summaries);
+  if (const auto from = std::bit_cast<Sweep>(after); from.is_sweep)
+    return sweep(from, limit, same, summaries);
   uint64_t change = std::clamp(after, forgotten_, head());
   for (const uint64_t last = std::min(head(), change + kMostChangesPassed); change < last && limit > 0;) {
     const Packed& packed = changes_[place_of(++change)];

@@ -77,11 +77,14 @@ class EndedIndex {
 
   void append(const StreamId& id, const EndedEntry& entry);
   std::optional<uint64_t> change_of(const StreamId& id) const;
-  uint64_t sweep(Sweep from, size_t limit, const BucketSums::Buckets& same, std::vector<RecordSummary>& summaries) const;
+  uint64_t sweep(Sweep from, size_t limit, const BucketSums::Buckets& same,
+                 std::vector<RecordSummary>& summaries) const;
   bool is_erased(uint64_t change) const {
     return change <= forgotten_ || changes_[place_of(change)].is_erased;
   }
-  uint64_t change_with(uint32_t low_half) const { return forgotten_ + static_cast<uint32_t>(low_half - forgotten_); }
+  uint64_t change_with(uint32_t low_half) const {
+    return forgotten_ + static_cast<uint32_t>(low_half - forgotten_);
+  }
   size_t place_of(uint64_t change) const { return change - forgotten_ - 1; }
 
   std::deque<Packed> changes_;

@@ -32,7 +32,8 @@ class IdIndex {
 
   auto candidates(const StreamId& id) const {
     const uint32_t digest = digest_of(id);
-    return entries_from(digest) | std::views::take_while([digest](Entry one) { return one.digest == digest; }) |
+    return entries_from(digest) |
+           std::views::take_while([digest](Entry one) { return one.digest == digest; }) |
            std::views::transform([](Entry one) { return one.place; });
   }
 
@@ -60,7 +61,9 @@ class IdIndex {
     return __builtin_bswap32(id.high) ^ (XXH3_64bits(&id, sizeof id) & kHashedBits);
   }
   static uint64_t entry_of(const StreamId& id, Place place) { return uint64_t{digest_of(id)} << 32 | place; }
-  static Entry unpack(uint64_t entry) { return {static_cast<uint32_t>(entry >> 32), static_cast<Place>(entry)}; }
+  static Entry unpack(uint64_t entry) {
+    return {static_cast<uint32_t>(entry >> 32), static_cast<Place>(entry)};
+  }
 
   absl::btree_set<uint64_t> entries_;
   std::vector<uint64_t> loaded_;

@@ -21,7 +21,8 @@ TEST(PackedRows, OfAnySizeComeBackWholeAndInOrderOfKey) {
   while (expected.size() < 5000) {
     LedgerRow row{{static_cast<RowKind>(random() % 3), std::string(random() % 3, static_cast<char>(random())),
                    random() % 4, StreamId{random() % 3, random()}},
-                  random(), Bytes(random() % 2 * (random() % 400), 0xff)};
+                  random(),
+                  Bytes(random() % 2 * (random() % 400), 0xff)};
     for (size_t left = random() % 24; left > 0; --left) row.counts.push_back(random() >> random() % 64);
     expected[row.key] = row;
     rows.add(row);
