@@ -94,15 +94,22 @@ class SomeHistory {
 
 // The last few rows of a history, each with its own window.
 struct SomePrompt {
-  SomePrompt(Dice& dice, Arithmetic arithmetic, const Kernels& kernel, HeadShape shape, uint32_t heads)
-      : length(dice.between(0, 3) == 0
-                   ? kChunkRows * dice.between(1, 2) + dice.between(0, 8)
-                   : dice.between(1, dice.one_of({164, 164, 420, 420, 1316,
-                                                  arithmetic == Arithmetic::kNarrow ? 7000U : 2300U}))),
+  static uint32_t draw_length(Dice& dice, Arithmetic arithmetic) {
+    if (dice.between(0, 3) == 0) return kChunkRows * dice.between(1, 2) + dice.between(0, 8);
+    return dice.between(
+        1, dice.one_of({164, 164, 420, 420, 1316, arithmetic == Arithmetic::kNarrow ? 7000U : 2300U}));
+  }
+  static uint32_t draw_window(Dice& dice, uint32_t length) {
+    return dice.between(0, 1) == 0 ? dice.between(1, length) : dice.one_of({1, 5, 16, 128, 256, 9999});
+  }
+
+  // With a `context`, it is one row that attends to so many positions.
+  SomePrompt(Dice& dice, Arithmetic arithmetic, const Kernels& kernel, HeadShape shape, uint32_t heads,
+             std::optional<uint32_t> context = {})
+      : length(context ? *context : draw_length(dice, arithmetic)),
         history(dice, arithmetic, kernel, shape, length) {
-    const uint32_t rows = heads > 20 ? 1 : std::min(dice.one_of({1, 1, 2, 11}), length);
-    const uint32_t window =
-        dice.between(0, 1) == 0 ? dice.between(1, length) : dice.one_of({1, 5, 16, 128, 256, 9999});
+    const uint32_t rows = context || heads > 20 ? 1 : std::min(dice.one_of({1, 1, 2, 11}), length);
+    const uint32_t window = context ? *context : draw_window(dice, length);
     const bool dithers = arithmetic == Arithmetic::kWide && dice.between(0, 1) == 1;
     const size_t width = size_t{heads} * shape.size;
     queries = dice.saturated(rows * width);
@@ -153,14 +160,16 @@ class AttentionTwinsTest : public testing::TestWithParam<std::tuple<Isa, Arithme
   const Kernels& kernel_ = kernels_for(std::get<Isa>(GetParam()), arithmetic_);
 };
 
+std::string name_of(const testing::TestParamInfo<AttentionTwinsTest::ParamType>& info) {
+  return std::string(isa_name(std::get<Isa>(info.param))) + "_version_" +
+         std::to_string(static_cast<int>(std::get<Arithmetic>(info.param)));
+}
+
 INSTANTIATE_TEST_SUITE_P(EveryIsa, AttentionTwinsTest,
                          testing::Combine(testing::ValuesIn(testable_isas()),
                                           testing::Values(Arithmetic::kNarrow, Arithmetic::kWide,
                                                           Arithmetic::kWholeRow)),
-                         [](const auto& info) {
-                           return std::string(isa_name(std::get<Isa>(info.param))) + "_version_" +
-                                  std::to_string(static_cast<int>(std::get<Arithmetic>(info.param)));
-                         });
+                         name_of);
 
 TEST_P(AttentionTwinsTest, AttendAcrossPages) {
   check_with_dice(arithmetic_, [&](Dice& dice) {
@@ -176,6 +185,31 @@ TEST_P(AttentionTwinsTest, AttendAcrossPages) {
     attend(dice.between(0, 2) == 0 ? parts.cut(all, dice.between(1, 3000)) : all);
     std::ranges::for_each(parts.to_fold(), kernel_.fold_chunks);
     for (const SomePrompt& prompt : prompts) prompt.expect_plain_outputs();
+  });
+}
+
+class LongAttentionTwinsTest : public AttentionTwinsTest {};
+
+// Tiles have no kernel of their own for long contexts.
+std::vector<Isa> isas_without_tiles() {
+  std::vector<Isa> isas = testable_isas();
+  std::erase_if(isas, [](Isa isa) { return isa == Isa::kAmx || isa == Isa::kPlainTiles; });
+  return isas;
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryIsa, LongAttentionTwinsTest,
+                         testing::Combine(testing::ValuesIn(isas_without_tiles()),
+                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide)),
+                         name_of);
+
+// Here sums outgrow 32 bits, and some groups of heads must be scored again while others need not.
+TEST_P(LongAttentionTwinsTest, SeveralGroupsOfHeadsReadALongContext) {
+  check_with_dice(arithmetic_, [&](Dice& dice) {
+    const auto shape = HeadShape::of(arithmetic_, arithmetic_ == Arithmetic::kNarrow ? 16 : 64);
+    SomePrompt prompt(dice, arithmetic_, kernel_, shape, 8, dice.between(1025, 1200));
+    std::ranges::copy(dice.saturated(prompt.queries.size() / 2), prompt.queries.begin());
+    attend(prompt.attentions);
+    prompt.expect_plain_outputs();
   });
 }
 
