@@ -110,8 +110,8 @@ __attribute__((noinline)) void attend_groups(std::span<HeadGroup<Size, Heads>> g
                                              PageRun next, int32_t* scratch) {
   using Fetcher = PlaneFetcher<Size, Sharers>;
   using PageScores = typename HeadGroup<Size, Heads>::PageScores;
-  // More would leave the second-level cache.
-  constexpr size_t kMostScoreBytesAtHand = 1 << 20;
+  // With fewer, fetching them costs more than it gains.
+  constexpr size_t kMostScoreBytesAtHand = 3 << 20;
   const bool fetches_scores = own.count * groups.size() * sizeof(PageScores) > kMostScoreBytesAtHand;
   const auto pass = [&]<bool OverKeys>() __attribute__((always_inline)) {
     auto* scores = reinterpret_cast<PageScores*>(scratch);
