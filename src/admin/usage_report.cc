@@ -39,9 +39,16 @@ std::map<json, json> counts_among(const std::vector<json>& answers) {
         keys[name][counter] = std::max(keys[name][counter], count);
     }
   };
+  // One answer for each group, since its coordinators' first readings can differ in their start.
+  std::map<int, const json*> earliest;
   for (const json& answer : answers) {
-    if (answer.contains("group")) take_higher(answer);
-    std::ranges::for_each(answer.value("removed_groups", json::array()), take_higher);
+    if (!answer.contains("group")) continue;
+    const json*& kept = earliest[answer["group"]];
+    if (kept == nullptr || answer.at("since") < kept->at("since")) kept = &answer;
+  }
+  for (const auto& [group, answer] : earliest) {
+    take_higher(*answer);
+    std::ranges::for_each(answer->value("removed_groups", json::array()), take_higher);
   }
   return counts;
 }

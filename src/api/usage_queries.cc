@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/shapes/wording.h"
+#include "base/json_text.h"
 
 namespace moehub {
 namespace {
@@ -37,13 +38,16 @@ nlohmann::json counts_json(Micros since_wall, auto&& owners) {
   return {{"since", since_wall / kSecond}, {"keys", keys}};
 }
 
-RemovedGroup removed_group_in(const nlohmann::json& given) {
-  const Micros since_s = std::clamp<Micros>(given.at("since"), 0, kNever / kSecond);
-  RemovedGroup removed{given.at("group"), since_s * kSecond};
+// Empty if a number is too large.
+std::optional<RemovedGroup> removed_group_in(const nlohmann::json& given) {
+  const uint64_t group = json_count(given.at("group"));
+  const uint64_t since_s = json_count(given.at("since"));
+  if (!std::in_range<GroupId>(group) || since_s > kNever / kSecond) return {};
+  RemovedGroup removed{static_cast<GroupId>(group), static_cast<Micros>(since_s) * kSecond};
   for (const auto& [name, counts] : given.at("keys").items()) {
     OwnersUsage& usage = removed.owners.emplace_back(OwnersUsage{.name = name});
     for (size_t counter = 0; counter < kUsageCounters; ++counter)
-      usage.counts[counter] = counts.at(kCounterNames[counter].field).get_ref<const uint64_t&>();
+      usage.counts[counter] = json_count(counts.at(kCounterNames[counter].field));
   }
   return removed;
 }
@@ -122,13 +126,18 @@ nlohmann::json usage_json(const UsageReading& reading, const Caller& caller) {
 }
 
 ApiResult<GroupsRemoved> parse_removed_groups(const std::string& body) {
+  const auto malformed =
+      refuse(400, "invalid_value", "the body must be a list like the `removed_groups` of GET /usage");
   try {
     GroupsRemoved removed;
-    for (const nlohmann::json& given : nlohmann::json::parse(body).get<nlohmann::json::array_t>())
-      removed.groups.push_back(removed_group_in(given));
+    for (const nlohmann::json& given : nlohmann::json::parse(body).get<nlohmann::json::array_t>()) {
+      std::optional<RemovedGroup> group = removed_group_in(given);
+      if (!group) return malformed;
+      removed.groups.push_back(std::move(*group));
+    }
     return removed;
   } catch (const nlohmann::json::exception&) {
-    return refuse(400, "invalid_value", "the body must be a list like the `removed_groups` of GET /usage");
+    return malformed;
   }
 }
 

@@ -43,7 +43,7 @@ ChaosCluster::ChaosCluster(const std::filesystem::path& dir, const std::vector<s
     if (!up_.alive())
       throw ChaosFailure(fmt::format("the cluster did not start; see {}/up.log", dir.string()));
     local_ = or_throw(LocalNodes::open(cluster_dir));
-    find_sites();
+    if (std::ranges::count(argv, "--sites") + std::ranges::count(argv, "--racks") > 0) find_sites();
   } catch (...) {
     stop();
     throw;

@@ -36,7 +36,7 @@ class ChaosCluster {
   LocalNode& gateway() { return local_.nodes.back(); }
   NodeList everyone() const;
   size_t groups() const;
-  // The nodes of every group by their sites or, if the file names none, by their racks.
+  // The nodes of every group by the sites, or else the racks, over which `up` was told to spread them.
   const std::vector<NodeList>& sites() const { return sites_; }
   const std::filesystem::path& other_program() const { return other_program_; }
 

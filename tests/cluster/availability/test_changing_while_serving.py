@@ -177,4 +177,5 @@ def test_a_removed_groups_usage_counts_once_and_outlasts_its_heir(start_cluster)
     shown = heirs[0].get("/usage", key=ana).json()["removed_groups"]
     assert len(shown) == 2 and {name for group in shown for name in group["keys"]} <= {"ana"}
     assert heirs[0].post("/admin/usage", [], key=ana).status == 403
-    assert heirs[0].post("/admin/usage", [{"group": 0}]).status == 400
+    for wrong in ({"keys": 1}, {"since": 1e300}, {"group": 70_000}, {"keys": {"ana": {"requests": -1}}}):
+        assert heirs[0].post("/admin/usage", [{"group": 0, "since": 1, "keys": {}} | wrong]).status == 400
