@@ -1,6 +1,6 @@
 # Attention in sheets
 
-*Short narrow and wide contexts now have [another kernel](short-attention.md). The gains at 128,000 below are against 0.9.0's kernel on pages; against its own unpaged caches they are [small or none](../docs/kernels.md#against-090).*
+*Without tiles, the narrow and the wide arithmetic now have other kernels, for [short](short-attention.md) and [long](dropped-fetches.md) contexts. The gains at 128,000 below are against 0.9.0's kernel on pages; against its own unpaged caches they were small or none.*
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Short attention, and pages in order
 
+*Contexts from 768 on now have [another kernel](dropped-fetches.md). That entry also has the cause of the slow pages, and why the figures for many copies below were too high.*
+
 ## The problem
 
 Attention was slower than 0.9.0's in two places: with heads of 16 on pages, and over short wide contexts on AVX-512. And the Fernhollow run needed a tenth more speed.
