@@ -92,17 +92,16 @@ class ChangeFaults(GroupFaults):
     @unnoticed
     @tolerated
     async def removed_coordinators(self) -> None:
-        """Once their streams have expired, their usage has been read and their clients have left."""
+        """Once their streams have expired and their clients have left."""
         settings, leaving = self.record.settings, list(self.cluster.coordinators)
         await asyncio.sleep(settings["deadline_s"] + settings["retention_s"])
-        await self.users.ask("GET", "/usage", leaving[0])
         self.cluster.forget(leaving)
         names = {node.name for node in leaving}
         await asyncio.sleep(1)
         callers = [e for e in self.record.exchanges if e.node in names and not e.closed]
         await until(lambda: all(e.closed for e in callers), self.patience_s)
-        self.record.periods += [Period("removed", time.monotonic(), node=name) for name in names]
         await self.edit_groups("remove", self.standby, "--and-saved-streams")
+        self.record.periods += [Period("removed", time.monotonic(), node=name) for name in names]
         await asyncio.sleep(2)
         await self.strike(leaving, "draining")
         await self.go_on_for(8)

@@ -8,7 +8,7 @@ from .prompts import CALL, FORMAT
 from .record import Exchange, Period
 from .rules import History, violations
 from .stories import chunk, data
-from .test_tenant_rules import Tenancy
+from .test_tenant_rules import PAID, Tenancy
 
 REPORT = '{"unit": "day", "count": 3, "notes": []}'
 
@@ -95,6 +95,13 @@ def turned_away(story: Tenancy, seconds: float, waiting: int = 0, begun: int = 0
         in_line(story, sent, answered).node = "c0" if waiting else "c1"
 
 
+def inherited(story: Tenancy, *counts: dict) -> None:
+    story.record.groups["c3"] = 1
+    story.during("removed", 12, node="c0")
+    reply = {"keys": {}, "removed_groups": [{"group": 0, "keys": {"payer-a": one}} for one in counts]}
+    story.add("", None, "GET", "/usage", 13, reply=reply).node = "c3"
+
+
 def refused_beside_a_new_group(story: Tenancy, method: str, sent: float) -> None:
     story.during("unnoticed", 20, end=30)
     story.during("unstarted", 20, end=25)
@@ -155,6 +162,8 @@ CASES = [
     ("unnoticed", failed_after_an_outage, [10, 503], [10, 200]),
     ("unnoticed", refused_beside_a_new_group, ["DELETE", 21], ["DELETE", 26]),
     ("unnoticed", refused_beside_a_new_group, ["DELETE", 21], ["GET", 21]),
+    ("usage", inherited, [PAID], []),
+    ("usage", inherited, [PAID], [PAID | {"requests": 3}]),
     ("models", answered_by, ["first", "first"], ["first", "second"]),
     ("models", answered_by, ["second", "second", 0.9], ["second", "second", 1.1]),
     ("models", answered_by, ["first", "first", 0.6], ["first", "first", 0.4]),

@@ -86,11 +86,15 @@ def _served(history: History, readings: list[Reading]):
 
 
 def _audits(history: History) -> dict[int, list[tuple[Exchange, dict]]]:
-    """Each group's answers to the admin's GET /usage."""
-    audits = defaultdict(list)
+    """Each group's answers to the admin's GET /usage. The others answer for one that has been removed."""
+    audits, record = defaultdict(list), history.record
     for e in (r.exchange for r in history.by_user[""]):
         if e.path == "/usage" and e.status == 200 and e.reply:
-            audits[history.record.groups[e.node]].append((e, json.loads(e.reply)["keys"]))
+            reply = json.loads(e.reply)
+            audits[record.groups[e.node]].append((e, reply["keys"]))
+            inherited = {counts["group"]: counts["keys"] for counts in reply.get("removed_groups", [])}
+            for group in {record.groups[p.node] for p in record.periods_of("removed") if p.covers(e.sent)}:
+                audits[group].append((e, inherited.get(group, {})))
     return audits
 
 
