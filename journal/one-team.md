@@ -76,6 +76,22 @@ that gain 1.55 times and 0.3 ms of small rounds would only just make 1.5.
 
 A leader that is put off still stops its team, because the job is on its stack. Jobs as coroutines, which the last thread of a round resumes, would end that.
 
+## Neither memory nor hyperthreads
+
+Bare loops ran beside the layer, three times on the Zen 3. A thread multiplies at either 204 or 102 G/s, so the 32 cores are 21 to 23 physical ones.
+
+| Gain from 15 threads to 30 | |
+|---|---|
+| Multiplying in registers | 1.77 to 1.90 |
+| Reading memory | 1.26 to 1.31 |
+| Unshared products, from memory | 1.63 to 1.72 |
+| The layer, which at 30 draws 39 to 46% of that reading | 1.14 to 1.26 |
+| A layer with six times the rows, whose weights and caches come to 9% | 1.27 to 1.39 |
+
+Unshared products feel both limits and still gain 1.6, so **the rest is lost in sharing, and is not mended.** The last line has rounds five times as long and loses most of it too. So the ends of rounds are
+not the main cost; more likely it is what grows with the rows: staging by each thread, and rows that cross between the processor's dies. That was not measured.
+The layer also took a fifth longer in these runs than in the earlier ones, on a host whose memory was slower. No earlier build ran beside it, but on the Zen 5 its products are within 1% of 0.11.0's.
+
 ## The small model
 
 The Fernhollow run shares no arithmetic by rounds. Twelve variants took turns every 0.2 s in two runs of 45 s on the Zen 3, in which an unchanged control made 0.99 and 1.07.
