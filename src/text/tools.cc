@@ -1,7 +1,5 @@
 #include "text/tools.h"
 
-#include <type_traits>
-
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
@@ -78,22 +76,13 @@ std::vector<Value> items_of(const Value& value) {
   return value.is<jinja::List>() ? value.as<jinja::List>()->items : std::vector<Value>();
 }
 
-// Only a strict tool's schema has to be well formed.
-template <typename Read>
-std::invoke_result_t<Read> unless_malformed(const Read& read) {
-  try {
-    return read();
-  } catch (const GrammarError&) {
-    return {};
-  }
-}
-
 void add_text_parameters(Sketch& work, const Value& function,
                          std::vector<AnswerFormat::TextParameter>& parameters) {
   using json_schema::Schema;
+  using json_schema::unless_malformed;
   const Schema root{function.field("parameters")};
   // Pydantic puts a model that refers to itself behind a reference.
-  const Schema object = root.at("$ref").is_given()
+  const Schema object = root.at("$ref").is_given() && !root.at("properties").is_given()
                             ? unless_malformed([&] { return resolve(work, root, root.at("$ref")); })
                             : root;
   const Value properties = object.value.field("properties");

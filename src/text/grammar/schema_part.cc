@@ -97,7 +97,8 @@ unsigned possible_types(Sketch& sketch, const Schema& root, const Schema& schema
   unsigned types = types_in(schema.at("type"));
   if (const Schema constant = schema.at("const"); constant.is_given()) types &= type_of(constant.value);
   if (const Schema reference = schema.at("$ref"); reference.is_given())
-    types &= possible_types(sketch, root, resolve(sketch, root, reference), depth + 1);
+    types &= possible_types(sketch, root, unless_malformed([&] { return resolve(sketch, root, reference); }),
+                            depth + 1);
   for (const std::string_view keyword : {"enum", "anyOf", "oneOf", "allOf"}) {
     if (!schema.value.field(keyword).is<List>()) continue;
     unsigned of_some = 0;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
 #include "text/grammar/sketch.h"
@@ -46,6 +47,16 @@ struct Schema {
   std::optional<uint64_t> count(double least = 0) const;
   std::string decimal() const;
 };
+
+// Only a strict tool's schema has to be well formed.
+template <typename Read>
+std::invoke_result_t<Read> unless_malformed(const Read& read) {
+  try {
+    return read();
+  } catch (const GrammarError&) {
+    return {};
+  }
+}
 
 // Those that a `type` names.
 unsigned types_in(const Schema& names);

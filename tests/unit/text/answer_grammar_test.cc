@@ -9,6 +9,7 @@
 #include "support/grammar_walk.h"
 #include "text/answer_parts.h"
 #include "text/jinja/conversions.h"
+#include "text/tools.h"
 
 namespace moehub {
 namespace {
@@ -108,6 +109,15 @@ TEST(AnswerGrammar, AToolThatCannotBeCalledIsNamedThoughTextWouldDo) {
       answer_grammar(demands, {.calls = CallSyntax::kTagged}, *tokenizer_with_tags(false), kLimits);
   ASSERT_FALSE(grammar);
   EXPECT_EQ(grammar.error().message, "`second` allows no answer");
+}
+
+TEST(TextParameters, AReferenceThatCannotBeFollowedHidesNoType) {
+  const jinja::Value tool = jinja::from_json(R"({"function": {"name": "f", "parameters": {"properties": {
+      "a": {"type": "string", "$ref": "other.json"},
+      "b": {"anyOf": [{"type": "string", "$ref": "#/gone"}, {"type": "null"}]},
+      "c": {"$ref": "other.json"}}, "$ref": "base.json"}}})");
+  EXPECT_THAT(text_parameters_of({tool}),
+              testing::ElementsAre(testing::FieldsAre("f", "a", false), testing::FieldsAre("f", "b", true)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Syntaxes, AnswerGrammarTest,
