@@ -162,15 +162,17 @@ class Node:
     def __repr__(self):
         return self.name
 
-    def _state(self):
-        return Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[0]
+    def _state_and_threads(self):
+        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        return fields[0], int(fields[17])
 
     def alive(self):
         if self._process:
             return self._process.poll() is None
         # A zombie leader can have threads that still hold its sockets and locks.
         try:
-            return self._state() not in "ZX" or len(list(Path(f"/proc/{self.pid}/task").iterdir())) > 1
+            state, threads = self._state_and_threads()
+            return state not in "ZX" or threads > 1
         except (FileNotFoundError, ProcessLookupError):
             return False
 
@@ -189,7 +191,7 @@ class Node:
         """Returns once it has stopped: the other threads run on until one has taken the signal."""
         os.kill(self.pid, signal.SIGSTOP)
         self.frozen = True
-        wait_until(lambda: self._state() in "TtZ", f"{self} to stop", interval=0.001)
+        wait_until(lambda: self._state_and_threads()[0] in "TtZ", f"{self} to stop", interval=0.001)
 
     def wake(self):
         os.kill(self.pid, signal.SIGCONT)
@@ -273,7 +275,7 @@ class Cluster:
     arguments are passed on. Leaving fails if a node died unasked or any log holds a sanitizer's report.
     """
 
-    def __init__(self, folder, *arguments, env=None, program=MOEHUB, **options):
+    def __init__(self, folder, *arguments, env=None, program=None, **options):
         self.folder = Path(folder)
         self.dir = self.folder / "up"
         self.nodes = []
@@ -285,7 +287,7 @@ class Cluster:
         # On so small a cluster the planner's choice is close, and would depend on the machine's cores.
         defaults = {"workers": 4, "port": 0, "layout": "spans"}
         defaults |= {} if "model" in options else {"preset": "tiny"}
-        self._argv = [str(program), "up", "--dir", str(self.dir), *map(str, arguments)]
+        self._argv = [str(program or MOEHUB), "up", "--dir", str(self.dir), *map(str, arguments)]
         for name, values in (defaults | options).items():
             for value in values if isinstance(values, list) else [values]:
                 if value is not None:
