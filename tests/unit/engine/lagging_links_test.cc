@@ -132,6 +132,24 @@ TEST(Engine, AStepThatIsUnderWayLeavesARunnerThatBeginsToLagALittle) {
   EXPECT_LT(cluster.control().longest_pause, 400 * kMillisecond);
 }
 
+TEST(LaggingRunner, LosesEvenTheStreamsThatNoMirrorHasIfAReplayIsQuickerThanItsStep) {
+  ModelConfig model = *find_preset("tiny");
+  model.layers = 48;
+  EngineCluster cluster({LayoutKind::kMixed, {{0, 48}}, {{0, 48, 0, 16}}}, 4, 2, 1, model);
+  cluster.network.set_delay(kUsual);
+  cluster.network.cut(kFirst, kFirst + 1);
+  cluster.start_many(6, 200, 30);
+  ASSERT_TRUE(cluster.run_to_token(15));
+  for (NodeId other = EngineCluster::kHub; other < kFirst + 4; ++other) {
+    if (other == kFirst) continue;
+    cluster.network.set_delay(kFirst, other, {15 * kMillisecond});
+    cluster.network.set_delay(other, kFirst, {15 * kMillisecond});
+  }
+  cluster.expect_reference_answers();
+  const Micros step_at_the_laggard = model.layers * (30 * kMillisecond);
+  EXPECT_LT(cluster.control().longest_pause, step_at_the_laggard / 2);
+}
+
 using OneSlowLink = LaggingLinks;
 
 TEST_P(OneSlowLink, BetweenRunnersIsGoneRound) {
