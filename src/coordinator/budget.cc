@@ -351,8 +351,10 @@ BudgetShare share_of(const Policy& policy, const Budget& budget, std::span<const
 
   const auto answers = [](const HubLoad& load) { return load.flex_decoding + load.flex_paused; };
   const uint32_t streams = streams_of(settings, state.most_streams, members, self, group.people);
+  const auto wanted = [](const MemberLoad& one) { return one.flex.running + one.flex.queued; };
+  // Spare places may be fewer than the members, and without a queue none could show that it wants one.
   const uint32_t flex_streams =
-      part_of(flex, members, self, [](const MemberLoad& one) { return one.flex.running + one.flex.queued; });
+      std::max<uint32_t>(part_of(flex, members, self, wanted), wanted(group) < flex);
   BudgetShare share{std::min(keeps_pace ? streams : UINT32_MAX, settings.max_running_streams),
                     std::min({flex_streams, answers(members[self].hubs) + kFlexNewcomers,
                               settings.max_running_streams -

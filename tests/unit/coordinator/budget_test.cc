@@ -229,6 +229,15 @@ TEST(BudgetShare, FlexGoesOnWhilePeopleOnlyWaitForTheRoomThatItHolds) {
   EXPECT_GT(share_of({Settings()}, {}, {&member, 1}, 0, {&member.hubs, 1}).hubs[0].flex_decoding, 0);
 }
 
+TEST(BudgetShare, ASpareFlexPlaceThatCannotBeDividedIsOfferedByEveryMember) {
+  const Settings settings{.planned_streams = 1};
+  std::vector<MemberLoad> members(3, {.flex_at_lanes = 1});
+  for (size_t self = 0; self < members.size(); ++self)
+    EXPECT_EQ(share_of({settings}, {}, members, self, {}).flex_streams, 1);
+  members[0].flex.running = 1;
+  EXPECT_EQ(share_of({settings}, {}, members, 1, {}).flex_streams, 0);
+}
+
 TEST(Budget, ACrowdsLongPromptsDoNotPileUpPastThePlan) {
   const Settings settings;
   MemberLoad member{{.decoding = 500, .step_us = 15'000}};
