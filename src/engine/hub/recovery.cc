@@ -174,6 +174,20 @@ bool Recovery::awaits_answers(const HubStream& stream, Micros wait_for_any, Micr
   });
 }
 
+// A laggard's rows are done without if computing them again is quicker than one step there.
+std::optional<StartPoint> Recovery::best_start(const HubStream& stream, uint32_t limit) const {
+  const Route wanted = is_lone_prompt(stream) ? routes_.quickest(stream.track) : routes_.wanted(stream.track);
+  const uint32_t worth_a_move = context_.layout.in_step ? kRowsWorthAMoveInStep : kRowsWorthAMove;
+  std::optional<StartPoint> start = find_start_point(stream.search.offers, wanted, limit, worth_a_move);
+  const uint64_t lost_steps = start ? routes_.steps_lost_at_laggards(start->route) : 0;
+  if (lost_steps == 0) return start;
+  std::vector<RunnerOffer> of_the_fit = stream.search.offers;
+  std::erase_if(of_the_fit, [](const RunnerOffer& it) { return it.is_last_resort; });
+  std::optional<StartPoint> other = find_start_point(of_the_fit, wanted, limit, worth_a_move);
+  const uint64_t rows = lost_steps * prompt_rows_in_a_pass(context_.config);
+  return other && other->position + rows >= start->position ? other : start;
+}
+
 // Leaves the stream locating if it is worth waiting.
 void Recovery::decide(HubStream& stream, Micros now) {
   if (routes_.runners().empty()) return wait(stream, now);
@@ -192,9 +206,7 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const uint32_t latest = stream.wanted_row();
   const uint32_t piece = prompt_rows_in_a_pass(context_.config);
   const uint32_t limit = afresh ? 0 : std::min(latest, search.may_have_rows ? latest : search.longest_prefix);
-  std::optional<StartPoint> start = find_start_point(
-      search.offers, is_lone_prompt(stream) ? routes_.quickest(stream.track) : routes_.wanted(stream.track),
-      limit, context_.layout.in_step ? kRowsWorthAMoveInStep : kRowsWorthAMove);
+  std::optional<StartPoint> start = best_start(stream, limit);
   const bool is_far_back = !start || latest - start->position > piece;
   const bool lacks_its_prefix =
       !search.may_have_rows && start && start->position < limit && limit == search.longest_prefix;

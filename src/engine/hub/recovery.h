@@ -46,6 +46,7 @@ class Recovery {
   void ask_unanswered(HubStream& stream, Micros now);
   bool is_lone_prompt(const HubStream& stream) const;
   bool awaits_answers(const HubStream& stream, Micros wait_for_any, Micros now) const;
+  std::optional<StartPoint> best_start(const HubStream& stream, uint32_t limit) const;
   void decide(HubStream& stream, Micros now);
   void run_from(HubStream& stream, StartPoint start, Micros now);
   void wait(HubStream& stream, Micros now);

@@ -117,6 +117,15 @@ Micros RouteTable::reach_us() const {
   return reach;
 }
 
+uint64_t RouteTable::steps_lost_at_laggards(const Route& route) const {
+  Micros lost_us = 0;
+  for (PartId span = 0; span < route.size() && !context_.layout.shards.empty(); ++span) {
+    if (lags(route[span].primary, span))
+      lost_us += context_.layout.spans[span].layer_count * context_.delays.of(route[span].primary);
+  }
+  return lost_us / step_us_;
+}
+
 void RouteTable::follow_delays(Micros now) {
   if (std::exchange(delays_version_, context_.delays.version()) == context_.delays.version()) return;
   if (laggards_.judge(unfelt_us_)) deal_all();
@@ -340,6 +349,7 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
   }
   if (now < balance_at_) return;
   const Micros exchanges = std::ssize(route) + (context_.layout.shards.empty() ? 0 : context_.config.layers);
+  step_us_ = std::max<Micros>(step_us, 1);
   unfelt_us_ = unfelt_delay(step_us, exchanges);
   // At random, so that the hubs, which cannot see each other, do not overshoot together.
   const Micros period = std::max(kLeastBalancingPeriod, 6 * step_us);

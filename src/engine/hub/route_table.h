@@ -50,6 +50,8 @@ class RouteTable {
   void follow_delays(Micros now);
   // The round trip within which some holder of every span can answer.
   Micros reach_us() const;
+  // The time that its laggards' calls to remote experts would add to a step, in usual steps.
+  uint64_t steps_lost_at_laggards(const Route& route) const;
   // Whether runners tell their pace.
   bool is_paced() const;
   void set_pace(Address runner, RunnerPace pace);
@@ -145,6 +147,7 @@ class RouteTable {
   std::vector<Track> tracks_;
   Laggards laggards_;
   uint32_t delays_version_ = 0;
+  Micros step_us_ = kNever;  // at the last balancing
   Micros unfelt_us_ = 0;
   bool has_all_experts_ = false;
   uint32_t version_ = 1;
