@@ -73,6 +73,20 @@ Charging each look at the clock instead reached it no more often.
 
 ## Results
 
+These are single runs of `bench/lagging.py --seconds 3` with `--traffic hot`. No stream failed, and the checked answers were right. The aims are a ratio of 1.25 to the drained p99 gap, and a pause of 400 ms.
+
+| Layout | What lags | Cores | p99 gaps while drained, ms | Ratio at 5 ms (15 for a coordinator) | At 50 ms | At 500 ms | Longest pause, ms |
+|---|---|---|---|---|---|---|---|
+| `mixed` | One worker | 32, Zen 3 | 29 to 37 | 0.96 | 1.11 | 1.08 | 181 |
+| `mixed` | Three workers | 32, Zen 3 | 30 | 1.07 | 1.07 | 1.00 | 182 |
+| `mixed` | A coordinator | 32, Zen 3 | 28 | 1.00 | 1.00 | 0.96 | 148 |
+| `per-layer`, 200 users | One worker | 16 shared, Zen 5 | 35 to 41 | 0.97 | 0.90 | 0.94 | 65 |
+| `per-layer`, 200 users | A coordinator | 16 shared, Zen 5 | 49 to 172 | 0.96 | **2.00** | 1.02 | **4,304** |
+
+The last row had a crowded host, and led to [a fix](bugs/stream-stays-at-a-laggard-for-its-rows.md) that none of these runs had. A run of `per-layer` on the 32 cores says nothing, since their host took 12 of them: drained p99 gaps reached 1.3 s, and pauses 5.8 s.
+
+## Results of 0.11.0
+
 `bench/lagging.py` compares the p99 gap from 1 s after a lag begins with that while the same nodes are drained.
 These are single runs of 400 users through a gateway, on 32 cores of an AMD Zen 3, with 3 s a phase. No stream failed, and the checked answers were right.
 The aims are a ratio of 1.25 and a pause of 400 ms. A star marks a build from before batches left a laggard.

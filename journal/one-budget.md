@@ -110,6 +110,21 @@ and a quarter fails that test too. So a nearly idle group's first tokens may tak
 
 ## Results
 
+These are two runs of `bench/crowds.py --warmup 25 --seconds 15` on the Zen 3. The first had timing marks, unchecked answers and the doubling only from two flex streams for each person.
+The second is of b6f87325: no stream failed, each kept 25 tokens/s, and the checked answers were right.
+
+| Load | Aim | First run | Second run |
+|---|---|---|---|
+| 400 users: tokens/s; first token, p50 and p99, ms | | 44,500; 94, 287 | 35,700; 124, 202 |
+| The peak, tokens/s | | 50,400 | 43,600 |
+| Three times the capacity: of the peak; p99 gap, ms | 90%; 40 | 94%; 27.5 | 96%; 28.3 |
+| Ten times | 90%; 40 | 92%; 33.5 | 108%; 35.8 |
+| Eight long prompts: of their idle time; p99 gap, ms | 4; 40 | | 2.9; 18.8 |
+| A flex flood: of people's usual first token, p50 and p99; their p99 gap, ms | 2; 40 | 1.9, 1.2; 26.5 | 1.4, 1.6; 24.6 |
+| Its tokens/s; those that were idle | Half | 27,200; 5,900 | 24,900; 7,900 |
+
+## Results of 0.11.0
+
 This is one run of `bench/crowds.py build/moehub --warmup 35 --seconds 10`, on 32 quiet cores of an AMD Zen 3 with AVX2. No stream failed, and the checked answers were right.
 Every person's stream kept 25 tokens/s, except at the peak. **Bold** figures miss the aims, which are a p99 gap of 40 ms and 90% of the peak.
 
