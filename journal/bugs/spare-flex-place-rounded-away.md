@@ -9,3 +9,5 @@ The simulator found it (seed 67948092 of commit b16c644f), with `planned_streams
 **Fix.** While a place is spare, each coordinator may admit at least one flex stream.
 
 **Test.** `BudgetShare.ASpareFlexPlaceThatCannotBeDividedIsOfferedByEveryMember`.
+
+**Still open.** By reading, an API lane whose last request has left sweeps no more, so its last count of waiting flex requests stands until the next request. That would keep the group from counting as idle.
