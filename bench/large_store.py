@@ -4,6 +4,7 @@
     bench/large_store.py build/moehub [--streams 1000000]
 
 Each disk is emptied in turn, so the answers that are read again at the end have been through every refill.
+The times are until the files have been checked, until the node is current and serves, and until all say so.
 """
 
 import argparse
@@ -13,7 +14,9 @@ import os
 import select
 import shutil
 import signal
+import socket
 import time
+import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -36,6 +39,12 @@ def ask(url: str, body: object = None) -> Any:
         urllib.request.Request(url, data, {"Content-Type": "application/json"})
     ) as reply:
         return json.load(reply)
+
+
+def is_listening(node: Node) -> bool:
+    url = urllib.parse.urlsplit(node["url"])
+    with socket.socket() as probe:
+        return probe.connect_ex((url.hostname, url.port)) == 0
 
 
 def is_whole(node: Node) -> bool:
@@ -85,9 +94,12 @@ class LargeStore(Trial):
             began = time.monotonic()
             for node in nodes:
                 node["pid"] = self.spawn(*node["argv"])
-            while not all(map(is_whole, self.coordinators)):
-                time.sleep(0.05)
-            outcome = f"{time.monotonic() - began:5.1f} s, {resident_mib(nodes[0])} MiB"
+            steps = []
+            for is_done, asked in ((is_listening, nodes), (is_whole, nodes), (is_whole, self.coordinators)):
+                while not all(map(is_done, asked)):
+                    time.sleep(0.02)
+                steps.append(f"{time.monotonic() - began:.1f}")
+            outcome = f"{' / '.join(steps)} s, {resident_mib(nodes[0])} MiB"
         report = load.result()
         return (
             f"{outcome} and later {resident_mib(nodes[0])}; users' p99 gap {report['gap_ms']['p99']:.1f} ms, "

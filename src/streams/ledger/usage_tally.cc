@@ -99,8 +99,14 @@ void UsageTally::stamp(RecordOrigin& origin, const ReplicaGroup& group) const {
 }
 
 void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
-  if (const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size()))
-    ledger_.merge(row_of(*charge));
+  const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
+  if (!charge) return;
+  const LedgerRow row = row_of(*charge);
+  // A refill has pulled it already, and an old row is found far sooner by id than by key.
+  for (const LedgerCopy::Slot slot : by_id_.candidates(id)) {
+    if (ledger_.packed().unpack(slot) == row) return;
+  }
+  ledger_.merge(row);
 }
 
 void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {

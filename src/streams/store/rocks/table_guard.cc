@@ -111,10 +111,11 @@ class CheckedReader final : public rocksdb::FSRandomAccessFile {
   const std::shared_ptr<const PageHashes> hashes_;
 };
 
-Status read_whole(const fs::path& table, PageHashes& hashes, std::string& checksum, bool stays_cached) {
+Status read_whole(const fs::path& table, PageHashes& hashes, std::string& checksum, bool from_disk) {
   std::unique_ptr<rocksdb::SequentialFile> file;
   if (Status status = rocksdb::Env::Default()->NewSequentialFile(table, &file, {}); !status.ok())
     return status;
+  if (from_disk) file->InvalidateCache(0, 0).PermitUncheckedError();
   const auto summer = rocksdb::GetFileChecksumGenCrc32cFactory()->CreateFileChecksumGenerator({});
   PageHasher hasher;
   std::string buffer(256 << 10, 0);
@@ -127,8 +128,6 @@ Status read_whole(const fs::path& table, PageHashes& hashes, std::string& checks
   summer->Finalize();
   checksum = summer->GetChecksum();
   hashes = hasher.finish();
-  // So that the next check sees what the disk holds.
-  if (!stays_cached) file->InvalidateCache(0, 0).PermitUncheckedError();
   return Status::OK();
 }
 
@@ -138,7 +137,7 @@ Status TableGuard::admit(const fs::path& table, const std::string& checksum) {
   if (hashes_of(table)) return Status::OK();
   PageHashes hashes;
   std::string found;
-  if (Status read = read_whole(table, hashes, found, /*stays_cached=*/true); !read.ok()) return read;
+  if (Status read = read_whole(table, hashes, found, /*from_disk=*/false); !read.ok()) return read;
   if (!checksum.empty() && found != checksum) return not_as_written(table);
   remember(table, std::move(hashes));
   return Status::OK();
@@ -147,7 +146,7 @@ Status TableGuard::admit(const fs::path& table, const std::string& checksum) {
 Status TableGuard::check(const fs::path& table) const {
   PageHashes found;
   std::string checksum;
-  if (Status read = read_whole(table, found, checksum, /*stays_cached=*/false); !read.ok()) return read;
+  if (Status read = read_whole(table, found, checksum, /*from_disk=*/true); !read.ok()) return read;
   const std::shared_ptr<const PageHashes> known = hashes_of(table);
   return known && *known == found ? IOStatus::OK() : not_as_written(table);
 }

@@ -18,7 +18,7 @@ class TableGuard final : public OwnFiles {
 
   // Takes on a table that was written before this start, if it has that checksum or none is given.
   Status admit(const std::filesystem::path& table, const std::string& checksum);
-  // Reads all of it, and leaves none in the page cache.
+  // Reads all of it from the disk, whatever the page cache holds.
   Status check(const std::filesystem::path& table) const;
 
   const char* Name() const override { return "TableGuard"; }
