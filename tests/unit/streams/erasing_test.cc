@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -182,6 +184,26 @@ TEST_F(Erasing, ADenialOutlastsTheAbsenceAndALostDisk) {
   restart(c_);
   a_.start();
   expect_gone_everywhere();
+}
+
+TEST_F(Erasing, ADenialSparesARequestThatWasAcknowledgedAfterItsPledgerRestarted) {
+  const Request request = make_request(a_->wall(), kMaxTokens);
+  network_.isolate(a_.node);
+  wait(kSecond);
+  for (const MessageKind kind : {Erasures::kKind, RecordChanges::kKind}) b_.muted.emplace(c_.node, kind);
+  b_->deny(0, kId, [](EraseOutcome) {});
+  wait(100 * kMillisecond);
+  b_.crash();
+  b_.muted.clear();
+  restart(c_);
+  network_.heal();
+  a_->create(kId, request, /*may_exist=*/false, {}, {}, /*sent_wall=*/request.created_wall);
+  ASSERT_TRUE(network_.run_until([&] { return a_.replica().view(kId).has_value(); }));
+  a_->close(kId);
+  b_.start();
+  wait();
+  // A known issue: a pledge is kept only in memory.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_->holds(kId)), "holds");
 }
 
 TEST_F(Erasing, AMemberThatIsDeclaredLostMayStillReturnWithARequest) {
