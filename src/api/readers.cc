@@ -237,7 +237,8 @@ void Readers::report_open_answers() {
 
 // Writing here, not as each message comes, puts all that is waiting for one client in one system call.
 Micros Readers::advance_requests() {
-  if (requests_.empty() && !agenda_.any_due()) return kNever;
+  // The control lane must still hear that the flex line has emptied.
+  if (requests_.empty() && flex_unsent_ == 0 && !agenda_.any_due()) return kNever;
   const Micros now = clock_.now();
   if (now >= next_sweep_) sweep(now);
   agenda_.run(now, std::bind_front(&Readers::find, this), [&](OpenRequest& request) {
