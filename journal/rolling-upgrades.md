@@ -38,3 +38,11 @@ A switch in the product that plays the next release was considered, and would ha
 two flat messages, the stored request and its `Generation`.
 
 Its stock clients passed at once. The independent check, which also sends one key to several nodes at a time, [did not](bugs/two-releases-refuse-each-others-keys.md).
+
+## From a real release
+
+The first roll was between a build and a copy of it with made-up fields. Since 0.11.0, CI also builds the last release from the history and rolls from it, and `moehub chaos --other-program` strikes
+clusters that are half-way. A saved binary would spare that build, but it is 140 MB and needs its libraries. The linters now run beside these tests at idle priority, which pays for it.
+
+The simulator has one program, so its next release differs only by the store's format. Its first seeds all reported lost requests. That was the recovery drill, which started the old release on upgraded disks.
+It switches groups too, though with one model, and that found [a flex place that was rounded away](bugs/spare-flex-place-rounded-away.md).

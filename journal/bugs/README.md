@@ -254,6 +254,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
+| 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bench-reports-false-violations.md) |
@@ -372,6 +373,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
 | 3 | Fixed | [A slow peer turned 404 into 503](slow-peer-turns-404-into-503.md) |
+| 3 | Fixed | [An idle group with few planned streams and no queue refused flex requests for good](spare-flex-place-rounded-away.md) |
 | 3 | Fixed | [A spare in a holder's rack was never given back](spare-in-a-holders-rack-is-never-given-back.md) |
 | 3 | Fixed | [A group with fewer machines than `min_copies` never gave a spare back](spare-never-given-back-with-fewer-racks-than-copies.md) |
 | 3 | Fixed | [A full group with `min_copies = 1` never gave a spare back](spare-never-given-back-with-min-copies-1.md) |
@@ -381,6 +383,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The status did not notice cluster files that differed in their nodes](status-misses-cluster-files-with-other-nodes.md) |
 | 3 | Fixed | [A runner that began to lag a little paused its streams for seconds](step-stays-at-a-runner-that-lags-a-little.md) |
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
+| 3 | Fixed | [A stream paused for seconds at a lagging runner that alone had its last rows](stream-stays-at-a-laggard-for-its-rows.md) |
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](two-ups-keep-the-same-port.md) |
 | 3 | Fixed | [A coordinator that could not read its keys file raised no alert for it, and counted as in service](unreadable-keys-file-raises-no-alert.md) |
