@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""What the stock OpenAI SDK sees through a gateway when a group's workers or a whole site are lost for good.
+"""What the stock OpenAI SDK sees through a gateway when a group's workers, a rack or a site are lost for good.
 
     bench/large_losses.py build/moehub [workers-kill site-cut ...]
 
-There are three groups on three sites. Retries are off, half of the requests have an Idempotency-Key, and
-every answer is compared with `moehub reference`. Cuts need `haproxy`, as in plain_clients.py.
+There are three groups on three racks or sites. Retries are off, half of the requests have an Idempotency-Key,
+and every answer is compared with `moehub reference`. Cuts need `haproxy`, as in plain_clients.py.
 """
 
 import argparse
@@ -12,13 +12,16 @@ import contextlib
 import gc
 import itertools
 import json
+import multiprocessing
 import os
+import random
 import re
 import signal
 import threading
 import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -27,7 +30,7 @@ import openai
 from local_cluster import local_cluster
 from plain_clients import Trial, sdk
 
-LOSSES = [f"{what}-{how}" for what in ("workers", "site") for how in ("kill", "freeze", "cut")]
+LOSSES = [f"{what}-{how}" for what in ("workers", "rack", "site") for how in ("kill", "freeze", "cut")]
 SECONDS_BEFORE_AND_AFTER = 6
 
 
@@ -61,6 +64,8 @@ class Loss(Trial):
         tables = tomllib.loads(self.config.read_text())["node"]
         if loss.startswith("site"):
             lost = {table["name"] for table in tables if table["site"] == "site1"}
+        elif loss.startswith("rack"):
+            lost = {table["name"] for table in tables if table["machine"] == tables[1]["machine"]}
         else:
             lost = {
                 table["name"] for table in tables if table["role"] == "worker" and table.get("group") == 1
@@ -87,45 +92,67 @@ class Loss(Trial):
 
     def measure(self, loss: str, users: int, prompt_tokens: int) -> str:
         struck = self.processes_to_strike(loss)
-        url = self.start_gateway()
-        seeds = itertools.count()
-        over = threading.Event()
 
-        def live(client: openai.OpenAI) -> list[Exchange]:
-            return [ask(client, next(seeds), prompt_tokens) for _ in iter(over.is_set, True)]
-
-        with ThreadPoolExecutor(users) as pool, contextlib.ExitStack() as ending:
-            ending.callback(over.set)
-            lives = pool.map(live, [sdk(url) for _ in range(users)])
-            time.sleep(SECONDS_BEFORE_AND_AFTER)
-            lost_at = time.monotonic()
+        def strike() -> None:
             for pid in struck:
                 os.kill(pid, signal.SIGKILL if loss.endswith("kill") else signal.SIGSTOP)
                 if not loss.endswith("kill"):
                     self.stack.callback(os.kill, pid, signal.SIGKILL)
-            time.sleep(SECONDS_BEFORE_AND_AFTER)
-        return f"{loss:15} {self.judge([one for life in lives for one in life], lost_at)}"
 
-    def judge(self, exchanges: list[Exchange], lost_at: float) -> str:
-        whole = [one for one in exchanges if not one.error]
+        exchanges, lost_at = serve_through(strike, self.start_gateway(), users, prompt_tokens)
         model = json.loads((self.folder / "nodes.json").read_text())["model"]
-        bodies = "".join(json.dumps(one.body) + "\n" for one in whole)
-        expected = self.command("reference", "--model", model, "--threads", "8", lines=bodies).splitlines()
-        wrong = sum(one.text != json.loads(line)["text"] for one, line in zip(whole, expected, strict=True))
+        return f"{loss:15} {describe(exchanges, len(unlike_reference(self, model, exchanges)), lost_at)}"
 
-        def longest(times: slice) -> str:
-            waits = [pair for one in whole for pair in itertools.pairwise(one.times[times])]
-            before = max(
-                (end - start for start, end in waits if lost_at - 3 < start and end < lost_at), default=0
-            )
-            after = max(end - start for start, end in waits if end >= lost_at)
-            return f"{1000 * before:.0f} ms before and {1000 * after:.0f} after"
 
-        return (
-            f"{len(exchanges) - len(whole)} of {len(exchanges)} failed, {wrong} wrong; "
-            f"longest pause {longest(slice(1, None))}; first token {longest(slice(2))} "
-            f"{ {one.error[:100] for one in exchanges if one.error} or '' }"
+def live(url: str, prompt_tokens: int, over: threading.Event) -> list[Exchange]:
+    """One user, in a process of its own: Python's lock and collector would add pauses of their own."""
+    gc.disable()
+    client = sdk(url)
+    return [ask(client, random.getrandbits(48), prompt_tokens) for _ in iter(over.is_set, True)]
+
+
+def serve_through(
+    event: Callable[[], None], url: str, users: int, prompt_tokens: int
+) -> tuple[list[Exchange], float]:
+    """Gives every exchange, and the time at which the event began."""
+    with (
+        multiprocessing.Manager() as manager,
+        ProcessPoolExecutor(users) as pool,
+        contextlib.ExitStack() as ending,
+    ):
+        over = manager.Event()
+        ending.callback(over.set)
+        lives = [pool.submit(live, url, prompt_tokens, over) for _ in range(users)]
+        time.sleep(SECONDS_BEFORE_AND_AFTER)
+        began = time.monotonic()
+        event()
+        time.sleep(SECONDS_BEFORE_AND_AFTER)
+    return [one for life in lives for one in life.result()], began
+
+
+def unlike_reference(trial: Trial, model: str, exchanges: list[Exchange]) -> list[Exchange]:
+    whole = [one for one in exchanges if not one.error]
+    bodies = "".join(json.dumps(one.body) + "\n" for one in whole)
+    expected = trial.command("reference", "--model", model, "--threads", "8", lines=bodies).splitlines()
+    return [one for one, line in zip(whole, expected, strict=True) if one.text != json.loads(line)["text"]]
+
+
+def describe(exchanges: list[Exchange], wrong: int, event_at: float) -> str:
+    whole = [one for one in exchanges if not one.error]
+
+    def longest(times: slice) -> str:
+        waits = [pair for one in whole for pair in itertools.pairwise(one.times[times])]
+        before = max(
+            (end - start for start, end in waits if event_at - 3 < start and end < event_at), default=0
         )
+        after = max(end - start for start, end in waits if end >= event_at)
+        return f"{1000 * before:.0f} ms before and {1000 * after:.0f} after"
+
+    return (
+        f"{len(exchanges) - len(whole)} of {len(exchanges)} failed, {wrong} wrong; "
+        f"longest pause {longest(slice(1, None))}; first token {longest(slice(2))} "
+        f"{ {one.error[:100] for one in exchanges if one.error} or '' }"
+    )
 
 
 def main() -> None:
@@ -138,11 +165,11 @@ def main() -> None:
     arguments = parser.parse_args()
     if unknown := set(arguments.losses) - set(LOSSES):
         parser.error(f"no such loss: {', '.join(unknown)}")
-    gc.disable()  # its pauses would count as the cluster's
-    shape = ["--groups", "3", "--sites", "3", "--workers", "18", "--set", "workers.max_expert_share=24/48"]
+    shape = ["--groups", "3", "--workers", "18", "--set", "workers.max_expert_share=24/48"]
     for loss in arguments.losses or LOSSES:
+        places = "--racks=3" if loss.startswith("rack") else "--sites=3"
         with (
-            local_cluster(arguments.moehub, *shape, rtt_ms=arguments.rtt_ms) as folder,
+            local_cluster(arguments.moehub, *shape, places, rtt_ms=arguments.rtt_ms) as folder,
             contextlib.ExitStack() as stack,
         ):
             trial = Loss(arguments.moehub, folder, stack)

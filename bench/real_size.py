@@ -163,7 +163,8 @@ def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
     if threads < 1:
         raise SystemExit(f"{name} needs {shape.workers + CORES_FOR_THE_REST} cores.")
     busy = threads * shape.workers
-    limits = ask(*on_cores(cores[:busy]), moehub.resolve().with_name("machine_limits"))
+    machine_limits = [*on_cores(cores[:busy]), moehub.resolve().with_name("machine_limits")]
+    before = ask(*machine_limits)
     round_trip_s = ADDED_RTT_MS / 1e3 + loopback_round_trip_s()
     synth = [moehub, "synth", "--preset", name, "--expert-bits", arguments.expert_bits, "--no-weights"]
     subprocess.run([*synth, "--out", model], stdout=subprocess.DEVNULL, check=True)
@@ -194,6 +195,8 @@ def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
         report = run_load(moehub, folder, cores[busy:], requests, load)
     if report["gap_ms"]["p50"] == 0:
         raise SystemExit("Too few tokens arrived: give more --seconds.")
+    # A host's other work only ever lowers a limit, and would flatter the share.
+    limits = {key: max(before[key], after) for key, after in ask(*machine_limits).items()}
     config = json.loads((model / "config.json").read_text())
     work = mean_round(report, arguments.warmup, sum(len(prompt) for prompt, _ in requests[:users]) / users)
     print(f"{name}: {describe(report, work, config, limits, round_trip_s)}", flush=True)
