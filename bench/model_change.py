@@ -50,9 +50,14 @@ class ModelChange(Trial):
                 os.kill(node["pid"], signal.SIGTERM)
 
     def measure(self, users: int, prompt_tokens: int) -> str:
-        old, new = json.loads((self.folder / "nodes.json").read_text())["model"], str(self.folder / "new-model")
+        old, new = (
+            json.loads((self.folder / "nodes.json").read_text())["model"],
+            str(self.folder / "new-model"),
+        )
         self.command("synth", "--preset", "fernhollow", "--seed", "99", "--out", new)
-        exchanges, began = serve_through(lambda: self.change_to(new), self.start_gateway(), users, prompt_tokens)
+        exchanges, began = serve_through(
+            lambda: self.change_to(new), self.start_gateway(), users, prompt_tokens
+        )
         not_old = unlike_reference(self, old, exchanges)
         wrong = len(unlike_reference(self, new, not_old))
         return f"{len(not_old) - wrong} from the new model, {describe(exchanges, wrong, began)}"
@@ -66,7 +71,10 @@ def main() -> None:
     parser.add_argument("--rtt-ms", default="8")
     arguments = parser.parse_args()
     shape = ["--workers=6", *CUT, f"--set=retention_s={RETENTION_S}"]
-    with local_cluster(arguments.moehub, *shape, rtt_ms=arguments.rtt_ms) as folder, contextlib.ExitStack() as stack:
+    with (
+        local_cluster(arguments.moehub, *shape, rtt_ms=arguments.rtt_ms) as folder,
+        contextlib.ExitStack() as stack,
+    ):
         print(ModelChange(arguments.moehub, folder, stack).measure(arguments.users, arguments.prompt_tokens))
 
 
