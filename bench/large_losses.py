@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What the stock OpenAI SDK sees through a gateway when a group's workers, a rack or a site are lost for good.
+"""What the stock OpenAI SDK sees through a gateway when a group's workers, a rack or a site are lost.
 
     bench/large_losses.py build/moehub [workers-kill site-cut ...]
 
