@@ -35,6 +35,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Short attention](short-attention.md) | Give short contexts a light kernel, and lay a stream's pages side by side |
 | [Dropped fetches](dropped-fetches.md) | Attend page by page, and ask for each line twice |
 | [The small model's rate](small-model-rate.md) | Leave mirrors and batches as they are, since cheaper lanes made no more tokens |
+| [The runs behind 0.12.0's figures](release-runs.md) | List every run, and fix beforehand which count as disturbed |
 | [The small model's first token](small-model-first-token.md) | Keep decoding off the threads that have a prompt |
 | [AMX without the processor](amx-without-amx.md) | Test the tile code against a plain twin, and its instructions through a signal handler |
 | [A quick reference](quick-reference.md) | Check an answer by using it as a guess |

@@ -5,6 +5,8 @@ Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Open | [A restart forgets a pledge, and a late denial drops an acknowledged request](restart-forgets-a-pledge.md) |
+| 1 | Open | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
 | 1 | Partly fixed | [While groups changed, one Idempotency-Key got 503 or two streams](claim-on-a-key-is-lost-or-refuses.md) |
 | 1 | Partly fixed | [Files that were copied back over a data folder went unnoticed, and undid a `DELETE`](files-copied-over-folder-go-unnoticed.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |

@@ -10,4 +10,4 @@ The simulator found it (seed 67948092 of commit b16c644f), with `planned_streams
 
 **Test.** `BudgetShare.ASpareFlexPlaceThatCannotBeDividedIsOfferedByEveryMember`.
 
-**Still open.** By reading, an API lane whose last request has left sweeps no more, so its last count of waiting flex requests stands until the next request. That would keep the group from counting as idle.
+**Also.** An API lane whose last request had left swept no more, so its last count of waiting flex requests stood, and the group never counted as idle. It now sweeps once more. That was found by reading, and has no test.
