@@ -151,8 +151,8 @@ With several models the reference is that of the model which the answer names, a
 
 | Finding | Outcome |
 |---|---|
-| While two releases served, or just after a switch of models, a second attempt with one `Idempotency-Key` got 503. If each side won a claim, every attempt did, for up to 26 s | A claim stands for a stream's id. Simultaneous attempts within a second of a switch can still get one 503, so `model-change` fails in some runs. Its rule was not loosened |
-| After a storm, in step, one or two resumed streams of a restarted coordinator were silent for 2 to 3 s while its others ran, in about one storm of fifteen | Not traced. [A refused call that waited 5 s](bugs/refused-call-waits-five-seconds.md) is a candidate; after that fix the longest in 40 storms was 1.8 s. Replays that queue at one runner are another |
+| While two releases served, or just after a switch of models, a second attempt with one `Idempotency-Key` got 503. If each side won a claim, every attempt did, for up to 26 s | A claim stands for a stream's id. Simultaneous attempts within a second of a switch still got one 503, so `model-change` failed in some runs. Its rule was not loosened, and [the later attempt now waits](bugs/claim-on-a-key-is-lost-or-refuses.md) |
+| After a storm, in step, one or two resumed streams of a restarted coordinator were silent for 2 to 3 s while its others ran, in about one storm of fifteen | Not traced. [A refused call that waited 5 s](bugs/refused-call-waits-five-seconds.md) is a candidate; after that fix the longest in 40 storms was 1.8 s. Replays that queue at one runner are another, and [a call that was lost behind a hub](bugs/call-lost-behind-a-hub.md) a third |
 
 The excuses for a key's line had been too wide: any 429 passed, as did any 503 of a request that had met an outage, and a 503 counted as the line moving. Each now needs its documented cause.
 
@@ -170,5 +170,23 @@ The suite ran in a loop on a crowded machine, and its newest cluster tests also 
 | A prefix that outlasts its workers, found by reading | Two sleeps of a second | It waits for the labels, and for a coordinator to vouch |
 | `wiped`, in the short trial | The check's own mix-up of files had copied the rows into another stream's slot | Those exact places are ignored |
 | A `DELETE` that races with follow-ups | The product's: [a restart lifted the bar](bugs/restart-lifts-the-bar-on-follow-ups.md) | Mended |
-| A key's limit while a coordinator dies | The product's: a key with three slots had four streams. It did not recur in 72 tries. Probably the deciding coordinator died before a new gateway's report had reached its heir | Open |
+| A key's limit while a coordinator dies | The product's: a key with three slots had four streams. It did not recur in 72 tries. Probably the deciding coordinator died before a new gateway's report had reached its heir | [Mended](bugs/heir-of-a-counter-grants-too-soon.md) |
 | `limits`, in the short trial | Nodes got no processor for 3 s, with 200 threads waiting, which is a split | None |
+| A conversion that is killed at each write | The harness saw a killed node dead, and then alive. It counted threads by listing them, and probably the listing ended early as one exited | It reads the kernel's count |
+
+## A change of cut, and a real upgrade
+
+With 0.12.0 there was at last a release to roll from. The trials now also go back to it, follow every step of a change of cut, send tools' results back, and look for erased rows on `per-layer` coordinators.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| What a removed group's streams may answer | The trial has a short retention and waits for it, as the manual says | A new excuse for their 404s |
+| How to judge a turn with a tool's result | The template prints calls and their ids, and the reference gets the turns as a chat | Asking the cluster for the prompt. With a wrong id in the reference's, only 5 of 16 such turns differed, since a schema leaves a random model little choice |
+
+| Finding | Outcome |
+|---|---|
+| Every `DELETE` got 503 for 7 s after a group was removed | [Mended](bugs/delete-waits-for-a-removed-group.md) |
+| So it does until an added group runs | Nobody can know that a silent group has saved no follow-up. The guarantees said so, and now the procedure does. `unnoticed` excuses just that |
+| Of 36 planted bugs, `moehub chaos` missed the one that skips a block's checksum | It flipped one bit in a file, which had come to hold hundreds of blocks. With a bit in each KiB it caught the bug in 3 runs of 3 |
+
+A rehearsal of all 59 trials, with 120 to 180 threads waiting on the machine, failed `guests-mixed` and `guests-per-layer` on time limits alone. Their streams were moving, at 5 to 10 tokens/s. Both pass every link through two proxies. No limit was raised.
