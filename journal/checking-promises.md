@@ -190,3 +190,12 @@ With 0.12.0 there was at last a release to roll from. The trials now also go bac
 | Of 36 planted bugs, `moehub chaos` missed the one that skips a block's checksum | It flipped one bit in a file, which had come to hold hundreds of blocks. With a bit in each KiB it caught the bug in 3 runs of 3 |
 
 A rehearsal of all 59 trials, with 120 to 180 threads waiting on the machine, failed `guests-mixed` and `guests-per-layer` on time limits alone. Their streams were moving, at 5 to 10 tokens/s. Both pass every link through two proxies. No limit was raised.
+
+## The last check
+
+All 59 trials and six runs of `moehub chaos` passed on 0.12.0's final source. The check had been begun twice before, and was stopped each time because the source changed. Of those 69 trials one failed, `upgrade-back`, and no later change was aimed at it.
+
+| Rule | What happened | State |
+|---|---|---|
+| `usage` | A reading had 465 of 469 delivered tokens, and the next had them all. The last four were on A and B. Both were killed, A's store was damaged, and A ran with the lagging C. C, which ran 0.11.0, held the reading until just after B returned | Open, with no test. A guess from reading `Usage::read`: it waits for the repair of a longer copy only while some member is not trusted. Here all three had just become current, and perhaps only B had the tokens yet |
+| `undisturbed` | `moehub drain` refused a coordinator | The refusal was right: the link between the other two, which passes through two proxies, was broken for 0.8 s. Why it broke was not traced |
