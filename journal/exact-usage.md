@@ -125,11 +125,30 @@ Totals merge by version, which is right only along one history. A restore forks 
 The first era has to differ between two groups that began from nothing, and be the same at the members of one. The first request's time gave each member its own. A row written at the
 start made idle members write. The sum of the boot ids needs no row. Members that restart before the first stream ends still differ, in 29% of `RandomUsage`'s seeds, which costs a total for each owner.
 
+## Late members and late backups
+
+Two attempts with one key can get different eras, if they are sent at once to two members during a restore or before a group's first stream has ended. If nobody heard from one
+of those members until the receipt had gone, 2 requests and 200 tokens became 3 and 210. The first script for this passed without a fix: an attempt that only waits is never charged, so the unheard member must also have got tokens.
+
+| Option | Trouble |
+|---|---|
+| Any era's total refuses a late row | It would refuse a backup's rows too |
+| The returning member does not charge | It may have charged before it hears of any total |
+| Agree on the era with the key's question | Two majorities agree only after a write, which each keyed request would wait for |
+| Keep every receipt while a member is away | 43 MB a day at five keyed streams a second |
+| **Keep those of streams made within a life of when it was last heard** | Five more counts in a mark. A start counts as hearing everyone, so each restart meanwhile keeps more |
+
+Renewing a receipt by doubling its age made few writes, but kept it long after the member's return, which `RandomUsage` showed. It now moves on by its stream's lifetime.
+
+An era that a restore had ended was folded 30 days later, and a backup that came after that added none of the streams below its total. A total cannot say which streams it holds, so any
+such period only moves the case. Those charges now stay: by arithmetic 4 MB for each restore at five streams a second, and 100 MB with a million kept.
+
+Both cures hold only once every member runs 0.12.0.
+
 ## What is left
 
-- Two attempts with one key can get different eras, if they are sent at once to two members during a restore or before a group's first stream has ended. If nobody hears from one of those members
-  until the receipt has gone, the stream counts twice. `ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone` expects that failure.
-- A backup that is restored over 30 days after an earlier one adds none of its streams that expired before the last of that one's.
+If such an unheard member's disk is replaced, and a backup of that disk with the second attempt is restored after the receipt has gone, the stream counts twice. Such a row looks just like a stream that
+only the backup knows. Telling them apart needs every keyed id for good, 100 bytes each without bound. `ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone` expects that failure.
 
 ## Tests
 

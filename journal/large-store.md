@@ -36,8 +36,39 @@ Keeping the index in the order of the stored keys, and expiries in a heap, then 
 One run on 32 quiet cores of a Zen 3 then gave 8.2 s for a restart, 70.7 s for an empty disk and 8.0 s for all three. Other users' p99 gap stayed under 4 ms. The guess that the busy cores
 explained the miss was wrong: a start is one thread that waits for memory.
 
+## Loading in bulk
+
+These are single runs on four cores of a Zen 5 with a load average of 70 to 130, three coordinators and no users. So processor time says more than the clock.
+
+| | A restart, s | Its processor time, s | MiB | An empty disk, s | One peer's processor time for that, s |
+|---|---|---|---|---|---|
+| 0.11.0 | 18.7 | 10.4 | 344 | | |
+| Slots, short digests, sorted appends, reading ahead | 5.2 | 3.9 | 261 | 112 | 28 |
+| Also listing in the order of keys | | | | 78 | 13 |
+
+The first step's parts were not timed apart.
+
+- Ledger rows lie in slots of 80 bytes and share their names. Both trees hold 4-byte slots, and are appended to after one sort.
+- Both indexes by id keep 32 bits of digest and a place, 8 bytes where they had 16 and 24.
+- Usage is summed as if each charge were a stream, and then corrected for the few that share a digest.
+- A start looked up five erasures for each ending. It now looks for endings under each erasure.
+- The store reads a page ahead, eight tables are checked at once, and the owners' index is built beside the ledger.
+
+The sweep in order of keys lives in the cursor, which only its maker reads, so no message changed. Its first run took 15 s, and that was a bug: `more` compared the cursor with `<`,
+so the member was current after one page. Its small memory gave it away. The benchmark now empties every disk in turn and reads answers again.
+
+The guess that this order would also spare compaction was wrong: the new disk wrote 2.9 GB against 3.0. It also moved the random access from the peers' disks to the new member's ledger, 13% of its time.
+So a charge is now first looked for by id. And the damage scan used to empty the page cache behind it, so that a start and the peers read the disk. It now empties it just before it reads.
+
+`bench/large_store.py` on 32 cores of a Zen 3, with 24 users, one fill for each row:
+
+| | A restart, s | An empty disk, s | All three, s | MiB |
+|---|---|---|---|---|
+| Before those last two changes | 4.7, 5.3, 3.5 | 49.4, 63.8, 66.9 | 2.9 | 278 to 298 |
+
+The 0.11.0 figures above came from another script, and were not repeated with this one.
+
 ## What is left
 
-The aims were 3 s, a third of the memory and 60 s, and all three are missed. A start's time is now mostly the ledger's rows and the two trees that are filled in random order.
-A refill is spread over the lanes (41%), the peers' random reads (29%) and compaction (25%). A finished stream's charge repeats much of its ending, so one entry
-for both would nearly halve the memory and the start. Only the index on disk would stop the growth.
+A coordinator that has taken the million streams itself has 324 MiB. Keyed streams take about 100 bytes more, and erasures are loaded one by one; neither was timed.
+Half of a start's lane decodes pages and frees them, which the store's threads could do. A quarter of a refill's lane is in `malloc`. Only the index on disk would stop the growth.
