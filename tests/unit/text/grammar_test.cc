@@ -1,4 +1,5 @@
-// What schemas allow, byte by byte. tests/cluster/exact_answers/test_schemas.py has an independent validator judge answers.
+// What schemas allow, byte by byte. tests/cluster/exact_answers/test_schemas.py has an independent validator
+// judge answers.
 
 #include <regex>
 
