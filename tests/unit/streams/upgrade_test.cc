@@ -104,7 +104,7 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
   bool suspects(OwnerId owner, uint64_t model) {
     FindOutcome found;
     a_->find_keyed({.owner = owner, .unmarked = {.model_fingerprint = model}},
-                   [&](FindOutcome done) { found = done; });
+                   [&](const FindOutcome& done) { found = done; });
     wait();
     EXPECT_TRUE(found.answered);
     return found.may_be_unmarked;
