@@ -20,7 +20,10 @@ enum class RowKind : uint8_t {
   kUsageMark = 4,
   kOwnerName = 5,
   kRemovedUsage = 6,
+  kClosure = 7,  // whether the group takes new streams
   kKeyFact = 16,
+  kGroupFact = 32,     // that another group exists, or was removed
+  kKeyPlacement = 33,  // where Idempotency-Keys have been sent
 };
 
 struct RowKey {
