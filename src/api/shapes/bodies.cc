@@ -221,6 +221,7 @@ ApiResult<> name_as_released(Order& order, const json& body, const Posted& poste
     choice.id = named[i].id;
     choice.request.generation.sampling.seed = generation.sampling.seed;
     choice.request.prompt_is_dated = has_own_date && generation.prompt != choice.request.generation.prompt;
+    choice.key_hash = hash_of_key(posted.owner, posted.key, i);
     choice.unmarked = {.key_seconds = key_seconds, .model_fingerprint = posted.model.folder.fingerprint};
   }
   const json* name = find_field(body, "model");

@@ -23,7 +23,9 @@ struct Submission {
   // With an Idempotency-Key, these two are as in KeyQuery.
   uint64_t digest = 0;
   UnmarkedClues unmarked;
-  uint32_t catalogue = 0;  // the digest of the one that chose its model
+  uint64_t key_hash = 0;    // chooses its group
+  bool only_joins = false;  // an earlier attempt's stream, since it has no request that could be saved
+  uint32_t catalogue = 0;   // the digest of the one that chose its model
 };
 
 // What one POST asks for.

@@ -102,6 +102,10 @@ StreamId name_duplicate(const StreamId& id, uint64_t choice) {
   return {words[0], words[1]};
 }
 
+uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice) {
+  return hash_of_values(owner, key, choice)[0];
+}
+
 uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body) {
   // As with ids, neither the fields' order nor the way in which the answer is delivered makes another
   // request. Up to 0.10.0, neither did `model`.

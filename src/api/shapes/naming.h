@@ -30,6 +30,9 @@ std::optional<nlohmann::json> respelt_for_naming(const nlohmann::json& body, Sha
 // For a choice that asks for the same as an earlier one of its request, and so hashes alike.
 StreamId name_duplicate(const StreamId& id, uint64_t choice);
 
+// Chooses the group, so that all attempts with one key meet there, whatever their bodies.
+uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice);
+
 // For a KeyMark. It is of what the client sent, so no model or version changes it.
 uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body);
 // Never 0.
