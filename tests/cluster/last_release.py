@@ -4,7 +4,7 @@ import subprocess
 
 from harness import REPOSITORY
 
-COMMIT = "532b09e44d62ec726ba2846296d09a65b4b80ed8"
+COMMIT = "6c27d0acf7131c76cdde38e8dd1d81f04c0f1fe8"
 
 
 def is_in_history():
