@@ -134,8 +134,7 @@ TEST_F(Expiry, AWipedMemberAndALaggingOneDoNotBringARecordBack) {
   b_.muted.clear();
   wait(kRetention);
   wipe(b_);
-  wait(100 * kMillisecond);
-  ASSERT_TRUE(b_->health().current);
+  ASSERT_TRUE(network_.run_until([&] { return b_.replica().health().current; }));
   EXPECT_NE(open(b_), std::nullopt);
   EXPECT_NE(open(c_), std::nullopt);
   a_.muted.clear();

@@ -164,6 +164,7 @@ TEST_F(FollowUps, AreNotShownByAMemberThatMissedTheErasure) {
   a_->close(kId);
   wait();
   network_.isolate(a_.node);
+  b_.muted.emplace(a_.node, Erasures::kKind);
   erase_follow_ups(b_);
   b_.crash();
   mute(c_, a_);

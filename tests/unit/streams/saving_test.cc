@@ -144,6 +144,7 @@ TEST_F(Saving, ManyStreamsShareAFewMessages) {
 
 TEST_F(Saving, AMemberThatIsNotWaitingGetsFewReportsUntilItAsks) {
   create(a_);
+  wait();  // for the reports of the request itself
   size_t reports = 0;
   network_.on_send = [&](Address to, const Envelope& envelope) {
     reports += to.node() == c_.node && envelope.kind == DiskReports::kKind;
