@@ -39,14 +39,14 @@ Readers::Readers(Front& front, const Clock& clock, Transport& transport, Offload
               }),
       relay_(front.options.groups, clock, outbox_, *this, clock.wall() ^ transport.self().bits) {}
 
-OpenRequest& Readers::add(Reading reading, std::optional<StreamOrder> order, UnmarkedClues unmarked) {
+OpenRequest& Readers::add(Reading reading, std::optional<StreamOrder> order, KeyClues clues) {
   note_freeze();
   const ReaderId id = ++last_id_;
   if (order) std::visit([id](auto& one) { one.reader = id; }, *order);
   reading.exchange->watch([this, id] { wake(id); });
   auto request =
       std::make_unique<OpenRequest>(lane_, Agenda::Item(agenda_, id), std::move(reading),
-                                    order ? Trip(std::move(*order), std::move(unmarked)) : Trip(), awake_at_);
+                                    order ? Trip(std::move(*order), std::move(clues)) : Trip(), awake_at_);
   request->item().wake();
   return *(requests_[id] = std::move(request));
 }
@@ -83,7 +83,8 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
                   .idempotent = choice.idempotent,
                   .up_to_date = reading.form == Form::kSnapshot,
                   .key = {choice.digest, choice.catalogue}};
-    OpenRequest& request = add(std::move(reading), std::move(submit), std::move(choice.unmarked));
+    OpenRequest& request = add(std::move(reading), std::move(submit),
+                               {std::move(choice.unmarked), choice.key_hash, choice.only_joins});
     if (!request.refuse_if_stale(0)) list ? request.join(list) : request.send();
   }
 }

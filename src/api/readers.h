@@ -23,8 +23,11 @@ class Readers final : public Actor, private RelayListener {
 
   // The id to submit it under, which names its group.
   StreamId place(const Submission& submission) {
-    return relay_.place(submission.id, submission.idempotent, submission.request.model_fingerprint);
+    return relay_.place(submission.id,
+                        submission.idempotent ? std::optional(submission.key_hash) : std::nullopt,
+                        submission.request.model_fingerprint);
   }
+  const std::vector<GroupId>& key_holders() const { return relay_.table().key_holders; }
   // There is a reading for each of the order's choices, all with the client's exchange.
   void submit(Shape shape, std::vector<Reading> readings, Order order);
   void attach(Reading reading);
@@ -48,7 +51,7 @@ class Readers final : public Actor, private RelayListener {
   Micros poll() override;
 
  private:
-  OpenRequest& add(Reading reading, std::optional<StreamOrder> order, UnmarkedClues unmarked = {});
+  OpenRequest& add(Reading reading, std::optional<StreamOrder> order, KeyClues clues = {});
   OpenRequest& begin(Reading reading, StreamOrder order);
   void run_errand(const Reading& clients, StreamOrder order);
   OpenRequest* find(ReaderId id) const;

@@ -105,9 +105,9 @@ const GroupNews* Chooser::group_of(NodeId coordinator) const {
   return row != table_.groups.end() ? &*row : nullptr;
 }
 
-GroupId Chooser::group_for_key(const StreamId& id) const {
+GroupId Chooser::group_for_key(uint64_t key_hash) const {
   const std::vector<GroupId>& holders = table_.key_holders;
-  return holders.empty() ? table_.home : holders[slot_of(id.low, holders.size())];
+  return holders.empty() ? table_.home : holders[slot_of(key_hash, holders.size())];
 }
 
 std::vector<GroupId> Chooser::groups_to_search(const StreamId& id, uint32_t epoch) const {

@@ -26,8 +26,8 @@ class Chooser {
   const GroupNews* find(GroupId group) const;
   const GroupNews* group_of(NodeId coordinator) const;
 
-  // Depends on nothing but the id and the cluster file's key_groups.
-  GroupId group_for_key(const StreamId& id) const;
+  // Depends on nothing but the hash and the cluster file's key_groups.
+  GroupId group_for_key(uint64_t key_hash) const;
   uint32_t key_epoch(uint64_t models_digest) const { return key_epoch_of(table_.key_holders, models_digest); }
   // Where an earlier attempt at this id may be: its own group first, then those with keys of other epochs.
   std::vector<GroupId> groups_to_search(const StreamId& id, uint32_t epoch) const;

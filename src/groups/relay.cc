@@ -33,8 +33,8 @@ Relay::Relay(GroupTable table, const Clock& clock, Transport& transport, RelayLi
       chooser_(std::move(table), transport.self(), seed),
       random_(seed + transport.self().bits) {}
 
-StreamId Relay::place(const StreamId& drawn, bool keyed, uint64_t model_fingerprint) {
-  if (keyed) return drawn.in_group(chooser_.group_for_key(drawn));
+StreamId Relay::place(const StreamId& drawn, std::optional<uint64_t> key_hash, uint64_t model_fingerprint) {
+  if (key_hash) return drawn.in_group(chooser_.group_for_key(*key_hash));
   const GroupTable& table = chooser_.table();
   // A draining coordinator refuses, so that the client comes to one that will stay.
   if (table.draining) return drawn.in_group(table.home);
@@ -146,6 +146,7 @@ void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   trip.widen_search(chooser_.table(), answer);
   const Trip::Finding finding = trip.on_searched(answer);
   if (finding == Trip::Finding::kMustWait) return wait_for_rival(trip);
+  if (finding == Trip::Finding::kNothingToJoin) return give_up(trip, {.why = Refusal::kNotFound});
   if (finding == Trip::Finding::kMayBeUnmarked)
     return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
   send_or_strand(trip);

@@ -39,7 +39,7 @@ class Relay final : public Actor {
   Relay(GroupTable table, const Clock& clock, Transport& transport, RelayListener& listener, uint64_t seed);
 
   // The id that a new stream is to have.
-  StreamId place(const StreamId& drawn, bool keyed, uint64_t model_fingerprint);
+  StreamId place(const StreamId& drawn, std::optional<uint64_t> key_hash, uint64_t model_fingerprint);
   const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these three. The trip must stay in place while it is under way.
   void begin_round(Trip& trip);

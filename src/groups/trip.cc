@@ -6,13 +6,13 @@ namespace moehub {
 
 using enum RequestStage;
 
-Trip::Trip(StreamOrder order, UnmarkedClues unmarked)
+Trip::Trip(StreamOrder order, KeyClues clues)
     : order_(std::move(order)),
       reader_(std::visit([](const auto& one) { return one.reader; }, order_)),
       id_(std::visit([](const auto& one) { return one.id; }, order_)),
       has_key_(has<Submit>() && unopened()->idempotent),
       stage_(kInLine),
-      search_{std::move(unmarked), has<Submit>() ? unopened()->key.epoch : 0} {}
+      search_{std::move(clues), has<Submit>() ? unopened()->key.epoch : 0} {}
 
 void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
   auto& submit = std::get<Submit>(order_);
@@ -36,13 +36,13 @@ void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
 // Rivals could each hold some claims for ever, so one that has met another only looks until it meets none.
 void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
   // It keeps its id if the keys' groups change while it waits.
-  const bool is_misplaced = chooser.group_for_key(id_) != id_.group();
+  const bool is_misplaced = chooser.group_for_key(search_.clues.key_hash) != id_.group();
   uint32_t& epoch = std::get<Submit>(order_).key.epoch;
   epoch =
       is_misplaced ? key_epoch_of({id_.group()}, search_.catalogue) : chooser.key_epoch(search_.catalogue);
   search_.groups = chooser.groups_to_search(id_, epoch);
   if (is_misplaced) widen_search(chooser.table(), {.other_groups = chooser.table().key_holders});
-  search_.withdraws = search_.has_rival;
+  search_.withdraws = search_.has_rival || search_.clues.only_joins;
   if (!search_.withdraws) search_.claimant = claimant;
   search_.began_at = now;
   round_.tried.clear();
@@ -57,7 +57,7 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   const Address address = Address::of(round_.control);
   Submit* submit = std::get_if<Submit>(&order_);
   if (stage_ == kSearching) {
-    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.unmarked,
+    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.clues.unmarked,
                    submit->key.epoch,     search_.groups,        search_.claimant,   search_.withdraws};
     for (StreamId& id : query.unmarked.ids) id = id.in_group(group());
     return transport.send(address, FindKeyed{wire_id(), std::move(query)});
@@ -111,6 +111,8 @@ Trip::Finding Trip::on_searched(const KeyedFound& answer) {
   id_ = answer.id.value_or(id_);
   if (answer.id) {
     search_.began_at = kNever;
+  } else if (search_.clues.only_joins) {
+    return Finding::kNothingToJoin;
   } else if (search_.may_be_unmarked) {
     return Finding::kMayBeUnmarked;
   } else if (search_.has_rival || search_.withdraws) {

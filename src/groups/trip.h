@@ -13,6 +13,13 @@ namespace moehub {
 
 using StreamOrder = std::variant<Submit, Attach, Cancel, Erase, ListBegan>;
 
+// What the search for a key's stream needs beside the Submit.
+struct KeyClues {
+  UnmarkedClues unmarked;
+  uint64_t key_hash = 0;    // chooses its group
+  bool only_joins = false;  // it has no request to save, so it claims nothing, and may get kNotFound
+};
+
 // One request's way from its API lane to its stream: its stage, what a coordinator is to be sent, and whether
 // any may have saved that. A Relay moves it on. One that is refused can be sent again, in another round.
 class Trip {
@@ -21,7 +28,7 @@ class Trip {
   Trip() = default;
   // A Submit whose key has a digest first looks for an earlier attempt's stream, and joins that. Its key's
   // epoch need only stand for the models' names: each round adds the groups. Reader ids are below 2^56.
-  explicit Trip(StreamOrder order, UnmarkedClues unmarked = {});
+  explicit Trip(StreamOrder order, KeyClues clues = {});
 
   ReaderId reader() const { return reader_; }
   const StreamId& id() const { return id_; }
@@ -83,7 +90,7 @@ class Trip {
     Micros progress_at = 0;  // of the beginning, the opening or the last new token
   };
   struct Search {
-    UnmarkedClues unmarked;
+    KeyClues clues;
     uint32_t catalogue = 0;
     std::vector<GroupId> groups;
     size_t asked = 0;              // of those, in vain
@@ -97,6 +104,7 @@ class Trip {
     kGoOn,           // to the next group, or to its stream
     kMustWait,       // for another attempt to be saved, or to give up
     kMayBeUnmarked,  // it may have a stream that no search can find
+    kNothingToJoin,
   };
   // What a message needs to know of the coordinator that it goes to.
   struct Addressee {

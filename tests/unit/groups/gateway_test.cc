@@ -111,7 +111,8 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
 
   void begin_answers(Micros run_for = 3 * kSecond) {
     for (uint64_t reader = 1; reader <= kReaders; ++reader)
-      relay_.begin_round(trips_.emplace_back(Submit{reader, relay_.place({reader, reader}, false, 0)}));
+      relay_.begin_round(
+          trips_.emplace_back(Submit{reader, relay_.place({reader, reader}, std::nullopt, 0)}));
     network_.run_for(run_for);
   }
   std::vector<size_t> shares() const {

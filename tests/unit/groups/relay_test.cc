@@ -67,7 +67,7 @@ class RelayTest : public testing::Test, public RelayListener {
 
   void settle() { network_.run_for(20 * kMillisecond); }
   void begin(StreamOrder request) {
-    relay_.begin_round(trip_ = Trip(std::move(request)));
+    relay_.begin_round(trip_ = Trip(std::move(request), {.key_hash = kAway.low, .only_joins = only_joins_}));
     settle();
   }
   template <typename Message>
@@ -115,6 +115,7 @@ class RelayTest : public testing::Test, public RelayListener {
                *this,
                1};
   Trip trip_;
+  bool only_joins_ = false;
   std::vector<Asked> asked_;
   std::deque<Control> controls_;
   std::optional<StreamId> moved_to_;
@@ -125,8 +126,8 @@ class RelayTest : public testing::Test, public RelayListener {
 };
 
 TEST_F(RelayTest, AKeyGoesToItsSlotAndAnythingElseStaysHome) {
-  EXPECT_EQ(relay_.place(kAtHome, true, 0), kAway);
-  EXPECT_EQ(relay_.place(kAway, false, 0), kAtHome);
+  EXPECT_EQ(relay_.place(kAtHome, kAway.low, 0), kAway);
+  EXPECT_EQ(relay_.place(kAway, std::nullopt, 0), kAtHome);
 }
 
 TEST_F(RelayTest, ARetryJoinsTheStreamThatAnotherEpochLeftInAnotherGroup) {
@@ -250,6 +251,15 @@ TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedJoinsThatOnesStream) {
   expect_asked(Attach::kKind, kAway.in_group(2));
 }
 
+TEST_F(RelayTest, ARequestThatOnlyJoinsIsNeverSaved) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  only_joins_ = true;
+  submit_keyed();
+  answer(KeyedFound{});
+  EXPECT_EQ(refusal_, Refusal::kNotFound);
+  EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
+}
+
 TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasLeftTheFile) {
   share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
   for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
@@ -319,11 +329,11 @@ TEST_F(RelayTest, NewStreamsAvoidAGroupThatThisLaneCannotReach) {
   table.groups = {serving_group(0, 1000), serving_group(1), serving_group(2, 500)};
   network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
   settle();
-  ASSERT_EQ(relay_.place(kAtHome, false, 0).group(), 1);
+  ASSERT_EQ(relay_.place(kAtHome, std::nullopt, 0).group(), 1);
   crash_group_one();
   begin(Attach{kReader, kAway});
   network_.run_for(kSecond);
-  EXPECT_EQ(relay_.place(kAtHome, false, 0).group(), 2);
+  EXPECT_EQ(relay_.place(kAtHome, std::nullopt, 0).group(), 2);
 }
 
 TEST_F(RelayTest, ANewStreamIsNotLeftInDoubtOnALinkThatHasLongBeenSilent) {
@@ -338,7 +348,7 @@ TEST_F(RelayTest, ANewStreamIsNotLeftInDoubtOnALinkThatHasLongBeenSilent) {
   table.groups = {serving_group(0, 1000), serving_group(1), serving_group(2, 500)};
   network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
   network_.run_for(60 * kSecond);
-  EXPECT_EQ(relay_.place(kAtHome, false, 0).group(), 2);
+  EXPECT_EQ(relay_.place(kAtHome, std::nullopt, 0).group(), 2);
 }
 
 TEST_F(RelayTest, AGroupWhoseKeysAreUnknownIsSearchedAfterThoseThatAreUp) {
