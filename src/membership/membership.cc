@@ -308,6 +308,7 @@ const std::string& Membership::missing_coverage() const { return impl_->view.mis
 Coverage Membership::coverage() const { return impl_->coverage.coverage(); }
 
 GroupTable Membership::groups() const { return impl_->gossiper.table_with_distances(); }
+Gossiper& Membership::gossiper() { return impl_->gossiper; }
 
 void Membership::keep_links_to(std::function<bool(NodeId)> is_in_use) {
   impl_->is_link_in_use = std::move(is_in_use);

@@ -17,6 +17,8 @@
 
 namespace moehub {
 
+class Gossiper;
+
 // A coordinator's view of its group, on the control lane beside the Coordinator. It tracks who is alive and
 // holds what, sends the Roster, proposes placements when it is this node's turn, and answers StatusQuery and
 // the drain and undrain commands. It reads HubReports too, and hosts the Gossiper.
@@ -46,6 +48,7 @@ class Membership final : public Actor {
 
   // As of now, with distances.
   GroupTable groups() const;
+  Gossiper& gossiper();
   // Gossip closes no link to a node for which this is true.
   void keep_links_to(std::function<bool(NodeId)> is_in_use);
 

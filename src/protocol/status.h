@@ -72,13 +72,14 @@ struct StatusReply {
   std::string json;  // empty from a gateway that reaches no coordinator
 };
 
-enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost, kAcceptLoss, kGiveTicket };
+enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost, kAcceptLoss, kGiveTicket, kForgetGroup };
 
 // Ends the reply when a coordinator may be going on without most folders of a former group.
 constexpr const char* kLeavesFoldersOut = ", even if former coordinators' folders hold it";
 
 // POST /admin/nodes/{node}/drain, /undrain, /lost, /accept-loss and /ticket. Membership answers the first
 // two, once the node has begun, and the Coordinator the rest. All are repeatable.
+// For POST /admin/groups/{number}/forget, `node` is the number.
 struct AdminCommand {
   static constexpr MessageKind kKind = 0x0513;
   uint64_t query = 0;
