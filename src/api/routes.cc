@@ -82,6 +82,7 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"GET", "/", Access::kAnyone, &ApiServer::get_page},
     {"POST", "/admin/keys", Access::kOperator, &ApiServer::save_key_facts, Outage::kWorks},
     {"POST", "/admin/usage", Access::kAdmin, &ApiServer::keep_removed_usage},
+    {"POST", "/admin/closure", Access::kAdmin, &ApiServer::set_closure},
     {"POST", "/admin/keys/*/erase", Access::kAdmin, &ApiServer::erase_streams_of_key},
     {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>,
      Outage::kWorks},

@@ -59,6 +59,7 @@ void ApiServer::on_message(const Envelope& envelope) {
   envelope.handle<KeyFactsSaved>([this](const KeyFactsSaved& reply) {
     if (const auto query = key_queries_.extract(reply.query)) query.mapped()(reply);
   });
+  envelope.handle<ClosureReply>([this](const ClosureReply& reply) { on_closure_reply(reply); });
   envelope.handle<AdminReply>([this](const AdminReply& reply) {
     const auto query = admin_queries_.extract(reply.query);
     if (!query) return;

@@ -7,6 +7,7 @@
 
 #include "api/readers.h"
 #include "api/usage_queries.h"
+#include "protocol/closure.h"
 #include "protocol/status.h"
 
 namespace moehub {
@@ -110,6 +111,8 @@ class ApiServer final : public Actor, public HttpHandler {
   ApiResult<> get_metrics(Call& call);
   ApiResult<> get_usage(Call& call);
   ApiResult<> keep_removed_usage(Call& call);
+  ApiResult<> set_closure(Call& call);
+  void on_closure_reply(const ClosureReply& reply);
   ApiResult<> get_page(Call& call);
   ApiResult<> get_description(Call& call);
   template <AdminAction action>

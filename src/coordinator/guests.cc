@@ -59,6 +59,8 @@ void Guests::on_order(NodeId from, const Envelope& order) {
 }
 
 void Guests::find_room(NodeId from, FindRoom& order) {
+  if (!closure_.is_open() && !guests_.contains(order.id))
+    return keepers_.at(from).session.tell(GuestDeclined{order.id, /*is_closed=*/true});
   const auto [entry, is_new] = guests_.try_emplace(order.id);
   Guest& guest = entry->second;
   if (guest.driver != 0) return keepers_.at(from).session.tell(RoomFound{order.id});

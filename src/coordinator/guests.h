@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordinator/admission_slot.h"
+#include "coordinator/closure.h"
 #include "coordinator/own_hubs.h"
 #include "coordinator/stream.h"
 #include "coordinator/visit_session.h"
@@ -16,8 +17,13 @@ namespace moehub {
 class Guests {
  public:
   Guests(const StreamOptions& options, const AwakeClock& clock, Transport& transport, OwnHubs& hubs,
-         Admissions& admissions)
-      : options_(options), clock_(clock), transport_(transport), hubs_(hubs), admissions_(admissions) {}
+         Admissions& admissions, const Closure& closure)
+      : options_(options),
+        clock_(clock),
+        transport_(transport),
+        hubs_(hubs),
+        admissions_(admissions),
+        closure_(closure) {}
 
   // Closing ends every session.
   void set_open(bool open);
@@ -72,6 +78,7 @@ class Guests {
   Transport& transport_;
   OwnHubs& hubs_;
   Admissions& admissions_;
+  const Closure& closure_;
   bool is_open_ = false;
   std::map<NodeId, Keeper> keepers_;
   std::map<StreamId, Guest> guests_;

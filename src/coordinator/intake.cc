@@ -22,6 +22,7 @@ constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
 constexpr const char* kNoHost = "no workers that this coordinator knows of are computing this model";
+constexpr const char* kClosed = "the group that would take this request is closed, since it is being removed";
 
 const char* message_of(Admission::Limit limit, const Precedence& precedence) {
   if (precedence.flex)
@@ -46,11 +47,15 @@ const Request& request_of(Reader& reader) { return unsaved_of(reader).submit.req
 
 uint32_t prompt_length_of(Reader& reader) { return request_of(reader).generation.prompt.size(); }
 
+bool is_being_created(const Stream* stream) {
+  return stream != nullptr && stream->creating && !stream->opened;
+}
+
 }  // namespace
 
 Intake::Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
                Replica& replica, Admissions& admissions, Hosts& hosts, Guests& guests,
-               WatchedStreams& streams, StreamReaders& readers)
+               WatchedStreams& streams, StreamReaders& readers, const Closure& closure)
     : options_(options),
       condition_(condition),
       clock_(clock),
@@ -60,6 +65,7 @@ Intake::Intake(const StreamOptions& options, const Condition& condition, const A
       guests_(guests),
       streams_(streams),
       readers_(readers),
+      closure_(closure),
       room_(options, hosts, admissions) {}
 
 void Intake::on_submit(Address from, Submit& submit) {
@@ -89,7 +95,7 @@ void Intake::on_submit(Address from, Submit& submit) {
                             : std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
   reader.unsaved = {std::move(submit), queued > 0 ? clock_.now() - queued : kNever};
   const bool starts_now =
-      condition_.health.serving &&
+      condition_.health.serving && closure_.is_open() &&
       admissions_.of(reader.precedence).has_room(reader.owner, prompt_length_of(reader)) &&
       replica_.has_room_for(reader.owner);
   // A retry of a request that was accepted is a resume, and is owed a place however full this node is.
@@ -106,7 +112,8 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
   Reader& reader = readers_.add(
       {{from, attach.reader}, attach.id, attach.owner, purpose, attach.up_to_date, attach.failed});
   // A poll computes nothing and is over at once. A cancelled response is shown by one.
-  if (condition_.broken || (condition_.draining && purpose == Purpose::kRead)) return turn_away(reader);
+  if (condition_.broken || closure_.is_stopped() || (condition_.draining && purpose == Purpose::kRead))
+    return turn_away(reader);
   readers_.join(reader);
 }
 
@@ -135,10 +142,11 @@ void Intake::on_room_found(const RoomFound& found) {
   }
 }
 
-void Intake::on_declined(const StreamId& id) {
-  for (const ReaderKey& key : room_.readers_of(id)) {
+void Intake::on_declined(const GuestDeclined& declined) {
+  for (const ReaderKey& key : room_.readers_of(declined.id)) {
     Reader* reader = finding_room(key);
-    if (reader != nullptr && !look_for_twin(*reader)) turn_away(*reader);
+    if (reader != nullptr && !look_for_twin(*reader))
+      declined.is_closed ? readers_.refuse(*reader, Refusal::kUnavailable, kClosed) : turn_away(*reader);
     stop_finding_room(key);
   }
 }
@@ -163,10 +171,25 @@ void Intake::try_again(Reader& reader) {
 
 void Intake::tick() {
   join_twins();
+  if (!closure_.is_open()) {
+    for (const ReaderKey& key : waiting_since(clock_.now())) {
+      if (is_shut_out(readers_.at(key))) turn_away(readers_.at(key));
+    }
+  }
   admit_waiting();
   if (condition_.health.serving) send_queued_away();
   for (const ReaderKey& key : waiting_since(clock_.now() - longest_wait())) turn_away(readers_.at(key));
   review_room_requests();
+}
+
+void Intake::count_unrecorded(std::map<uint64_t, uint64_t>& counts) {
+  for (const ReaderKey& key : room_.readers()) {
+    if (Reader* reader = finding_room(key)) ++counts[request_of(*reader).model_fingerprint];
+  }
+  for (const BeingSaved& request : being_saved_) {
+    if (is_being_created(streams_.find(request.id)) && !replica_.holds(request.id))
+      ++counts[request.model_fingerprint];
+  }
 }
 
 void Intake::send_queued_away() {
@@ -206,8 +229,8 @@ void Intake::review_room_requests() {
   for (const ReaderKey& key : room_.readers()) {
     Reader* reader = finding_room(key);
     const Micros waited = reader == nullptr ? 0 : clock_.now() - unsaved_of(*reader).first_queued_at;
-    if (reader != nullptr &&
-        (waited >= longest_wait() || (waited >= kHoldTime && hosts_.is_homeless(reader->stream)))) {
+    if (reader != nullptr && (waited >= longest_wait() || is_shut_out(*reader) ||
+                              (waited >= kHoldTime && hosts_.is_homeless(reader->stream)))) {
       turn_away(*reader);
     } else if (waited >= kUsualRoomSearch && !look_for_twin(*reader)) {
       hosts_.move_for_room(reader->stream, request_of(*reader), 0, unsaved_of(*reader).let_in_at);
@@ -217,7 +240,8 @@ void Intake::review_room_requests() {
 }
 
 bool Intake::may_join_twin(Reader& reader) const {
-  return unsaved_of(reader).submit.idempotent && condition_.has_majority && !condition_.draining;
+  return unsaved_of(reader).submit.idempotent && condition_.has_majority && !condition_.draining &&
+         !closure_.is_stopped();
 }
 
 // For a twin that is known to be here. Only once: a copy that cannot be opened sends it back to the queue.
@@ -239,8 +263,14 @@ Micros Intake::longest_wait() const {
   return condition_.in_outage() ? kHoldTime : 0;
 }
 
+// A closed group still tells a retry that its stream has gone.
+bool Intake::is_shut_out(const Reader& reader) const {
+  return reader.unsaved && !closure_.is_open() && !replica_.is_gone(reader.stream, reader.owner);
+}
+
 void Intake::enqueue(Reader& reader) {
-  if (!condition_.health.serving && !condition_.in_outage()) return turn_away(reader);
+  if (is_shut_out(reader) || (!condition_.health.serving && !condition_.in_outage()))
+    return turn_away(reader);
   reader.stage.enter(RequestStage::kQueued);
   Micros& first_queued_at = unsaved_of(reader).first_queued_at;
   first_queued_at = std::min(first_queued_at, clock_.now());
@@ -273,10 +303,9 @@ void Intake::join_twins() {
 
 bool Intake::may_save_more() {
   if (bytes_being_saved_ < kMostBytesBeingSaved) return true;
-  std::erase_if(being_saved_, [this](const auto& entry) {
-    const Stream* stream = streams_.find(entry.first);
-    const bool settled = stream == nullptr || stream->opened || !stream->creating;
-    if (settled) bytes_being_saved_ -= entry.second;
+  std::erase_if(being_saved_, [this](const BeingSaved& request) {
+    const bool settled = !is_being_created(streams_.find(request.id));
+    if (settled) bytes_being_saved_ -= request.bytes;
     return settled;
   });
   return bytes_being_saved_ < kMostBytesBeingSaved;
@@ -284,7 +313,7 @@ bool Intake::may_save_more() {
 
 void Intake::admit_waiting() {
   may_admit_ = false;
-  while (condition_.health.serving && may_save_more()) {
+  while (condition_.health.serving && closure_.is_known() && may_save_more()) {
     if (const std::optional<ReaderKey> key = room_.next_with_room()) {
       Reader* reader = finding_room(*key);
       room_.remove(*key, reader != nullptr && save(*reader, room_.cached_tokens(*key)));
@@ -320,6 +349,10 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
   const Micros wall = replica_.wall();
   if (readers_.send_back_if_late(reader.key, reader.stream, unsaved_of(reader).submit.sent_wall))
     return false;
+  if (is_shut_out(reader)) {
+    if (!look_for_twin(reader)) turn_away(reader);
+    return false;
+  }
   if (!replica_.has_room_for(reader.owner)) {
     MOEHUB_PROBE("admission.over_share_of_memory");
     readers_.refuse(reader, Refusal::kOverloaded,
@@ -332,7 +365,9 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
   Stream& stream = streams_.add(reader.stream);
   if (!stream.opened && !stream.creating) {
     stream.creating = true;
-    bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(request)).second;
+    bytes_being_saved_ +=
+        being_saved_.emplace_back(BeingSaved{stream.id, encoded_bytes(request), request.model_fingerprint})
+            .bytes;
     stream.owner = reader.owner;
     stream.slot = {reader.owner, request.precedence,
                    static_cast<uint32_t>(request.generation.prompt.size() - cached_tokens)};
@@ -354,7 +389,9 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
 void Intake::turn_away(Reader& reader) {
   const bool is_stalled = admissions_.stalled_since <= clock_.now() - options_.settings.stall_timeout;
   const bool is_away = hosts_.is_away(reader.stream);
-  if (condition_.health.serving && hosts_.is_homeless(reader.stream)) {
+  if (is_shut_out(reader)) {
+    readers_.refuse(reader, Refusal::kUnavailable, kClosed);
+  } else if (condition_.health.serving && hosts_.is_homeless(reader.stream)) {
     MOEHUB_PROBE("admission.no_host");
     readers_.refuse(reader, Refusal::kUnavailable, kNoHost);
   } else if (condition_.health.serving && is_stalled && reader.precedence.flex && !is_away) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <utility>
+#include <map>
 #include <vector>
 
 #include "coordinator/guests.h"
@@ -16,13 +16,13 @@ class Intake {
  public:
   Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock, Replica& replica,
          Admissions& admissions, Hosts& hosts, Guests& guests, WatchedStreams& streams,
-         StreamReaders& readers);
+         StreamReaders& readers, const Closure& closure);
 
   void on_submit(Address from, Submit& submit);
   void on_attach(Address from, const Attach& attach, bool cancels);
   void on_hub_report(Lane hub, const HubReport& report);
   void on_room_found(const RoomFound& found);
-  void on_declined(const StreamId& id);
+  void on_declined(const GuestDeclined& declined);
   // For a stream that Hosts names as due.
   void find_room_again(const StreamId& id);
   // For a reader whose stream could not be opened.
@@ -33,11 +33,20 @@ class Intake {
   bool may_admit() const { return may_admit_; }
   // The requests that are not saved yet, except flex ones that wait for spare capacity.
   uint32_t queued() const { return admissions_.people.queued() + room_.size(); }
+  // Adds, by model, the requests that have asked for room and have no record yet.
+  void count_unrecorded(std::map<uint64_t, uint64_t>& counts);
   void admit_waiting();
   // Call a few times a second.
   void tick();
 
  private:
+  struct BeingSaved {
+    StreamId id;
+    size_t bytes = 0;
+    uint64_t model_fingerprint = 0;
+  };
+
+  bool is_shut_out(const Reader& reader) const;
   void enqueue(Reader& reader);
   Micros longest_wait() const;
   std::vector<ReaderKey> waiting_since(Micros time) const;
@@ -68,12 +77,13 @@ class Intake {
   Guests& guests_;
   WatchedStreams& streams_;
   StreamReaders& readers_;
+  const Closure& closure_;
 
   RoomRequests room_;
   std::array<uint32_t, kLaneLimit> hub_backlogs_{};
   std::array<uint64_t, kLaneLimit> hub_positions_{};
-  // The sizes of the requests that no majority has yet. Others stay in the list until the total matters.
-  std::vector<std::pair<StreamId, size_t>> being_saved_;
+  // The requests that no majority has yet. Others stay in the list until the total matters.
+  std::vector<BeingSaved> being_saved_;
   size_t bytes_being_saved_ = 0;
   bool may_admit_ = false;
 };

@@ -33,16 +33,18 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       replica_(
           replica_options(options_.settings, options_.members, options_.takeover, options_.newest_format),
           clock, transport, store, *this, seed),
+      closure_(replica_, clock),
       admissions_{admission_for(options_), admission_for(options_)},
       scheduler_(options_, condition_, clock_, transport, admissions_),
       hubs_(transport, options_.settings.hub_lanes),
       seeker_(clock, transport, options_.settings.hub_lanes, seed),
       hosts_(options_, clock_, transport, hubs_, seeker_, admissions_, seed),
-      guests_(options_, clock_, transport, hubs_, admissions_),
+      guests_(options_, clock_, transport, hubs_, admissions_, closure_),
       driving_(options_, condition_, clock_, transport, replica_, admissions_, hosts_),
       streams_(replica_, clock_),
       readers_(options_, condition_, clock_, transport, replica_, admissions_, driving_, streams_),
-      intake_(options_, condition_, clock_, replica_, admissions_, hosts_, guests_, streams_, readers_) {}
+      intake_(options_, condition_, clock_, replica_, admissions_, hosts_, guests_, streams_, readers_,
+              closure_) {}
 
 void StreamService::on_message(const Envelope& envelope) {
   switch (envelope.kind >> 8) {
@@ -53,6 +55,8 @@ void StreamService::on_message(const Envelope& envelope) {
     case RowsHeld::kKind >> 8:
       return seeker_.on_message(envelope);
     default:
+      envelope.handle<ClosureQuery>(
+          [&](const ClosureQuery& query) { on_closure_query(envelope.from, query); });
       return replica_.on_message(envelope);
   }
 }
@@ -112,6 +116,35 @@ void StreamService::on_erase(Address from, const Erase& erase) {
   carry_out(erase, from, replica_, transport_);
 }
 
+void StreamService::on_closure_query(Address from, const ClosureQuery& query) {
+  if (from.node() != transport_.self().node()) return;
+  closure_.save(query.order, [this, from, number = query.query](ClosureReply reply) {
+    reply.query = number;
+    if (reply.failure.empty()) reply.obligations = obligations();
+    transport_.send(from, reply);
+  });
+}
+
+Obligations StreamService::obligations() {
+  const ReplicaHealth records = replica_.health();
+  Obligations held{
+      .guests = guests_.size(), .streams_in_use = streams_.size(), .saved_streams = records.finished_records};
+  std::map<uint64_t, uint64_t> unfinished;
+  replica_.for_each_unfinished(
+      [&](const RecordView& record) { ++unfinished[record.request.model_fingerprint]; });
+  intake_.count_unrecorded(unfinished);
+  for (const auto& [model, count] : unfinished) {
+    held.unfinished.push_back({model, count});
+    held.saved_streams += count;
+  }
+  // One that has just ended or expired may be in neither count, and not yet be charged.
+  held.saved_streams = std::max(held.saved_streams, records.records_in_memory);
+  if (const std::optional<KeysHeld> keys = replica_.keys_held()) held.bars_keys = keys->any_digest;
+  if (closure_.is_stopped() || (!closure_.is_open() && held.saved_streams == 0))
+    held.uncharged_choices = count_uncharged_choices(replica_);
+  return held;
+}
+
 void StreamService::on_visit_message(const Envelope& envelope) {
   if (const std::optional<Envelope> carried = hosts_.on_message(envelope)) return on_hub_message(*carried);
   envelope.handle<VisitMessage>([&](const VisitMessage& visit) {
@@ -141,7 +174,7 @@ void StreamService::on_hub_message(const Envelope& envelope) {
     intake_.on_room_found(found);
   });
   envelope.handle<GuestDeclined>([&](const GuestDeclined& declined) {
-    if (hosts_.host_of(declined.id) == host) intake_.on_declined(declined.id);
+    if (hosts_.host_of(declined.id) == host) intake_.on_declined(declined);
   });
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) {
     Stream* stream = streams_.find_opened(rows.id);
@@ -230,6 +263,10 @@ void StreamService::set_condition(const Condition& condition) {
   if (condition.draining != condition_.draining) draining_since_ = condition.draining ? clock_.now() : kNever;
   if (condition.health != condition_.health) next_tick_ = 0;
   condition_ = condition;
+  if (closure_.is_stopped()) {
+    condition_.can_drive = false;
+    condition_.health = {false, "this stream's group is being removed, with the streams that it has saved"};
+  }
   guests_.set_open(hosts_.coverage() != Coverage::kLacking && !condition.hands_over());
 }
 
@@ -322,6 +359,10 @@ void StreamService::time_token(Stream& stream, const RecordView& record) {
 void StreamService::on_restarted() {
   // Until the next assessment, so that nothing is admitted meanwhile.
   condition_ = {.health = {false, "this coordinator is repairing its disk"}, .draining = condition_.draining};
+  close_all();
+}
+
+void StreamService::close_all() {
   std::vector<StreamId> watched;
   for (const auto& [id, stream] : streams_) watched.push_back(id);
   for (const StreamId& id : watched) {
@@ -371,6 +412,7 @@ void StreamService::tick() {
   driving_.set_drain_over(drain_over());
   intake_.tick();
   readers_.time_out_openings();
+  if (closure_.is_stopped()) return close_all();
 
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;

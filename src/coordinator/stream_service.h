@@ -29,6 +29,7 @@ class StreamService final : public Actor, private RecordListener {
   }
 
   const StreamOptions& options() const { return options_; }
+  const Closure& closure() const { return closure_; }
   const Hosts& hosts() const { return hosts_; }
   Replica& replica() { return replica_; }
   const Replica& replica() const { return replica_; }
@@ -45,6 +46,8 @@ class StreamService final : public Actor, private RecordListener {
   // Saves whether a list's choice is charged, and then sends `answer`.
   template <typename Answer>
   void settle(Address from, OwnerId owner, const StreamId& id, ListVerdict verdict, const Answer& answer);
+  void on_closure_query(Address from, const ClosureQuery& query);
+  Obligations obligations();
   void on_driving_message(const Envelope& envelope);
   void on_visit_message(const Envelope& envelope);
   // From this coordinator's hubs, or passed on by a host.
@@ -57,6 +60,7 @@ class StreamService final : public Actor, private RecordListener {
   void time_token(Stream& stream, const RecordView& record);
   void review(Stream& stream);
   void close(Stream& stream);
+  void close_all();
 
   void tick();
   void adopt_and_expire();
@@ -68,6 +72,7 @@ class StreamService final : public Actor, private RecordListener {
   Transport& transport_;
   Condition condition_;
   Replica replica_;
+  Closure closure_;
   Admissions admissions_;
   Scheduler scheduler_;
   OwnHubs hubs_;

@@ -26,10 +26,11 @@ struct SessionOver {
   uint64_t session = 0;
 };
 
-// Answers a FindRoom for which the host's queue is too long.
+// Answers a FindRoom for which the host's queue is too long, or its group closed.
 struct GuestDeclined {
   static constexpr MessageKind kKind = 0x0242;
   StreamId id;
+  bool is_closed = false;
 };
 
 }  // namespace moehub
