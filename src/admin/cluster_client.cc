@@ -48,6 +48,10 @@ bool lists_spare(const json& status, const std::string& name) {
   return std::find(spares.begin(), spares.end(), name) != spares.end();
 }
 
+bool any_lists_spare(const std::vector<json>& statuses, const std::string& name) {
+  return std::ranges::any_of(statuses, [&](const json& status) { return lists_spare(status, name); });
+}
+
 template <typename Reply>
 std::vector<Reply> await_all(std::vector<std::future<Reply>>& replies) {
   std::vector<Reply> answers;
@@ -63,6 +67,11 @@ json server_error(const Error& error) {
   return parsed.is_object() && parsed.value("error", json()).is_object() ? parsed["error"] : json::object();
 }
 
+Error in_the_servers_words(const std::string& url, const Error& error) {
+  const std::string refusal = server_error(error).value("message", "");
+  return refusal.empty() ? error : Error{fmt::format("{}: {}", url, refusal)};
+}
+
 Result<std::string> outcome_of_command(const Result<json>& reply) {
   if (reply) return reply->value("message", "");
   return fail(server_error(reply.error())
@@ -75,11 +84,6 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
   ClusterClient client;
   client.urls_ = address.urls;
   client.credentials_.ca_file = address.ca_file;
-  const auto list_urls = [&](const ClusterConfig& config) {
-    for (const NodeConfig& node : config.nodes) {
-      if (node.role == Role::kCoordinator) client.listed_urls_[node.group].push_back(config.url_of(node));
-    }
-  };
   if (!address.dir.empty()) {
     const Result<LocalNodes> local = LocalNodes::open(address.dir);
     if (!local) return tl::unexpected(local.error());
@@ -87,12 +91,12 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
     client.credentials_.api_keys = local->target.api_keys;
     const Result<ClusterConfig> config = read_cluster_config(address.dir + "/cluster.toml");
     if (config && address.ca_file.empty()) client.credentials_.ca_file = config->tls_ca;
-    if (config) list_urls(*config);
+    if (config) client = client.as_listed_in(*config);
   } else if (client.urls_.empty() && !address.config.empty()) {
     const Result<ClusterConfig> config = read_cluster_config(address.config);
     if (!config) return tl::unexpected(config.error());
     if (address.ca_file.empty()) client.credentials_.ca_file = config->tls_ca;
-    list_urls(*config);
+    client = client.as_listed_in(*config);
     for (const NodeConfig& node : config->nodes) {
       if (node.role != Role::kCoordinator) continue;
       client.urls_.push_back(config->url_of(node));
@@ -231,10 +235,7 @@ Result<std::map<GroupId, std::vector<Result<json>>>> ClusterClient::post_to_ever
     const bool has_another = credentials_.key() != first.credentials_.key() && !credentials_.key().empty();
     if (!reply && has_another && server_error(reply.error())["code"] == "invalid_api_key")
       reply = fetch(url, path, ClientMethod::kPost, kCommandTimeout, text);
-    return reply.map_error([&](const Error& error) {
-      const std::string refusal = server_error(error).value("message", "");
-      return refusal.empty() ? error : Error{fmt::format("{}: {}", url, refusal)};
-    });
+    return reply.map_error(std::bind_front(in_the_servers_words, url));
   };
   return urls_by_group().map([&](const auto& groups) {
     std::map<GroupId, std::vector<std::future<Result<json>>>> asked;
@@ -248,13 +249,56 @@ Result<std::map<GroupId, std::vector<Result<json>>>> ClusterClient::post_to_ever
   });
 }
 
+ClusterClient ClusterClient::as_listed_in(const ClusterConfig& config) const {
+  ClusterClient client = *this;
+  client.listed_urls_.clear();
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kCoordinator) client.listed_urls_[node.group].push_back(config.url_of(node));
+  }
+  return client;
+}
+
+std::map<GroupId, std::vector<Result<json>>> ClusterClient::every_status() const {
+  std::map<GroupId, std::vector<std::future<Result<json>>>> asked;
+  for (const auto& [group, urls] : listed_urls_) {
+    for (const std::string& url : urls)
+      asked[group].push_back(std::async(std::launch::async, [&] { return fetch(url, "/status"); }));
+  }
+  std::map<GroupId, std::vector<Result<json>>> answers;
+  for (auto& [group, replies] : asked) answers[group] = await_all(replies);
+  return answers;
+}
+
+std::vector<Result<json>> ClusterClient::post_to_group(GroupId group, const std::string& path,
+                                                       const json& body) const {
+  const auto post = [&, text = body.dump()](const std::string& url) {
+    return fetch(url, path, ClientMethod::kPost, kCommandTimeout, text)
+        .map_error(std::bind_front(in_the_servers_words, url));
+  };
+  std::vector<std::future<Result<json>>> replies;
+  for (const std::string& url : listed_urls_.at(group))
+    replies.push_back(std::async(std::launch::async, std::cref(post), url));
+  return await_all(replies);
+}
+
+Result<> ClusterClient::check_admin_key() const {
+  return best_status().and_then([&](const auto& best) -> Result<> {
+    const Result<json> reply =
+        fetch(best.second, "/admin/closure", ClientMethod::kPost, kCommandTimeout, "{}");
+    if (reply || server_error(reply.error())["code"] != "admin_key_required") return {};
+    return tl::unexpected(in_the_servers_words(best.second, reply.error()));
+  });
+}
+
+// A group that has a model or cut of its own lists no spares.
 bool ClusterClient::is_free_spare(const std::string& node) const {
   const Result<json> first = status();
-  if (!first || !lists_spare(*first, node)) return false;
-  return std::ranges::none_of(group_statuses(*first), [&](const json& status) {
-    const json* row = find_node(status, node);
-    return status.contains("error") || (row && row->at("state") != "down");
-  });
+  if (!first || (find_node(*first, node) && !lists_spare(*first, node))) return false;
+  const std::vector<json> statuses = group_statuses(*first);
+  return any_lists_spare(statuses, node) && std::ranges::none_of(statuses, [&](const json& status) {
+           const json* row = find_node(status, node);
+           return status.contains("error") || (row && row->at("state") != "down");
+         });
 }
 
 Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {
@@ -270,7 +314,7 @@ Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {
       if (status.contains("error"))
         failures += fmt::format("\ngroup {}: {}", status.value("group", 0), status.value("error", ""));
     }
-    if (failures.empty() && lists_spare(first, node)) return *this;
+    if (failures.empty() && any_lists_spare(statuses, node)) return *this;
     return fail(fmt::format("no group that answered has a node called {}{}", node, failures));
   });
 }

@@ -15,6 +15,8 @@
 
 namespace moehub {
 
+struct ClusterConfig;
+
 // Any one of these finds the cluster.
 struct ClusterAddress {
   std::vector<std::string> urls;
@@ -43,6 +45,13 @@ class ClusterClient {
   // file was given. `own_key`, unless empty, is tried before the admin's.
   Result<std::map<GroupId, std::vector<Result<nlohmann::json>>>> post_to_every_group(
       const std::string& path, const nlohmann::json& body, const std::string& own_key) const;
+  // A client for the coordinators of that file. The next two need one.
+  ClusterClient as_listed_in(const ClusterConfig& config) const;
+  std::map<GroupId, std::vector<Result<nlohmann::json>>> every_status() const;
+  std::vector<Result<nlohmann::json>> post_to_group(GroupId group, const std::string& path,
+                                                    const nlohmann::json& body) const;
+  // Fails if no coordinator answers, or one says that the key is no admin's.
+  Result<> check_admin_key() const;
   // Whether the cluster file has such a spare, and no group is using it.
   bool is_free_spare(const std::string& node) const;
   // A client for the group that `node` is in, or for any if it is a free spare.
