@@ -12,8 +12,6 @@ namespace {
 constexpr Micros kLease = 8 * kSecond;
 // A request that was begun at the lease's last moment is acknowledged, or not, within this.
 constexpr Micros kLongestOpening = 6 * kSecond;
-// An earlier release would keep the row, and go on taking streams.
-constexpr uint32_t kFirstFormat = 6;
 
 LedgerRow row_of(const ClosureOrder& order) {
   return {{RowKind::kClosure}, order.version, {static_cast<uint8_t>(order.state)}};
@@ -33,7 +31,7 @@ void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureR
   const ReplicaHealth health = replica_.health();
   if (health.catching_up || !health.has_majority || !health.store_error.empty())
     return done({.failure = "this coordinator is not in step with a majority of its group"});
-  if (wanted.state != ClosureState::kOpen && health.format < kFirstFormat)
+  if (wanted.state != ClosureState::kOpen && health.format < kFirstFormatThatCloses)
     return done({.failure = "a group closes only once each of its coordinators has run 0.13.0 or later"});
   const ClosureOrder latest = std::max(wanted, order());
   const auto answer = [this, latest, done](bool is_saved) {

@@ -11,6 +11,9 @@
 
 namespace moehub {
 
+// Of the store. An earlier release would keep the row, and go on taking streams.
+constexpr uint32_t kFirstFormatThatCloses = 6;
+
 // Stored. Of two with one version, the later in this list stands.
 enum class ClosureState : uint8_t {
   kStopped,  // it also neither drives nor shows the streams that it has saved

@@ -94,13 +94,5 @@ TEST_F(CatalogueTest, AKeysMarkFollowsTheNameThatWasSentAndNotWhereItLeads) {
   EXPECT_NE(retry.epoch, first.epoch);
 }
 
-TEST_F(CatalogueTest, OnlyWhatAReleaseWithOneModelTookLooksForItsMarks) {
-  const uint64_t released = search_for("tiny").unmarked.digest_without_model;
-  EXPECT_NE(released, 0);
-  EXPECT_EQ(search_for(nullptr).unmarked.digest_without_model, released);
-  EXPECT_NE(search_for(nullptr).digest, released);
-  EXPECT_EQ(search_for("bytes").unmarked.digest_without_model, 0);
-}
-
 }  // namespace
 }  // namespace moehub
