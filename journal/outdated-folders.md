@@ -27,4 +27,4 @@ The setting `allow_outdated_model` is off because it brings the wrong answers ba
 
 An assistant's turn was spared, so that a model that wrote such a token could be answered. But a user can talk a model into spelling one, so it is now refused too.
 A keyed retry of a request that 0.9.0 took gets the 400, though its stream can still be read by its id. Version 1 kept no `special_tokens_map.json`, so a token that only that file
-makes special cannot be known.
+makes special cannot be known, and [every added token is refused in its place](bugs/old-folder-takes-text-for-a-token-of-the-special-tokens-map.md).

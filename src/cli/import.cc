@@ -20,7 +20,9 @@ struct ImportOptions {
 
 Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
   TextFiles files;
-  for (const char* name : kTextFileNames) {
+  std::vector names(std::begin(kTextFileNames), std::end(kTextFileNames));
+  names.push_back(kAddedTokensFile);
+  for (const char* name : names) {
     if (std::error_code ignored; !std::filesystem::exists(dir / name, ignored)) continue;
     Result<std::string> contents = read_file(dir / name);
     if (!contents) return tl::unexpected(contents.error());

@@ -21,6 +21,7 @@ using Format = Checkpoint::Format;
 constexpr const char* kIndexFile = "model.safetensors.index.json";
 constexpr const char* kOnlyShard = "model.safetensors";
 constexpr const char* kAdapterFile = "adapter_config.json";
+constexpr const char* kOtherTemplates = "additional_chat_templates";
 constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // the format's own limit
 constexpr size_t kMaxValues = 1 << 22;
 
@@ -150,6 +151,11 @@ Result<Checkpoint> Checkpoint::open(const fs::path& dir) {
     return fail(
         fmt::format("{} describes an adapter, which would be left out; merge it into the weights first",
                     (dir / kAdapterFile).string()));
+  }
+  if (std::error_code missing; !fs::is_empty(dir / kOtherTemplates, missing) && !missing) {
+    return fail(fmt::format(
+        "{} has more chat templates, and only one is supported; merge them into chat_template.jinja",
+        (dir / kOtherTemplates).string()));
   }
   const auto names = shard_names(dir);
   if (!names) return tl::unexpected(names.error());

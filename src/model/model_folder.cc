@@ -12,6 +12,7 @@
 #include "model/safetensors.h"
 #include "model/synthetic.h"
 #include "model/tensors.h"
+#include "text/chat_format.h"
 #include "text/synthetic_vocabulary.h"
 
 namespace moehub {
@@ -103,7 +104,9 @@ Result<std::shared_ptr<const Tokenizer>> open_tokenizer(const fs::path& dir, con
       return fail(fmt::format("{} is damaged: it fails its checksum", (dir / name).string()));
     files[name] = std::move(*contents);
   }
-  return Tokenizer::from_checkpoint(files, config, manifest.tokenizer_version);
+  return Tokenizer::from_checkpoint(
+      files, config, manifest.tokenizer_version,
+      manifest.tokenizer_version == TokenizerVersion::kFirst && manifest.written_fingerprint.empty());
 }
 
 // Whether writing the synthetic model `wanted` would only repair the finished folder `dir`.
@@ -245,10 +248,15 @@ Result<> write_imported_model(const TensorSource& weights, const TextFiles& text
                               const WriteOptions& options) {
   const ModelConfig& config = weights.config();
   Manifest manifest{.arithmetic_version = config.arithmetic_version()};
-  Result<> written = Tokenizer::from_checkpoint(text, config).and_then([&](const auto& tokenizer) {
-    manifest.tokenizer_version = tokenizer->version_needed();
-    return claim_folder(dir, config, manifest);
-  });
+  Result<> written =
+      Tokenizer::from_checkpoint(text, config).and_then([&](const auto& tokenizer) -> Result<> {
+        if (runs_past_calls(*tokenizer, config))
+          return fail(
+              "generation_config.json: `eos_token_id` must have the id of <|call|>, or the model would "
+              "invent its tools' results");
+        manifest.tokenizer_version = tokenizer->version_needed();
+        return claim_folder(dir, config, manifest);
+      });
   for (const auto& [name, contents] : text) {
     manifest.text_files[name] = checksum_of(contents);
     if (written) written = write_file_atomically(dir / name, contents);

@@ -48,6 +48,12 @@ ChatFormat ChatFormat::of(const Tokenizer& tokenizer) {
   return format;
 }
 
+bool runs_past_calls(const Tokenizer& tokenizer, const TokenLimits& limits) {
+  return std::ranges::any_of(
+      markers_of(ChatFormat::of(tokenizer).calls, false, tokenizer),
+      [&](const auto& marker) { return marker.name == "<|call|>" && !limits.ends_answer(marker.token); });
+}
+
 const AnswerFormat::TextParameter* AnswerFormat::find_text_parameter(std::string_view tool,
                                                                      std::string_view name) const {
   const TextParameter* last = nullptr;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "text/token_limits.h"
 
 namespace moehub {
 
@@ -32,6 +33,9 @@ struct ChatFormat {
   bool has_think_tags = false;  // <think> and </think>
   bool reasons = false;
 };
+
+// Whether nothing ends Harmony's answer at a call, so that the model would go on and invent its result.
+bool runs_past_calls(const Tokenizer& tokenizer, const TokenLimits& limits);
 
 // All that it takes, besides its tokens, to find the reasoning and the calls in one answer. It is saved with
 // the stream, so neither another model nor another template changes what a replay shows. Fields may only be

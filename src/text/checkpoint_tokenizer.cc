@@ -152,33 +152,75 @@ Result<std::shared_ptr<const ChatTemplate>> read_chat_template(const TextFiles& 
                           chat.error().message));
 }
 
+Result<> check_no_token_is_left_out(const TextFiles& files) {
+  return with_file(files, "tokenizer.json",
+                   [](const json& file) -> Result<json> {
+                     json ids = file.at("model").at("vocab");
+                     for (const json& token : file.value("added_tokens", json::array()))
+                       ids[token.at("content").get<std::string>()] = token.at("id");
+                     return ids;
+                   })
+      .and_then([&](const json& ids) {
+        return with_file(files, kAddedTokensFile, [&](const json& added) -> Result<> {
+          for (const auto& token : added.items()) {
+            if (ids.value(token.key(), json()) != token.value())
+              return fail(fmt::format("`{:.60}` is not in tokenizer.json with that id", token.key()));
+          }
+          return {};
+        });
+      });
+}
+
+// A special_tokens_map.json that was not kept may have named any added token.
+Result<json> with_doubtful_tokens(const TextFiles& files, json config) {
+  return with_file(files, "tokenizer.json", [&](const json& file) -> Result<json> {
+    for (const json& token : file.value("added_tokens", json::array())) {
+      if (!token.value("special", false)) config["doubtful_special_tokens"].push_back(token);
+    }
+    return std::move(config);
+  });
+}
+
+// With `added_tokens_decoder`, `transformers` ignores special_tokens_map.json and added_tokens.json.
+bool reads_older_files(const json& config) { return !config.contains("added_tokens_decoder"); }
+
 }  // namespace
 
 Result<TextFiles> text_files_to_import(TextFiles files) {
   return with_file(files, "generation_config.json", check_no_setting_is_ignored)
       .and_then([&] { return read_config(files); })
-      .map([&](const json& config) {
-        if (config.contains("added_tokens_decoder")) files.erase(kSpecialTokensFile);
+      .and_then([&](const json& config) {
+        if (!reads_older_files(config)) files.erase(kSpecialTokensFile);
+        return reads_older_files(config) && files.contains(kAddedTokensFile)
+                   ? check_no_token_is_left_out(files)
+                   : Result<>();
+      })
+      .map([&] {
+        files.erase(kAddedTokensFile);
         return std::move(files);
       });
 }
 
 Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFiles& files,
                                                                     const TokenLimits& limits,
-                                                                    TokenizerVersion version) {
+                                                                    TokenizerVersion version,
+                                                                    bool may_lack_special_tokens) {
   if (!files.contains("tokenizer.json")) return fail("tokenizer.json is missing");
   const Result<json> config = read_config(files);
   if (!config) return tl::unexpected(config.error());
-  const auto read_vocabulary = [&](TokenizerVersion rules) {
+  const Result<json> wary_config =
+      may_lack_special_tokens && reads_older_files(*config) ? with_doubtful_tokens(files, *config) : config;
+  if (!wary_config) return tl::unexpected(wary_config.error());
+  const auto read_vocabulary = [&](const json& settings, TokenizerVersion rules) {
     return with_file(files, "tokenizer.json",
-                     [&](const json& file) { return read_tokenizer_json(file, *config, limits, rules); });
+                     [&](const json& file) { return read_tokenizer_json(file, settings, limits, rules); });
   };
   const auto read_template = [&](const BytePairVocabulary& vocabulary, TokenizerVersion rules) {
     return with_file(files, "tokenizer_config.json", [&](const json& /*file*/) {
       return read_chat_template(files, *config, vocabulary.control_tokens, rules);
     });
   };
-  Result<BytePairVocabulary> vocabulary = read_vocabulary(version);
+  Result<BytePairVocabulary> vocabulary = read_vocabulary(*config, version);
   if (!vocabulary) return tl::unexpected(vocabulary.error());
   const auto chat = read_template(*vocabulary, version);
   if (!chat) return tl::unexpected(chat.error());
@@ -199,11 +241,11 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
     return made;
   };
   Tokenizer tokenizer = assemble(*vocabulary, *chat);
-  if (vocabulary->depends_on_version || files.contains(kSpecialTokensFile))
+  if (vocabulary->depends_on_version || files.contains(kSpecialTokensFile) || *wary_config != *config)
     tokenizer.version_needed_ = TokenizerVersion::kSecond;
   if (template_needs_third_version(files, *config)) tokenizer.version_needed_ = TokenizerVersion::kThird;
   if (version < tokenizer.version_needed_) {
-    if (Result<BytePairVocabulary> newest = read_vocabulary(TokenizerVersion::kNewest)) {
+    if (Result<BytePairVocabulary> newest = read_vocabulary(*wary_config, TokenizerVersion::kNewest)) {
       tokenizer.by_newest_rules_ = std::make_shared<const Tokenizer>(
           assemble(*newest, read_template(*newest, TokenizerVersion::kNewest).value_or(nullptr)));
     }

@@ -24,6 +24,8 @@ struct TokenIndex;
 using TextFiles = std::map<std::string, std::string>;
 constexpr const char* kTextFileNames[] = {"tokenizer.json", "tokenizer_config.json", "generation_config.json",
                                           "chat_template.jinja", "special_tokens_map.json"};
+// An import only checks it.
+constexpr const char* kAddedTokensFile = "added_tokens.json";
 
 // The rules by which a checkpoint's files are read. A model folder keeps those that it was imported with.
 enum class TokenizerVersion : uint8_t {
@@ -33,8 +35,8 @@ enum class TokenizerVersion : uint8_t {
   kNewest = kThird,
 };
 
-// Those of a checkpoint's files that `transformers` reads. Refuses a generation setting that would be
-// ignored.
+// Those of a checkpoint's files that `transformers` reads. Refuses a generation setting or an added token
+// that would be ignored.
 Result<TextFiles> text_files_to_import(TextFiles files);
 
 // A model's vocabulary, with the chat format and sampling settings that come with it. Immutable, so
@@ -46,9 +48,10 @@ class Tokenizer {
   // The one that `moehub synth` writes, without a folder.
   static std::shared_ptr<const Tokenizer> synthetic();
   // Byte-level BPE. Refuses, by file and setting, whatever we would not do as `transformers` does.
+  // `may_lack_special_tokens` is for a folder from before 0.8.0, which did not keep special_tokens_map.json.
   static Result<std::shared_ptr<const Tokenizer>> from_checkpoint(
-      const TextFiles& files, const TokenLimits& limits,
-      TokenizerVersion version = TokenizerVersion::kNewest);
+      const TextFiles& files, const TokenLimits& limits, TokenizerVersion version = TokenizerVersion::kNewest,
+      bool may_lack_special_tokens = false);
 
   // `text` is valid UTF-8. Adds no start or end token, and no text can yield a control token.
   std::vector<Token> encode(std::string_view text) const { return encode_(text); }

@@ -86,6 +86,29 @@ def test_what_would_be_ignored_is_refused(checkpoint, file, key, value):
     assert file in complaint and (key in complaint or file == "adapter_config.json")
 
 
+def test_a_second_chat_template_is_refused(checkpoint):
+    (checkpoint / "additional_chat_templates").mkdir()
+    (checkpoint / "additional_chat_templates/tool_use.jinja").write_text("{{ tools }}")
+    assert "additional_chat_templates" in import_refusal(checkpoint)
+
+
+def test_a_token_that_only_the_older_file_adds_is_refused(checkpoint):
+    update(checkpoint / "added_tokens.json", **{"<|end1|>": 257, "<new>": 300})
+    assert "added_tokens.json: `<new>`" in import_refusal(checkpoint)
+    update(checkpoint / "added_tokens.json", **{"<new>": None})
+    assert not (imported(checkpoint) / "added_tokens.json").exists()
+
+
+def test_harmonys_call_must_end_an_answer(checkpoint):
+    names = ["<|return|>", "<|call|>", "<|channel|>", "<|message|>"]
+    tokens = [{"id": 256 + i, "content": name, "special": True} for i, name in enumerate(names)]
+    update(checkpoint / "tokenizer.json", added_tokens=tokens)
+    (checkpoint / "chat_template.jinja").write_text("".join(names))
+    assert "<|call|>" in import_refusal(checkpoint)
+    update(checkpoint / "generation_config.json", eos_token_id=[256, 257])
+    assert (imported(checkpoint) / "manifest.json").exists()
+
+
 def test_harmless_and_neutral_generation_settings_are_accepted(checkpoint):
     settings = {"_from_model_config": True, "transformers_version": "4.47.0", "pad_token_id": 0}
     update(checkpoint / "generation_config.json", **settings, guidance_scale=1.0, num_beams=1)
@@ -186,6 +209,16 @@ def test_text_never_becomes_a_token_that_any_file_makes_special(checkpoint, file
 def test_an_added_token_that_is_not_special_is_still_found_in_text(checkpoint):
     leave_unflagged(checkpoint)
     assert prompt_tokens(imported(checkpoint), "a<|end1|>") == ["a", "<|end1|>"]
+
+
+def test_a_folder_from_before_the_special_tokens_were_kept_refuses_what_may_be_one(checkpoint):
+    leave_unflagged(checkpoint)
+    model = imported(checkpoint, "--arithmetic", 3)
+    update(model / "manifest.json", fingerprint=None)
+    assert prompt_tokens(model, "a<|end") == list("a<|end")
+    line = json.dumps({"prompt": "a<|end1|>", "max_tokens": 1})
+    assert "moehub import" in moehub("reference", "--model", model, input=line, check=False).stderr
+    assert prompt_tokens(model, "a<|end1|>", "--allow-outdated-model") == ["a", "<|end1|>"]
 
 
 # U+08D3 is newer than Unicode 9, and of a higher combining class than U+064F.
