@@ -74,7 +74,7 @@ void append_role_apart(json& chunk, std::string& out) {
   json opening = chunk;
   opening.erase("token_index");
   json& empty = opening["choices"][0];
-  empty["delta"]["content"] = "";
+  empty["delta"] = {{"role", "assistant"}, {"content", ""}};
   empty["logprobs"] = empty["finish_reason"] = nullptr;
   if (empty.contains("token_ids")) empty["token_ids"] = json::array();
   append_event(opening, out);

@@ -72,7 +72,7 @@ class RequestReader {
     const nlohmann::json* messages = find_field(body, "messages");
     if (messages == nullptr || find_field(body, "prompt") != nullptr)
       return parse_completion(body, tokenizer_, limits_, text);
-    return parse_turns(*messages, "messages", parse_message)
+    return parse_messages(*messages, text_between_parts(tokenizer_))
         .and_then([&](std::vector<Turn> turns) {
           return encode_chat({std::move(turns), "messages", std::time(nullptr), text}, body, tokenizer_,
                              limits_);

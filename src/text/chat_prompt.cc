@@ -80,7 +80,8 @@ Parsed<> refuse_tool_turns(const Chat& chat) {
                       "uses tools, and this model's way of calling them is not known");
 }
 
-Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& tokenizer) {
+Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& tokenizer,
+                          const TokenLimits& limits) {
   static const json kLacking{{"chat_template", json::array()}};
   const ChatTemplate* chat_template = tokenizer.chat_template();
   const Value ordered = in_order(body, chat.body_text);
@@ -96,7 +97,11 @@ Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& t
       .and_then(
           [&] { return asked.format.calls == CallSyntax::kNone ? refuse_tool_turns(chat) : Parsed<>(); })
       .and_then([&] { return parse_ending(body); })
-      .and_then([&](Ending ending) {
+      .and_then([&](Ending ending) -> Parsed<Fields> {
+        // Templates write them after the text, where the prompt is cut.
+        if (ending == Ending::kTurnGoesOn && !chat.turns.back().details.calls.empty())
+          return refuse_field("continue_final_message", "unsupported_parameter",
+                              "needs a last message with no calls");
         asked.ending = ending;
         return parse_kwargs(ordered.field("chat_template_kwargs"), ending, chat_template);
       })
@@ -115,6 +120,10 @@ Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& t
         return parse_response_format(ordered);
       })
       .and_then([&](std::optional<Demands::Schema> text) -> Parsed<Asked> {
+        if (!asked.tools.empty() && limits.refuses_outdated_ids && runs_past_calls(tokenizer, limits))
+          return refuse_field("tools", "unsupported_parameter",
+                              "needs <|call|> among this model's end tokens; add it to the checkpoint's, and "
+                              "run `moehub import` again");
         asked.demands.text = std::move(text);
         const std::string field = asked.demands.constraining_field();
         if (field.empty() || asked.ending == Ending::kNewAnswer) return std::move(asked);
@@ -145,6 +154,15 @@ Parsed<> cut_where_turn_goes_on(Pieces& pieces) {
                       "needs a last message that the template shows");
 }
 
+// `tools` if the template fails on them even in the shortest chat.
+std::string_view field_at_fault(const Chat& chat, const Asked& asked, const ChatTemplate& chat_template) {
+  Fields variables = asked.variables;
+  set_in(variables, "messages", std::vector<Value>{Fields{{"role", "user"}, {"content", "Hello"}}});
+  if (asked.tools.empty() || chat_template.render(variables, chat.now_s)) return chat.field;
+  set_in(variables, "tools", nullptr);
+  return chat_template.render(variables, chat.now_s) ? "tools" : chat.field;
+}
+
 Parsed<ChatTemplate::Rendered> render(const Chat& chat, const Asked& asked, const Tokenizer& tokenizer,
                                       const TokenLimits& limits) {
   if (!tokenizer.is_from_checkpoint())
@@ -157,13 +175,12 @@ Parsed<ChatTemplate::Rendered> render(const Chat& chat, const Asked& asked, cons
   std::vector<Turn> turns = chat.turns;
   const bool goes_on = asked.ending == Ending::kTurnGoesOn;
   if (goes_on) turns.back().content += kGoesOn;
-  return template_messages(std::move(turns), chat.field, asked.format.calls,
-                           chat_template->reads("tool_calls"))
+  return template_messages(std::move(turns), chat.field, asked.format, chat_template->reads("tool_calls"))
       .and_then([&](const Value& messages) {
         Fields variables = asked.variables;
         set_in(variables, "messages", messages);
         return chat_template->render(std::move(variables), chat.now_s).map_error([&](const Error& error) {
-          return refuse_field(chat.field, "invalid_value",
+          return refuse_field(field_at_fault(chat, asked, *chat_template), "invalid_value",
                               "does not suit the model's chat template, which " + error.message)
               .value();
         });
@@ -200,7 +217,7 @@ Parsed<> refuse_outdated_chat(const Chat& chat, const Asked& asked, std::span<co
   }
   // The newest rules refuse this template, so they can judge only what it is given.
   std::string given = to_json(asked.variables);
-  for (const auto& [role, content, details] : chat.turns) {
+  for (const auto& [role, content, details, id_field] : chat.turns) {
     given += details.name.value_or("") + details.reasoning.value_or("") + content + details.answered_call;
     for (const ToolCall& call : details.calls) {
       const Value unescaped = jinja::from_json(call.arguments);
@@ -244,7 +261,7 @@ std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& aske
 
 Parsed<ChatPrompt> encode_chat(const Chat& chat, const json& body, const Tokenizer& tokenizer,
                                const TokenLimits& limits) {
-  const Parsed<Asked> asked = parse_asked(chat, body, tokenizer);
+  const Parsed<Asked> asked = parse_asked(chat, body, tokenizer, limits);
   if (!asked) return tl::unexpected(asked.error());
   const Parsed<ChatTemplate::Rendered> rendered = render(chat, *asked, tokenizer, limits);
   if (!rendered) return tl::unexpected(rendered.error());
@@ -255,8 +272,18 @@ Parsed<ChatPrompt> encode_chat(const Chat& chat, const json& body, const Tokeniz
       .and_then(
           [&] { return answer_grammar(asked->demands, format.value_or(AnswerFormat()), tokenizer, limits); })
       .map([&](Bytes grammar) {
-        return ChatPrompt{std::move(*tokens), rendered->tells_date, std::move(format), std::move(grammar)};
+        return ChatPrompt{std::move(*tokens), rendered->tells_date, std::move(format), std::move(grammar),
+                          asked->ending == Ending::kTurnGoesOn};
       });
+}
+
+std::string_view text_between_parts(const Tokenizer& tokenizer) {
+  return tokenizer.chat_template() != nullptr ? tokenizer.chat_template()->between_parts() : "\n";
+}
+
+bool is_for_length(const RequestError& error) {
+  return error.code == "context_length_exceeded" ||
+         (error.field != "tools" && error.message.find(jinja::Budget::kTooManySteps) != std::string::npos);
 }
 
 std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer) {

@@ -24,7 +24,11 @@ struct ChatPrompt {
   bool tells_date = false;
   std::optional<AnswerFormat> format;  // empty if the answer is only text
   Bytes grammar;                       // empty if the answer is free
+  bool last_turn_goes_on = false;
 };
+
+// What joins the parts of a message's content, for this model.
+std::string_view text_between_parts(const Tokenizer& tokenizer);
 
 // By the checkpoint's template, with what `body` has for it: tools, documents, the reasoning effort and so
 // on.
@@ -34,6 +38,9 @@ struct ChatPrompt {
 // No text yields a control token, so a message cannot forge a turn.
 Parsed<ChatPrompt> encode_chat(const Chat& chat, const nlohmann::json& body, const Tokenizer& tokenizer,
                                const TokenLimits& limits);
+
+// Whether a shorter conversation might not get this error.
+bool is_for_length(const RequestError& error);
 
 // The turns of a prompt in the synthetic models' format. Tokens in no such turn make one of the user's.
 std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer);

@@ -56,6 +56,7 @@ Result<ChatTemplate> ChatTemplate::compile(const std::string& source,
       }
     }
     chat.program_ = jinja::compile(std::move(lexemes));
+    chat.between_parts_ = chat.try_parts();
     return chat.try_chats().map([&] { return std::move(chat); });
   } catch (const jinja::TemplateError& error) {
     return fail(valid_utf8(error.what()));
@@ -92,6 +93,19 @@ Result<> ChatTemplate::try_chats() const {
     }
   }
   return {};
+}
+
+std::string ChatTemplate::try_parts() const {
+  const auto shown = [this](const Value& content) {
+    const Value message = jinja::Fields{{"role", "user"}, {"content", content}};
+    return render({{"messages", std::vector{message}}}, 1, kStepsOfATrial).value_or(Rendered()).pieces;
+  };
+  const Value part = jinja::Fields{{"type", "text"}, {"text", "a"}};
+  const std::vector<Piece> of_parts = shown(std::vector{part, part});
+  for (const char* between : {"", " ", "\n\n"}) {
+    if (shown(fmt::format("a{}a", between)) == of_parts) return between;
+  }
+  return "\n";
 }
 
 ChatTemplate::Rendered ChatTemplate::run(jinja::Fields variables, int64_t now_s, size_t steps) const {

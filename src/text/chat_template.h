@@ -48,6 +48,8 @@ class ChatTemplate {
   bool has_token_named(std::string_view name) const {
     return jinja::find_in(token_variables_, name) != nullptr;
   }
+  // What it puts between a message's text parts, or a line break if it takes no list of them.
+  std::string_view between_parts() const { return between_parts_; }
 
  private:
   ChatTemplate() = default;
@@ -55,12 +57,14 @@ class ChatTemplate {
   Rendered run(jinja::Fields variables, int64_t now_s, size_t steps) const;
   std::vector<Piece> pieces_of(const std::string& marked) const;
   Result<> try_chats() const;
+  std::string try_parts() const;
 
   jinja::Program program_;
   std::map<std::string, Token> control_tokens_;
   jinja::Fields token_variables_;
   std::set<std::string> names_;
   std::string own_text_;
+  std::string between_parts_;
 };
 
 }  // namespace moehub

@@ -15,7 +15,7 @@ Parsed<> refuse_other_switches(const json& body) {
   static const json kLacking = json::parse(R"({
     "enable_thinking": [], "thinking": [], "think": [], "reasoning.enabled": [], "reasoning.max_tokens": [],
     "thinking_token_budget": [-1], "thinking_budget": [], "reasoning_budget": [-1], "reasoning.exclude": [false],
-    "include_reasoning": [true], "separate_reasoning": [true]})");
+    "include_reasoning": [true], "separate_reasoning": [true], "reasoning.context": ["auto", "current_turn"]})");
   return refuse_any_of(kLacking, body).map_error([](RequestError error) {
     error.message += "; `reasoning_effort` says how much the model reasons";
     return error;

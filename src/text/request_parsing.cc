@@ -34,7 +34,8 @@ Parsed<> refuse_unsupported(const json& body) {
     "tfs_z": [1], "dry_multiplier": [0], "xtc_probability": [0], "dynatemp_range": [0], "lora": [[]],
     "no_repeat_ngram_size": [0], "logits_processors": [[]], "repetition_detection": [{}], "vllm_xargs": [{}],
     "return_tokens_as_token_ids": [false], "logprob_token_ids": [[]], "do_sample": [true],
-    "stop_sequences": [[]], "random_seed": [], "sampling_params": [{}]})");
+    "stop_sequences": [[]], "random_seed": [], "sampling_params": [{}], "prompt_cache_options.prewarm": [false],
+    "reasoning.mode": ["standard"], "reasoning.experimental": [{}]})");
   static const json kFunctions{{"functions", json::array({json::array()})}};
   return refuse_any_of(kLacking, body).and_then([&] {
     return body.value("function_call", json()) == "none" ? Parsed<>() : refuse_any_of(kFunctions, body);
@@ -105,6 +106,9 @@ Parsed<> parse_scoring(const json& body, const FieldNames& names, uint32_t vocab
   if (*top > kMaxTopLogprobs) {
     return refuse_field(field, "invalid_value", fmt::format("must be at most {}", kMaxTopLogprobs));
   }
+  if (const json* other = find_field(body, "top_logprobs");
+      counts && other != nullptr && *other != 0 && *other != *top)
+    return refuse_field("top_logprobs", "invalid_value", "contradicts the number in `logprobs`");
   const json* include = find_field(body, "include");
   if (*top > 0 || (logprobs != nullptr && *logprobs != false) ||
       (include != nullptr &&

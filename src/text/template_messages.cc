@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "text/jinja/conversions.h"
+#include "text/jinja/strings.h"
+#include "text/rounds.h"
 
 namespace moehub {
 namespace {
@@ -13,13 +15,23 @@ using jinja::Value;
 // Templates expect an object. A call that was cut short has none, and must not make the next turn fail.
 Value function_of(const ToolCall& call, CallSyntax syntax) {
   Value arguments = jinja::from_json(call.arguments);
+  if (call.arguments.empty()) arguments = Fields();
   if (!arguments.is<jinja::Dictionary>())
-    arguments = syntax == CallSyntax::kPairs || call.arguments.empty() ? Value(Fields()) : call.arguments;
+    arguments = syntax == CallSyntax::kPairs ? Value(Fields{{"arguments", call.arguments}}) : call.arguments;
   return Fields{{"name", call.name}, {"arguments", arguments}};
 }
 
-Value message_of(Turn turn, CallSyntax syntax, bool template_reads_calls) {
+bool quotes_end_of_reasoning(std::string_view text) {
+  return text.find("</think>") != text.npos &&
+         !jinja::without_spaces(text, true, false).starts_with("<think>");
+}
+
+Value message_of(Turn turn, const ChatFormat& format, bool template_reads_calls) {
+  const CallSyntax syntax = format.calls;
   TurnDetails& details = turn.details;
+  // Unless told the reasoning, a template takes all before that tag for it.
+  if (format.has_think_tags && !details.reasoning && quotes_end_of_reasoning(turn.content))
+    details.reasoning = "";
   std::vector<Value> calls;
   for (const ToolCall& call : details.calls) {
     const Value function = function_of(call, syntax);
@@ -45,16 +57,13 @@ Value message_of(Turn turn, CallSyntax syntax, bool template_reads_calls) {
   return message;
 }
 
-// Its template shows a system message only if it is the first, and only a message's first call.
+// Its template shows a system message only if it is the first.
 Parsed<> fit_to_harmony(std::vector<Turn>& turns, std::string_view field) {
   const auto is_system = [](const Turn& turn) { return turn.role == "system"; };
   const auto rest = std::ranges::find_if_not(turns, is_system);
   if (std::any_of(rest, turns.end(), is_system))
     return refuse_field(field, "unsupported_parameter",
                         "may have system messages only at its start, with this model");
-  if (std::ranges::any_of(turns, [](const Turn& turn) { return turn.details.calls.size() > 1; }))
-    return refuse_field(field, "unsupported_parameter",
-                        "may have only one call before each result, with this model");
   if (rest == turns.begin()) return {};
   std::for_each(turns.begin() + 1, rest,
                 [&](const Turn& turn) { turns[0].content += "\n\n" + turn.content; });
@@ -64,14 +73,22 @@ Parsed<> fit_to_harmony(std::vector<Turn>& turns, std::string_view field) {
 
 }  // namespace
 
-Parsed<Value> template_messages(std::vector<Turn> turns, std::string_view field, CallSyntax syntax,
+Parsed<Value> template_messages(std::vector<Turn> turns, std::string_view field, const ChatFormat& format,
                                 bool template_reads_calls) {
-  return (syntax == CallSyntax::kHarmony ? fit_to_harmony(turns, field) : Parsed<>()).map([&] {
-    std::vector<Value> messages;
-    messages.reserve(turns.size());
-    for (Turn& turn : turns) messages.push_back(message_of(std::move(turn), syntax, template_reads_calls));
-    return Value(std::move(messages));
-  });
+  const bool is_harmony = format.calls == CallSyntax::kHarmony;
+  return (is_harmony ? fit_to_harmony(turns, field) : Parsed<>())
+      .and_then([&] {
+        // Harmony's template shows only a turn's first call, and names a result after the latest.
+        return with_results_placed(std::move(turns),
+                                   is_harmony ? ResultPlace::kAfterItsCall : ResultPlace::kInOrderOfCalls);
+      })
+      .map([&](std::vector<Turn> placed) {
+        std::vector<Value> messages;
+        messages.reserve(placed.size());
+        for (Turn& turn : placed)
+          messages.push_back(message_of(std::move(turn), format, template_reads_calls));
+        return Value(std::move(messages));
+      });
 }
 
 }  // namespace moehub

@@ -10,7 +10,7 @@
 namespace moehub {
 
 // A template's `messages`. Refuses, under the name `field`, what a template of this kind would silently drop.
-Parsed<jinja::Value> template_messages(std::vector<Turn> turns, std::string_view field, CallSyntax syntax,
-                                       bool template_reads_calls);
+Parsed<jinja::Value> template_messages(std::vector<Turn> turns, std::string_view field,
+                                       const ChatFormat& format, bool template_reads_calls);
 
 }  // namespace moehub

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "text/grammar/schema_part.h"
+#include "text/jinja/conversions.h"
 
 namespace moehub {
 namespace {
@@ -24,6 +25,13 @@ Parsed<> check_function(const Value& function, const std::string& place) {
     return refuse_field(place + ".parameters", "invalid_type", "must be an object");
   if (is_true(function.field("strict")) && !function.field("strict").is<bool>())
     return refuse_field(place + ".strict", "invalid_type", "must be true or false");
+  if (is_true(function.field("defer_loading")))
+    return refuse_field(place + ".defer_loading", "unsupported_parameter",
+                        "is not supported, except as false");
+  if (const Value callers = function.field("allowed_callers");
+      is_given(callers) && !are_equal(callers, std::vector<Value>{"direct"}))
+    return refuse_field(place + ".allowed_callers", "unsupported_parameter",
+                        R"(is not supported, except as ["direct"])");
   return {};
 }
 
@@ -35,6 +43,24 @@ Demands::Tool demands_of(const Value& function, const std::string& place) {
   return tool;
 }
 
+// Harmony's template fails on an object's `required: true`, which says nothing about its properties, and on a
+// parameter's default that is no string, beside `enum` or `oneOf`.
+Value schema_for_harmony(const Value& schema, int depth = 0) {
+  if (!schema.is<Dictionary>()) return schema;
+  Fields fields = schema.as<Dictionary>()->fields;
+  const bool has_options = is_true(schema.field("enum")) || is_true(schema.field("oneOf"));
+  for (auto& [key, value] : fields) {
+    if (key == "default" && depth == 1 && has_options && !value.is<jinja::Text>()) value = to_json(value);
+    if (key == "required" && value.is<bool>()) value = false;
+    if (key == "items") value = schema_for_harmony(value, depth + 1);
+    if (key != "properties" || !value.is<Dictionary>()) continue;
+    Fields properties = value.as<Dictionary>()->fields;
+    for (auto& [name, property] : properties) property = schema_for_harmony(property, depth + 1);
+    value = std::move(properties);
+  }
+  return fields;
+}
+
 Parsed<> add_tool(const Value& tool, std::string place, CallSyntax syntax, Tools& tools) {
   if (!are_equal(tool.field("type"), "function"))
     return refuse_field(place + ".type", "unsupported_parameter", "must be function");
@@ -43,14 +69,17 @@ Parsed<> add_tool(const Value& tool, std::string place, CallSyntax syntax, Tools
   if (is_nested) place += ".function";
   return check_function(function, place).map([&] {
     tools.demands.tools.push_back(demands_of(function, place));
-    // Harmony's template fails without a description.
-    const bool needs_description = syntax == CallSyntax::kHarmony && !is_given(function.field("description"));
-    if (is_nested && !needs_description) return tools.shown.push_back(tool);
+    if (is_nested && syntax != CallSyntax::kHarmony) return tools.shown.push_back(tool);
     Fields fields = function.as<Dictionary>()->fields;
     std::erase_if(fields, [](const auto& field) {
       return field.second.is_none() || field.first == "type" || field.first == "strict";
     });
-    if (needs_description) fields.emplace_back("description", "");
+    if (syntax == CallSyntax::kHarmony) {
+      // Its template fails without one.
+      if (!is_given(function.field("description"))) fields.emplace_back("description", "");
+      if (const Value* schema = find_in(fields, "parameters"))
+        set_in(fields, "parameters", schema_for_harmony(*schema));
+    }
     tools.shown.emplace_back(Fields{{"type", "function"}, {"function", std::move(fields)}});
   });
 }

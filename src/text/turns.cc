@@ -34,7 +34,7 @@ class FieldReader {
   }
 
   // A string, or a list of parts.
-  std::string content(std::string_view field) {
+  std::string content(std::string_view field, std::string_view between_parts) {
     const json* parts = find_field(object_, field);
     if (parts == nullptr || parts->is_string()) return required_text(field);
     if (!parts->is_array()) refuse(field, "invalid_type", "must be a string or a list of parts");
@@ -48,7 +48,8 @@ class FieldReader {
       } else if (words == nullptr || !words->is_string()) {
         refuse(field, "invalid_type", "has a part whose `text` is not a string");
       } else {
-        whole.append(&part != &parts->front() ? "\n" : "").append(words->get_ref<const std::string&>());
+        whole.append(&part != &parts->front() ? between_parts : "")
+            .append(words->get_ref<const std::string&>());
       }
     }
     return whole;
@@ -82,17 +83,7 @@ Parsed<ToolCall> parse_call(const json& call, const std::string& place) {
       .and_then([&](ToolCall parsed) { return outer.finish(std::move(parsed)); });
 }
 
-}  // namespace
-
-size_t Turn::bytes() const {
-  size_t total = content.size() + details.answered_call.size() + (details.name ? details.name->size() : 0) +
-                 (details.reasoning ? details.reasoning->size() : 0);
-  for (const ToolCall& call : details.calls)
-    total += call.id.size() + call.name.size() + call.arguments.size();
-  return total;
-}
-
-Parsed<Turn> parse_message(const json& message, const std::string& place) {
+Parsed<Turn> parse_message(const json& message, const std::string& place, std::string_view between_parts) {
   FieldReader fields(message, place);
   for (const char* lacking : {"function_call", "audio", "refusal", "prefix", "partial"}) {
     if (fields.has_any(lacking)) fields.refuse(lacking, "unsupported_parameter", "is not supported");
@@ -104,7 +95,10 @@ Parsed<Turn> parse_message(const json& message, const std::string& place) {
     fields.refuse("role", "invalid_value", "must be system, developer, user, assistant or tool");
   TurnDetails& details = turn.details;
   details.name = fields.text("name");
-  if (turn.role == "tool") details.answered_call = fields.text("tool_call_id").value_or("");
+  if (turn.role == "tool") {
+    details.answered_call = fields.text("tool_call_id").value_or("");
+    turn.id_field = place + ".tool_call_id";
+  }
   for (const char* name : kReasoningNames) {
     const std::optional<std::string> given = fields.text(name);
     if (given && details.reasoning.value_or("").empty()) details.reasoning = given;
@@ -124,30 +118,50 @@ Parsed<Turn> parse_message(const json& message, const std::string& place) {
   }
   // An answer with no text has null for it.
   if (turn.role != "assistant" || find_field(message, "content") != nullptr)
-    turn.content = fields.content("content");
+    turn.content = fields.content("content", between_parts);
   return fields.finish(std::move(turn));
 }
 
-Parsed<Turn> parse_input_item(const json& item, const std::string& place) {
+}  // namespace
+
+size_t Turn::bytes() const {
+  size_t total = content.size() + details.answered_call.size() + (details.name ? details.name->size() : 0) +
+                 (details.reasoning ? details.reasoning->size() : 0);
+  for (const ToolCall& call : details.calls)
+    total += call.id.size() + call.name.size() + call.arguments.size();
+  return total;
+}
+
+Parsed<std::vector<Turn>> parse_messages(const json& messages, std::string_view between_parts) {
+  return parse_turns(messages, "messages", [&](const json& message, const std::string& place) {
+    return parse_message(message, place, between_parts);
+  });
+}
+
+Parsed<Turn> parse_input_item(const json& item, const std::string& place, std::string_view between_parts) {
   FieldReader fields(item, place);
   const std::string type = fields.text("type").value_or("message");
   Turn turn{"assistant"};
   if (type == "reasoning") {
     const char* field = fields.has_any("content") ? "content" : "summary";
-    turn.details.reasoning = fields.has_any(field) ? fields.content(field) : "";
+    turn.details.reasoning = fields.has_any(field) ? fields.content(field, "\n") : "";
     if (turn.details.reasoning->empty() && fields.has_any("encrypted_content"))
       fields.refuse("encrypted_content", "unsupported_parameter", "is not supported");
   } else if (type == "function_call") {
+    if (fields.has_any("namespace")) fields.refuse("namespace", "unsupported_parameter", "is not supported");
     turn.details.calls = {
         {fields.required_text("call_id"), fields.required_text("name"), fields.required_text("arguments")}};
   } else if (type == "function_call_output") {
-    turn = {"tool", fields.content("output"), {.answered_call = fields.required_text("call_id")}};
+    turn = {"tool",
+            fields.content("output", between_parts),
+            {.answered_call = fields.required_text("call_id")},
+            place + ".call_id"};
   } else if (type != "message") {
     fields.refuse("type", "unsupported_parameter",
                   "must be message, reasoning, function_call, function_call_output or item_reference");
   }
   return fields.finish(std::move(turn)).and_then([&](Turn other) {
-    return type == "message" ? parse_message(item, place) : std::move(other);
+    return type == "message" ? parse_message(item, place, between_parts) : std::move(other);
   });
 }
 
@@ -179,6 +193,23 @@ std::vector<Turn> with_items_joined(std::vector<Turn> items) {
     std::ranges::move(item.details.calls, std::back_inserter(last->details.calls));
   }
   return turns;
+}
+
+void continue_last_turn(std::vector<Turn>& turns, std::vector<Turn> answer, bool began_in_reasoning) {
+  constexpr std::string_view kOpening = "<think>";
+  auto next = answer.begin();
+  if (const size_t tag = turns.back().content.rfind(kOpening);
+      began_in_reasoning && tag != std::string::npos) {
+    std::string reasoning = turns.back().content.substr(tag + kOpening.size());
+    reasoning.erase(0, reasoning.find_first_not_of('\n'));
+    if (next != answer.end() && next->is_only_reasoning())
+      reasoning += (next++)->details.reasoning.value_or("");
+    turns.back().content.resize(tag);
+    turns.back().details.reasoning.reset();
+    turns.insert(turns.end() - 1, {"assistant", "", {.reasoning = std::move(reasoning)}});
+  }
+  if (next != answer.end() && !next->content.empty()) turns.back().content += (next++)->content;
+  std::move(next, answer.end(), std::back_inserter(turns));
 }
 
 }  // namespace moehub

@@ -33,6 +33,8 @@ struct Turn {
   std::string role;  // system, user, assistant or tool
   std::string content;
   TurnDetails details;
+  // What the request calls a result's `answered_call`. Empty in a saved conversation, which cannot be mended.
+  std::string id_field;
 
   bool is_only_reasoning() const { return details.reasoning && content.empty() && details.calls.empty(); }
   size_t bytes() const;
@@ -41,10 +43,12 @@ struct Turn {
 // What clients call a message's reasoning.
 constexpr const char* kReasoningNames[] = {"reasoning_content", "reasoning", "thinking"};
 
-// `place` is its name in the request, such as messages[2].
-Parsed<Turn> parse_message(const nlohmann::json& message, const std::string& place);
-// A message, reasoning, a function call or its output, in a response's `input`.
-Parsed<Turn> parse_input_item(const nlohmann::json& item, const std::string& place);
+// A chat's. `between_parts` joins the parts of a message's content.
+Parsed<std::vector<Turn>> parse_messages(const nlohmann::json& messages, std::string_view between_parts);
+// A message, reasoning, a function call or its output, in a response's `input`. `place` is its name in the
+// request, such as input[2].
+Parsed<Turn> parse_input_item(const nlohmann::json& item, const std::string& place,
+                              std::string_view between_parts);
 
 // A list that is not empty, each item by `parse`.
 Parsed<std::vector<Turn>> parse_turns(
@@ -53,5 +57,8 @@ Parsed<std::vector<Turn>> parse_turns(
 
 // Responses has an item each for an answer's reasoning, text and calls. To a template they are one turn.
 std::vector<Turn> with_items_joined(std::vector<Turn> items);
+
+// Adds the items of an answer that went on from the last of `turns`.
+void continue_last_turn(std::vector<Turn>& turns, std::vector<Turn> answer, bool began_in_reasoning);
 
 }  // namespace moehub

@@ -106,6 +106,22 @@ def test_a_chats_tool_loop_survives_a_coordinators_death_within_a_call(cluster):
     first.restart()
 
 
+def test_results_in_either_order_get_the_same_right_answer(cluster):
+    chats = client_of(cluster.coordinators[1]).chat.completions
+    asked = GREEDY | {"tools": CHAT_TOOLS, "max_tokens": 200}
+    called = chats.create(**asked, messages=[SYSTEM, QUESTION]).choices[0].message
+    # A result that repeated the code would tell the model whose it is.
+    results = [
+        {"role": "tool", "tool_call_id": call.id, "content": json.dumps({"units": units})}
+        for call, units in zip(called.tool_calls, STOCK.values(), strict=True)
+    ]
+    answers = [
+        chats.create(**asked, messages=[SYSTEM, QUESTION, called, *sent]).choices[0].message.content
+        for sent in (results, results[::-1])
+    ]
+    assert answers[0] == answers[1] and re.search("A-17.*312.*B-40.*58", answers[0], re.DOTALL)
+
+
 class Item(pydantic.BaseModel):
     sku: str
     units: int

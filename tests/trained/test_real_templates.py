@@ -34,7 +34,8 @@ def family(request):
 
 def imported_with_template(folder, family, words=()):
     """A random model with the family's template. The words are tokens too, after its control tokens."""
-    checkpoint = write_checkpoint(folder / "checkpoint", "granitemoe", max_position_embeddings=16384)
+    settings = {"max_position_embeddings": 16384, "eos_token_id": [256, 257] if family == "gptoss" else 256}
+    checkpoint = write_checkpoint(folder / "checkpoint", "granitemoe", **settings)
     tokenizer = byte_tokenizer()
     tokenizer["added_tokens"] = [
         tokenizer["added_tokens"][0] | {"id": 256 + i, "content": name, "special": name not in words}
@@ -78,12 +79,20 @@ def as_a_client_sends(message):
     return sent
 
 
+def with_quoted_tag_kept(message):
+    """Unless told the reasoning, a template drops all that comes before </think>."""
+    return (
+        message if message["content"].lstrip().startswith("<think>") else {"reasoning_content": ""} | message
+    )
+
+
 def test_a_chat_with_tools_gets_jinjas_prompt(node, family):
     template, dice = ENVIRONMENT.from_string(real_templates()[family]), random.Random(family)
     for _ in range(40):
         chat = random_chat(dice, most_calls=1 if family == "gptoss" else 2)
         effort, variables = dice.choice(list(EFFORTS[family].items()))
-        expected = without_date(template.render(chat | variables))
+        messages = [with_quoted_tag_kept(message) for message in chat["messages"]]
+        expected = without_date(template.render(chat | {"messages": messages} | variables))
         for i, name in enumerate(CONTROLS[family]):
             expected = expected.replace(name, f"[{i}]")
         sent = {"messages": [as_a_client_sends(message) for message in chat["messages"]]}
@@ -135,10 +144,10 @@ def test_the_sdk_counts_the_input_that_a_response_gets(node):
     assert counted == responses.create(**asked, max_output_tokens=1).usage.input_tokens
 
 
-def test_a_random_models_answer_is_the_same_streamed_and_whole(node):
+def test_a_random_models_answer_is_the_same_streamed_and_whole(node, family):
     client = OpenAI(base_url=f"{node.url}/v1", api_key="none")
     # Letters, and control tokens that end no answer.
-    biases = dict.fromkeys([*range(64, 90), *range(257, 262)], 100)
+    biases = dict.fromkeys([*range(64, 90), *range(258 if family == "gptoss" else 257, 262)], 100)
     letters = set()
     for seed in range(8):
         asked = {

@@ -36,9 +36,22 @@ Parsed<Mention> parse_reference(const json& item, const std::string& field) {
                  parts[3].matched ? std::stoul(parts.str(3)) : 0};
 }
 
+// Some clients keep only a reasoning item's id and summary, and ours have no summary.
+std::optional<Mention> reasoning_sent_by_id(const json& item, const std::string& field) {
+  if (const json* type = find_field(item, "type"); type == nullptr || *type != "reasoning") return {};
+  const Parsed<Turn> turn = parse_input_item(item, field, "");
+  if (!turn || turn->bytes() > 0) return {};
+  const Parsed<Mention> mention = parse_reference(item, field);
+  return mention ? std::optional(*mention) : std::nullopt;
+}
+
+Presentation presentation_of(const Request& request) {
+  return Presentation::decode(request.presentation).value_or(Presentation());
+}
+
 // Empty if the stream was asked for in a form that keeps no turns.
-std::optional<std::vector<Turn>> turns_of(const Request& request, const Tokenizer& tokenizer) {
-  Presentation saved = Presentation::decode(request.presentation).value_or(Presentation());
+std::optional<std::vector<Turn>> take_turns(Presentation& saved, const Request& request,
+                                            const Tokenizer& tokenizer) {
   if (saved.turns) return std::move(saved.turns);
   if (tokenizer.is_from_checkpoint()) return std::nullopt;
   std::vector<Turn> turns = synthetic_turns_in(request.generation.prompt, tokenizer);
@@ -47,16 +60,20 @@ std::optional<std::vector<Turn>> turns_of(const Request& request, const Tokenize
   return turns;
 }
 
-// An item each, as its output has them.
-std::vector<Turn> turns_of_answer(const StreamId& id, const EarlierStream& earlier) {
-  const Request& request = earlier.request;
-  const std::optional<AnswerFormat> format =
-      Presentation::decode(request.presentation).value_or(Presentation()).format;
+// An item each, as its output has them, but without the text that a cancel left held back.
+std::vector<Turn> turns_of_answer(const StreamId& id, const EarlierStream& earlier,
+                                  const std::optional<AnswerFormat>& format) {
   if (!format) return {{"assistant", earlier.answer}};
-  const auto read =
-      read_parts(*format, text_of_saved(request, *earlier.tokenizer), earlier.tokens, /*has_ended=*/true);
+  const auto read = [&](bool has_ended) {
+    return read_parts(*format, text_of_saved(earlier.request, *earlier.tokenizer), earlier.tokens, has_ended)
+        ->parts();
+  };
+  const std::vector<AnswerPart> streamed = read(false);
   std::vector<Turn> turns;
-  for (const AnswerPart& part : read->parts()) turns.push_back(turn_of(part, call_id(id, turns.size())));
+  for (AnswerPart& part : read(true)) {
+    part.text = turns.size() < streamed.size() ? streamed[turns.size()].text : "";
+    turns.push_back(turn_of(part, call_id(id, turns.size())));
+  }
   if (turns.empty()) turns.push_back({"assistant"});
   return turns;
 }
@@ -71,7 +88,8 @@ Parsed<std::vector<Mention>> mentions_in(const json& body) {
     mentions.push_back({kPrevious, *id});
   }
   const json* input = find_field(body, "input");
-  for (size_t i = 0; input != nullptr && input->is_array() && i < input->size(); ++i) {
+  const size_t items = input != nullptr && input->is_array() ? input->size() : 0;
+  for (size_t i = 0; i < items; ++i) {
     const json& item = (*input)[i];
     if (is_reference(item)) {
       Parsed<Mention> mention = parse_reference(item, reference_field(i));
@@ -82,6 +100,13 @@ Parsed<std::vector<Mention>> mentions_in(const json& body) {
       return refuse_field("input", "invalid_value",
                           fmt::format("may have at most {} references", kMaxMentions));
     }
+  }
+  bool user_spoke_since = false;
+  for (size_t i = items; i-- > 0 && mentions.size() < kMaxMentions;) {
+    const json* role = find_field((*input)[i], "role");
+    user_spoke_since |= role != nullptr && *role == "user";
+    if (std::optional<Mention> reasoning = reasoning_sent_by_id((*input)[i], reference_field(i)))
+      mentions.emplace_back(std::move(*reasoning)).may_be_gone = user_spoke_since;
   }
   return mentions;
 }
@@ -97,19 +122,33 @@ ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream&
     if (mention.index >= turns.size()) return refuse_mention(404, "not_found", "names no item");
     return std::vector{turns[mention.index]};
   };
-  if (mention.part == Mention::Part::kAnswer) return pick(turns_of_answer(mention.stream, earlier));
-  std::optional<std::vector<Turn>> turns = turns_of(earlier.request, *earlier.tokenizer);
+  Presentation saved = presentation_of(earlier.request);
+  const auto answer = [&] { return turns_of_answer(mention.stream, earlier, saved.format); };
+  if (mention.part == Mention::Part::kAnswer) return pick(answer());
+  std::optional<std::vector<Turn>> turns = take_turns(saved, earlier.request, *earlier.tokenizer);
   if (!turns) return refuse_mention(400, "invalid_value", "must name a response of this model");
   if (mention.part == Mention::Part::kTurn) return pick(*turns);
-  std::ranges::move(turns_of_answer(mention.stream, earlier), std::back_inserter(*turns));
+  const AnswerFormat::Start start = saved.format ? saved.format->start : AnswerFormat::Start::kFresh;
+  // In a stream of 0.12.0 or earlier, only the start tells.
+  if ((saved.last_turn_goes_on || start == AnswerFormat::Start::kInText) && !turns->empty()) {
+    continue_last_turn(*turns, answer(), start == AnswerFormat::Start::kInReasoning);
+  } else {
+    std::ranges::move(answer(), std::back_inserter(*turns));
+  }
   return std::move(*turns);
 }
 
-Parsed<std::vector<Turn>> conversation_of(const json& body, const Recalled& recalled) {
+Parsed<std::vector<Turn>> conversation_of(const json& body, const Recalled& recalled,
+                                          const Tokenizer& tokenizer) {
   const json* given = find_field(body, "input");
   if (given == nullptr) return refuse_field("input", "missing_required_parameter", "is required");
-  const auto parse = [&](const json& item, const std::string& place) {
-    return is_reference(item) ? recalled.at(place + ".id").front() : parse_input_item(item, place);
+  const auto parse = [&](const json& item, const std::string& place) -> Parsed<Turn> {
+    const auto saved = recalled.find(place + ".id");
+    if (saved == recalled.end() || saved->second.empty())
+      return parse_input_item(item, place, text_between_parts(tokenizer));
+    Turn turn = saved->second.front();
+    turn.id_field = saved->first;
+    return turn;
   };
   Parsed<std::vector<Turn>> input =
       given->is_string() ? std::vector<Turn>{{"user", *given}} : parse_turns(*given, "input", parse);
@@ -123,7 +162,8 @@ Parsed<std::vector<Turn>> conversation_of(const json& body, const Recalled& reca
 
 ApiResult<std::string> list_input_items(const StreamId& id, const Request& request, const ItemPage& page,
                                         const Tokenizer& tokenizer) {
-  const std::optional<std::vector<Turn>> turns = turns_of(request, tokenizer);
+  Presentation saved = presentation_of(request);
+  const std::optional<std::vector<Turn>> turns = take_turns(saved, request, tokenizer);
   if (!turns) return refuse(404, "not_found", "only a stream begun by /v1/responses has input items");
   std::vector<json> items;
   for (const Turn& turn : *turns)

@@ -38,6 +38,8 @@ struct Mention {
   StreamId stream;
   Part part = Part::kEverything;
   size_t index = 0;  // among the answer's parts or the turns
+  // Reasoning from before the user's last turn, which templates drop. If it is gone, it stands for nothing.
+  bool may_be_gone = false;
 };
 
 // What each mention stands for, by its field.
@@ -49,7 +51,8 @@ Parsed<std::vector<Mention>> mentions_in(const nlohmann::json& body);
 ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream& earlier);
 
 // As if the client had sent it all. As with OpenAI, no instructions are among them.
-Parsed<std::vector<Turn>> conversation_of(const nlohmann::json& body, const Recalled& recalled);
+Parsed<std::vector<Turn>> conversation_of(const nlohmann::json& body, const Recalled& recalled,
+                                          const Tokenizer& tokenizer);
 
 struct ItemPage {
   bool ascending = false;

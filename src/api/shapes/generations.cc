@@ -1,19 +1,29 @@
 #include "api/shapes/generations.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include <nlohmann/json.hpp>
+
+#include "api/shapes/truncation.h"
+#include "text/request_check.h"
 
 namespace moehub {
 namespace {
 
 using nlohmann::json;
 
+// Templates drop earlier turns' reasoning, so the context does not bound what is saved of them. The rest is
+// left for the prompt's ids, and for the answer, which a follow-up adds.
+constexpr size_t kMostBytesAfterTruncation = kMaxRequestBytes / 2;
+
 Parsed<ParsedBody> parse_rest(const json& body, ChatPrompt prompt, const Served& served, FieldNames names) {
   return parse_generation(body, std::move(prompt.tokens), std::move(prompt.grammar), served.tokenizer,
                           served.limits, names)
       .map([&](ParsedGeneration parsed) {
-        return ParsedBody{std::move(parsed), {.format = std::move(prompt.format)}, prompt.tells_date};
+        return ParsedBody{std::move(parsed),
+                          {.format = std::move(prompt.format), .last_turn_goes_on = prompt.last_turn_goes_on},
+                          prompt.tells_date};
       });
 }
 
@@ -27,33 +37,37 @@ Parsed<ChatPrompt> encode_input(const json& body, std::vector<Turn> turns, const
                      served.limits);
 }
 
+size_t bytes_of(const std::vector<Turn>& turns) {
+  return std::transform_reduce(turns.begin(), turns.end(), size_t{0}, std::plus(), std::mem_fn(&Turn::bytes));
+}
+
 Parsed<ParsedBody> parse_response(const json& body, const Served& served, const Recalled& recalled) {
-  const Parsed<std::vector<Turn>> all = conversation_of(body, recalled);
+  const Parsed<std::vector<Turn>> all = conversation_of(body, recalled, served.tokenizer);
   if (!all) return tl::unexpected(all.error());
-  const auto parse_from = [&](size_t first) {
-    const auto turns = [&] { return std::vector<Turn>(all->begin() + first, all->end()); };
-    Parsed<ParsedBody> parsed = encode_input(body, turns(), served).and_then([&](ChatPrompt prompt) {
-      return parse_rest(body, std::move(prompt), served, {"input", "max_output_tokens"});
-    });
-    if (parsed && served.tokenizer.is_from_checkpoint()) parsed->presentation.turns = turns();
+  const Truncations truncations(*all);
+  const auto parse = [&](size_t truncation) {
+    Parsed<ParsedBody> parsed =
+        encode_input(body, truncations.at(truncation), served).and_then([&](ChatPrompt prompt) {
+          return parse_rest(body, std::move(prompt), served, {"input", "max_output_tokens"});
+        });
+    if (parsed && served.tokenizer.is_from_checkpoint())
+      parsed->presentation.turns = truncations.at(truncation);
     return parsed;
   };
   const uint32_t answer_room = std::min(served.answer_room, served.limits.context_limit / 2);
   const auto lacks_room = [&](const Parsed<ParsedBody>& parsed) {
-    if (!parsed) return parsed.error().code == "context_length_exceeded";
-    return !limits_answer(body) && parsed->generation.max_tokens < answer_room;
+    if (!parsed) return is_for_length(parsed.error());
+    const std::optional<std::vector<Turn>>& saved = parsed->presentation.turns;
+    return (!limits_answer(body) && parsed->generation.max_tokens < answer_room) ||
+           (saved && bytes_of(*saved) > kMostBytesAfterTruncation);
   };
-  Parsed<ParsedBody> whole = parse_from(0);
-  if (!truncates(body) || !lacks_room(whole)) return whole;
-  // Templates expect a conversation to begin with the user.
-  std::vector<size_t> starts;
-  for (size_t i = 1; i < all->size(); ++i) {
-    if ((*all)[i].role == "user") starts.push_back(i);
-  }
-  if (starts.empty()) return whole;
-  // The last turn stays, even if it leaves less room.
-  return parse_from(*std::partition_point(starts.begin(), starts.end() - 1,
-                                          [&](size_t first) { return lacks_room(parse_from(first)); }));
+  Parsed<ParsedBody> whole = parse(0);
+  if (!truncates(body) || truncations.count() == 1 || !lacks_room(whole)) return whole;
+  std::vector<size_t> shorter(truncations.count() - 1);
+  std::iota(shorter.begin(), shorter.end(), 1);
+  // The shortest is taken even if it leaves less room.
+  return parse(*std::partition_point(shorter.begin(), shorter.end() - 1,
+                                     [&](size_t each) { return lacks_room(parse(each)); }));
 }
 
 Parsed<ParsedBody> parse_by_shape(Shape shape, const json& body, const Served& served,
@@ -75,14 +89,15 @@ bool truncates(const json& body) { return body.value("truncation", json()) == "a
 Parsed<ChatPrompt> parse_chat_prompt(const json& body, const Served& served) {
   const json* messages = find_field(body, "messages");
   if (messages == nullptr) return refuse_field("messages", "missing_required_parameter", "is required");
-  return parse_turns(*messages, "messages", parse_message).and_then([&](std::vector<Turn> turns) {
-    return encode_chat({std::move(turns), "messages", served.now_s, served.body_text}, body, served.tokenizer,
-                       served.limits);
-  });
+  return parse_messages(*messages, text_between_parts(served.tokenizer))
+      .and_then([&](std::vector<Turn> turns) {
+        return encode_chat({std::move(turns), "messages", served.now_s, served.body_text}, body,
+                           served.tokenizer, served.limits);
+      });
 }
 
 Parsed<ChatPrompt> parse_response_prompt(const json& body, const Served& served, const Recalled& recalled) {
-  return conversation_of(body, recalled).and_then([&](std::vector<Turn> turns) {
+  return conversation_of(body, recalled, served.tokenizer).and_then([&](std::vector<Turn> turns) {
     return encode_input(body, std::move(turns), served);
   });
 }

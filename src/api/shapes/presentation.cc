@@ -32,6 +32,8 @@ struct Head {
 struct Tail {
   std::optional<AnswerFormat> format;
   std::vector<TurnDetails> details;  // one for each turn, or none
+  std::optional<bool> last_turn_goes_on;
+  std::optional<uint64_t> schemas_digest;
 };
 
 struct Saved {
@@ -89,6 +91,8 @@ std::string Presentation::encode() const {
 
 std::string Presentation::encode_rest(const MadeWith& made_with) const {
   Tail tail{format};
+  if (last_turn_goes_on) tail.last_turn_goes_on = true;
+  if (schemas_digest != 0) tail.schemas_digest = schemas_digest;
   if (turns && std::ranges::any_of(*turns, [](const Turn& turn) { return turn.details != TurnDetails(); })) {
     for (const Turn& turn : *turns) tail.details.push_back(turn.details);
   }
@@ -102,6 +106,8 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
   auto& [head, made_with, tail] = *read;
   Presentation presentation{head.shape,   head.token_ids,         head.final_usage, head.running_usage,
                             std::nullopt, std::move(head.echoed), head.created};
+  presentation.last_turn_goes_on = tail.last_turn_goes_on.value_or(false);
+  presentation.schemas_digest = tail.schemas_digest.value_or(0);
   presentation.format = std::move(tail.format);
   if (!head.turns) return presentation;
   tail.details.resize(head.turns->size());

@@ -27,6 +27,9 @@ struct Presentation {
   // attempts merge.
   int64_t created = 0;
   std::optional<AnswerFormat> format;  // empty if the answer is only text
+  bool last_turn_goes_on = false;      // in the answer
+  uint64_t schemas_digest =
+      0;  // with an Idempotency-Key: digest_of_schemas() of its body. 0.12.0 and earlier saved none
 
   // What a keyed id is hashed from, so it has only what every release had: no format, and no turn's details.
   std::string encode() const;

@@ -47,7 +47,7 @@ Budget::Budget(size_t steps) {
 Budget::~Budget() { steps_left = longest_text = SIZE_MAX; }
 
 void Budget::spend(size_t steps) {
-  if (steps > steps_left) throw TemplateError("takes too many steps");
+  if (steps > steps_left) throw TemplateError(kTooManySteps);
   steps_left -= steps;
 }
 

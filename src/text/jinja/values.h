@@ -28,6 +28,8 @@ class Budget {
  public:
   static constexpr size_t kBytesPerStep = 32;
 
+  static constexpr const char* kTooManySteps = "takes too many steps";
+
   explicit Budget(size_t steps);
   ~Budget();
   Budget(const Budget&) = delete;

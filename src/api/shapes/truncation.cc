@@ -1,0 +1,32 @@
+#include "api/shapes/truncation.h"
+
+#include <algorithm>
+
+namespace moehub {
+
+Truncations::Truncations(std::span<const Turn> items) : items_(items) {
+  const auto is_system = [](const Turn& item) { return item.role == "system"; };
+  starts_.push_back(std::ranges::find_if_not(items, is_system) - items.begin());
+  size_t last_call = SIZE_MAX;
+  for (size_t i = starts_[0]; i < items.size(); ++i) {
+    const std::string& role = items[i].role;
+    if (role == "user") {
+      // Rounds before this turn go only with their whole exchange.
+      while (starts_.size() > 1 && items[starts_.back()].role != "user") starts_.pop_back();
+      last_question_ = i;
+    }
+    if (!items[i].details.calls.empty()) last_call = i;
+    while (role == "tool" && starts_.back() > last_call) starts_.pop_back();
+    if (i > starts_[0] && (role == "user" || (role == "assistant" && items[i - 1].role == "tool")))
+      starts_.push_back(i);
+  }
+}
+
+std::vector<Turn> Truncations::at(size_t index) const {
+  std::vector<Turn> kept(items_.begin(), items_.begin() + starts_[0]);
+  if (last_question_ < starts_[index]) kept.push_back(items_[last_question_]);
+  kept.insert(kept.end(), items_.begin() + starts_[index], items_.end());
+  return kept;
+}
+
+}  // namespace moehub

@@ -1,0 +1,43 @@
+#include "api/shapes/truncation.h"
+
+#include <map>
+
+#include <gmock/gmock.h>
+
+namespace moehub {
+namespace {
+
+using testing::ElementsAre;
+
+// An item is the first letter of its role, or c for a call. In the result, one that was dropped is a dot.
+std::vector<std::string> truncations_of(std::string_view script) {
+  const std::map<char, std::string> roles{
+      {'s', "system"}, {'u', "user"}, {'a', "assistant"}, {'c', "assistant"}, {'t', "tool"}};
+  std::vector<Turn> items;
+  for (const char kind : script)
+    items.push_back({roles.at(kind),
+                     std::to_string(items.size()),
+                     {.calls = std::vector<ToolCall>(kind == 'c' ? 1 : 0)}});
+  const Truncations truncations(items);
+  std::vector<std::string> told(truncations.count(), std::string(script.size(), '.'));
+  for (size_t i = 0; i < told.size(); ++i) {
+    for (const Turn& item : truncations.at(i))
+      told[i][std::stoul(item.content)] = script[std::stoul(item.content)];
+  }
+  return told;
+}
+
+TEST(Truncations, DropExchangesAndThenRoundsButNoLeadingSystemMessage) {
+  EXPECT_THAT(truncations_of("ssuctauaccttact"),
+              ElementsAre("ssuctauaccttact", "ss....uaccttact", "ss....u.....act"));
+  EXPECT_THAT(truncations_of("s"), ElementsAre("s"));
+  EXPECT_THAT(truncations_of("ctct"), ElementsAre("ctct", "..ct"));
+}
+
+TEST(Truncations, NeverPartAResultFromItsCall) {
+  EXPECT_THAT(truncations_of("ucutau"), ElementsAre("ucutau", ".....u"));
+  EXPECT_THAT(truncations_of("ucctatct"), ElementsAre("ucctatct", "u.....ct"));
+}
+
+}  // namespace
+}  // namespace moehub
