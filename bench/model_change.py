@@ -40,7 +40,7 @@ class ModelChange(Trial):
         time.sleep(SECONDS_TO_READ_THE_FILE)
         self.remove_old_nodes()
         time.sleep(RETENTION_S)
-        self.remove_old_nodes("--and-saved-streams")
+        self.remove_old_nodes("--and-saved-streams", "--lose-streams")
 
     def remove_old_nodes(self, *options: str) -> None:
         removed = self.group("remove", "0", *options)

@@ -1,184 +1,316 @@
 #include "admin/group_changes.h"
 
 #include <algorithm>
-#include <filesystem>
-#include <set>
+#include <ranges>
 
 #include <fmt/format.h>
-#include <nlohmann/json.hpp>
 
-#include "admin/status_text.h"
-#include "plan/offers.h"
+#include "admin/group_checks.h"
+#include "admin/usage_report.h"
+#include "base/edit_lock.h"
+#include "model/model_folder.h"
+#include "plan/group_edits.h"
 #include "plan/pools.h"
+#include "protocol/closure.h"
 
 namespace moehub {
 namespace {
 
 using nlohmann::json;
+using Groups = std::vector<GroupId>;
+using Nodes = std::vector<NodeConfig>;
 
-bool has(const auto& list, const auto& item) { return std::ranges::count(list, item) > 0; }
+bool has(const Groups& groups, GroupId group) { return std::ranges::count(groups, group) > 0; }
 
-std::string next_name(char letter, const ClusterConfig& config) {
-  uint64_t number = 0;
-  for (const NodeConfig& node : config.nodes) {
-    if (node.name[0] == letter)
-      number = std::max<uint64_t>(number, std::strtoul(&node.name[1], nullptr, 10) + 1);
+Result<> check_each(const Groups& groups, const std::function<Result<>(GroupId)>& check) {
+  for (const GroupId group : groups) {
+    if (Result<> passed = check(group); !passed) return passed;
   }
-  return fmt::format("{}{}", letter, number);
+  return {};
 }
 
-Result<json> status_of(GroupId group, const std::vector<json>& statuses) {
-  const auto found =
-      std::ranges::find_if(statuses, [&](const json& one) { return one.at("group") == group; });
-  if (found == statuses.end()) return fail(fmt::format("the running nodes' file has no group {}", group));
-  if (found->contains("error")) return fail(fmt::format("group {}: {}", group, found->value("error", "")));
-  return *found;
+// Other commands wait while this lives.
+struct LockedFile {
+  static Result<LockedFile> open(const std::string& path) {
+    return lock_for_editing(path).and_then([&](Descriptor lock) {
+      return read_cluster_config(path, Paths::kAsWritten).map([&](ClusterConfig config) {
+        return LockedFile{std::move(lock), path, std::move(config)};
+      });
+    });
+  }
+
+  Result<> replace_by(const ClusterConfig& edited) const {
+    return parse_cluster_config(format_cluster_config(edited), path).and_then([&](const ClusterConfig&) {
+      return write_cluster_config(edited, path);
+    });
+  }
+
+  Descriptor lock;
+  std::string path;
+  ClusterConfig config;
+};
+
+Nodes nodes_only_in(const ClusterConfig& larger, const ClusterConfig& smaller) {
+  Nodes nodes;
+  std::ranges::copy_if(larger.nodes | std::views::reverse, std::back_inserter(nodes),
+                       [&](const NodeConfig& node) { return smaller.find(node.name) == nullptr; });
+  return nodes;
 }
 
-Result<> check_file_is_followed(const std::vector<json>& statuses) {
-  for (const json& status : statuses) {
-    for (const json& node : status.value("nodes", json::array())) {
-      if (const json error = node.value("config_error", json()); error.is_string())
-        return fail(
-            fmt::format("{} ignores the cluster file: {}", node.value("name", ""), error.get<std::string>()));
+// Each model's name is asked of its groups, and else of its folder: this host need not have the folders, and
+// a group may be dead.
+Result<OwnNames> own_names_in(const LockedFile& file, const RepliesByGroup& statuses) {
+  OwnNames own;
+  for (const auto& [group, replies] : statuses) {
+    if (const Result<json> status = status_of(group, statuses))
+      own.emplace(file.config.model_of(group), status->at("model"));
+  }
+  for (const Offer& offer : offers_of(file.config)) {
+    const bool matters = offer.use != Offer::Use::kOnlyRead || offer.folder == file.config.model;
+    if (own.contains(offer.folder) || !matters) continue;
+    const Result<ModelFolder> model = open_model(anchored(offer.folder, file.path));
+    if (!model)
+      return fail("neither its groups nor its folder tell a model's name: " + model.error().message);
+    own[offer.folder] = model->config.name;
+  }
+  return own;
+}
+
+// One try at an edit.
+struct EditAttempt {
+  const ClusterClient& cluster;
+  const LockedFile& file;
+  const RepliesByGroup& statuses;
+  const OwnNames& own;
+  const ClusterConfig& edited;
+};
+
+using Edit = std::function<Result<ClusterConfig>(const OwnNames&, const ClusterConfig&)>;
+
+void tell_of_moves(NameMap before, const NameMap& after) {
+  for (const auto& [name, folder] : after.folders) {
+    if (before.folders[name] != folder) fmt::print(stderr, "{} now leads to {}\n", name, folder);
+  }
+  if (before.default_folder != after.default_folder)
+    fmt::print(stderr, "the default model is now {}\n", after.default_folder);
+}
+
+Result<> check_numbers(const Groups& leaving, const Groups& coming, const LockedFile& file) {
+  const ClusterConfig& config = file.config;
+  for (const auto* numbers : {&leaving, &coming}) {
+    for (const GroupId group : *numbers) {
+      if (config.coordinators(group).empty())
+        return fail(fmt::format("{} has no group {}", file.path, group));
     }
   }
+  for (const GroupId group : coming) {
+    if (config.workers(group).empty()) return fail(fmt::format("group {} has no workers", group));
+    if (has(leaving, group)) return fail(fmt::format("group {} is in both --from and --to", group));
+  }
+  for (const GroupId group : leaving) {
+    if (coming.empty() && !config.is_standby(group))
+      return fail(fmt::format("group {} is in service; `moehub group switch` puts it on standby", group));
+  }
+  const auto stays_with_workers = [&](GroupId group) {
+    return !has(leaving, group) && !config.workers(group).empty();
+  };
+  if (std::ranges::none_of(config.groups(), stays_with_workers)) return fail("no other group has workers");
   return {};
 }
 
-Offer offer_of(const std::string& folder, const ClusterConfig& config) {
-  const std::vector<Offer> offers = offers_of(config);
-  return *std::ranges::find(offers, folder, &Offer::folder);
+// Saves the edit once `prepare` has passed. Waiting mends neither wrong numbers nor an edit that fails.
+Result<Nodes> carry_out(const Groups& leaving, const Groups& coming, const Edit& edit,
+                        const std::function<Result<>(const EditAttempt&)>& prepare, const std::string& path,
+                        const ClusterClient& client, Micros timeout) {
+  Result<Nodes> outcome;
+  const auto give_up = [&](const Error& error) {
+    outcome = tl::unexpected(error);
+    return Result<>();
+  };
+  const auto attempt = [&]() -> Result<> {
+    const Result<LockedFile> file = LockedFile::open(path);
+    if (!file) return give_up(file.error());
+    if (const Result<> valid = check_numbers(leaving, coming, *file); !valid) return give_up(valid.error());
+    const ClusterClient cluster = client.as_listed_in(file->config);
+    const RepliesByGroup statuses = cluster.every_status();
+    return own_names_in(*file, statuses).and_then([&](const OwnNames& own) {
+      const Result<ClusterConfig> edited = edit(own, file->config);
+      if (!edited) return give_up(edited.error());
+      return prepare({cluster, *file, statuses, own, *edited}).map([&] {
+        outcome = file->replace_by(*edited).map([&] {
+          tell_of_moves(names_in(file->config, own), names_in(*edited, own));
+          return nodes_only_in(file->config, *edited);
+        });
+      });
+    });
+  };
+  return try_until_it_works(attempt, timeout).and_then([&] { return outcome; });
 }
 
-void add_alias(const std::string& alias, const std::string& folder, ClusterConfig& config) {
-  if (has(offer_of(folder, config).aliases, alias)) return;
-  const auto listed = std::ranges::find(config.models, folder, &ListedModel::path);
-  (listed == config.models.end() ? config.models.emplace_back(ListedModel{folder}) : *listed)
-      .aliases.push_back(alias);
+GroupReplies ask_what_it_holds(GroupId group, const ClusterClient& cluster) {
+  return cluster.post_to_group(group, "/admin/closure", json::object());
 }
 
-Result<> check_computes_nothing(GroupId group, const json& status) {
-  if (!is_on_standby(status)) return fail(fmt::format("group {} has not read that it is on standby", group));
-  if (const int streams = status.value("running_streams", 0) + status.value("waiting_streams", 0);
-      streams > 0)
-    return fail(fmt::format("group {} is computing {} streams", group, streams));
-  return {};
+// An opening is saved even if the group is open, since a closing may yet be on its way.
+GroupReplies put_in_state(GroupId group, const std::string& state, const ClusterClient& cluster) {
+  GroupReplies replies = ask_what_it_holds(group, cluster);
+  json latest{{"version", 0}, {"state", "open"}};
+  for (const Result<json>& reply : replies) {
+    if (reply && reply->at("version") > latest["version"]) latest = *reply;
+  }
+  if (!check_majority_answers(group, replies)) return replies;
+  if ((latest["state"] == state && state != "open") || (latest["state"] == "stopped" && state == "closed"))
+    return replies;
+  return cluster.post_to_group(
+      group, "/admin/closure",
+      {{"group", group}, {"version", latest["version"].get<uint64_t>() + 1}, {"state", state}});
 }
 
-// Those whose readers have left are computed nowhere, but may yet be resumed.
-Result<> check_none_unfinished(const json& models_status, const std::vector<json>& statuses,
-                               const ClusterConfig& config) {
-  for (const GroupId group : config.groups()) {
-    const Result<json> status = status_of(group, statuses);
-    if (!status) return tl::unexpected(status.error());
-    const json counts = status->value("unfinished_streams", json());
-    if (!counts.is_object()) return fail(fmt::format("group {} cannot count its unfinished streams", group));
-    if (const int count = counts.value(models_status.value("model_fingerprint", ""), 0); count > 0) {
-      return fail(fmt::format("group {} has {} unfinished streams of {}, which end within `deadline_s`",
-                              group, count, models_status.value("model", "")));
-    }
+// Other nodes read the folder again at the switch.
+Result<> check_runs_its_folder(const EditAttempt& attempt, GroupId group) {
+  const std::string& folder = attempt.edited.model_of(group);
+  const Result<ModelFolder> model = open_model(anchored(folder, attempt.file.path));
+  if (!model || status_of(group, attempt.statuses)->at("model_fingerprint") ==
+                    fmt::format("{:016x}", model->fingerprint))
+    return {};
+  return fail(fmt::format("group {} runs another model than {} now holds; restart its nodes", group, folder));
+}
+
+// Up to 0.12.0 a name went to the first model that had it, whether as an alias or as its own.
+Result<> check_all_would_agree_on_names(const EditAttempt& attempt) {
+  const std::vector<Offer> offers = offers_of(attempt.edited);
+  for (const auto& [name, folder] : names_in(attempt.edited, attempt.own).folders) {
+    const auto has_name = [&](const Offer& offer) {
+      return attempt.own.at(offer.folder) == name || std::ranges::count(offer.aliases, name) > 0;
+    };
+    if (std::ranges::find_if(offers, has_name)->folder != folder)
+      return check_all_rank_aliases_first(name, attempt.statuses);
   }
   return {};
 }
 
-// A group with workers, if possible in service and with a model that answers to `name`.
-GroupId heir_of(const std::string& name, const std::vector<json>& statuses, const ClusterConfig& config) {
-  return std::ranges::max(config.groups(), {}, [&](GroupId group) {
-    const bool has_name = status_of(group, statuses).value_or(json::object()).value("model", "") == name ||
-                          has(offer_of(config.model_of(group), config).aliases, name);
-    return std::tuple(!config.workers(group).empty(), !config.is_standby(group), has_name);
+Result<> reopen(const EditAttempt& attempt, GroupId group) {
+  if (status_of(group, attempt.statuses)->value("store_format", 0U) < kFirstFormatThatCloses) return {};
+  return check_is_open(group, put_in_state(group, "open", attempt.cluster));
+}
+
+Result<> prepare_switch(const Groups& from, const Groups& to, const EditAttempt& attempt) {
+  return check_can_take_over(from, to, attempt.statuses)
+      .and_then([&] { return check_each(to, std::bind_front(check_runs_its_folder, attempt)); })
+      .and_then([&] { return check_all_would_agree_on_names(attempt); })
+      .and_then([&] { return pass_on_removed_usage(to, attempt.cluster); })
+      .and_then([&] { return check_each(to, std::bind_front(reopen, attempt)); });
+}
+
+// A group that gets no more requests is first left to finish, since the rest of a list that it has begun
+// could go nowhere else. One to which a name still leads might never be idle.
+Result<> check_may_close(const EditAttempt& attempt, GroupId group) {
+  if (attempt.file.config.workers(group).empty()) return {};
+  return are_last_workers(group, attempt.statuses, attempt.edited).and_then([&](bool are_last) {
+    const bool is_named =
+        names_in(attempt.file.config, attempt.own).leads_to(attempt.file.config.model_of(group));
+    return are_last && is_named ? Result<>() : check_computes_nothing(group, attempt.statuses);
   });
+}
+
+Result<> close(const EditAttempt& attempt, GroupId group) {
+  const GroupReplies replies = put_in_state(group, "closed", attempt.cluster);
+  return check_is_closed(group, replies).and_then([&] { return check_has_no_guests(group, replies); });
+}
+
+Result<> check_workers_may_go(const EditAttempt& attempt, GroupId group) {
+  if (attempt.file.config.workers(group).empty()) return {};
+  return check_computes_nothing(group, attempt.statuses)
+      .and_then([&] { return are_last_workers(group, attempt.statuses, attempt.edited); })
+      .and_then([&](bool are_last) {
+        return check_each(are_last ? attempt.file.config.groups() : Groups(), [&](GroupId keeper) {
+          return check_none_unfinished(keeper, ask_what_it_holds(keeper, attempt.cluster),
+                                       *status_of(group, attempt.statuses));
+        });
+      });
+}
+
+Result<> bring_to_rest(Removal removal, const ClusterClient& cluster, GroupId group) {
+  const bool loses_streams = removal == Removal::kLosingStreams;
+  const GroupReplies replies = put_in_state(group, loses_streams ? "stopped" : "closed", cluster);
+  return check_is_closed(group, replies)
+      .and_then([&] { return loses_streams ? Result<>() : check_holds_no_streams(group, replies); })
+      .and_then([&] { return check_usage_is_final(group, replies); });
+}
+
+// Closes first, so that what it then counts can only fall.
+Result<> prepare_removal(const Groups& groups, Removal removal, const EditAttempt& attempt) {
+  Result<> idle = check_all_know_of_standby(groups, attempt.statuses);
+  for (const auto step : {check_may_close, close, check_workers_may_go})
+    idle = idle.and_then([&] { return check_each(groups, std::bind_front(step, attempt)); });
+  if (removal == Removal::kWorkers) return idle;
+  return idle
+      .and_then([&] {
+        return check_each(groups, std::bind_front(bring_to_rest, removal, std::cref(attempt.cluster)));
+      })
+      .and_then([&] { return hand_over_usage(groups, attempt.edited.groups(), attempt.cluster); });
+}
+
+// The nodes that an earlier run with this design has added, if they are all still on standby.
+Nodes nodes_added_for(const ClusterConfig& design, const ClusterConfig& config) {
+  Nodes nodes;
+  for (const NodeConfig& node : design.nodes | std::views::reverse) {
+    const auto twin = std::ranges::find(config.nodes, node.link, &NodeConfig::link);
+    if (twin == config.nodes.end() || !config.is_standby(twin->group)) return {};
+    const ClusterConfig pool = pool_of(config, twin->group);
+    if (std::tie(pool.model, pool.cut, twin->role, twin->memory, twin->threads) !=
+        std::tie(design.model, design.cut, node.role, node.memory, node.threads))
+      return {};
+    nodes.push_back(*twin);
+  }
+  return nodes;
 }
 
 }  // namespace
 
-Result<> add_standby_groups(const ClusterConfig& design, ClusterConfig& config) {
-  Settings shared = design.settings;
-  for (const auto own : {&Settings::hub_lanes, &Settings::planned_streams, &Settings::key_groups})
-    shared.*own = config.settings.*own;
-  if (shared != config.settings)
-    return fail("--set: of the settings, a group has only its own hub_lanes and planned_streams");
-  const GroupId first = config.groups().back() + 1;
-  ClusterConfig pool = design;
-  for (NodeConfig& node : pool.nodes) {
-    node.name = next_name(node.name[0], config);
-    node.data_dir = std::filesystem::path(node.data_dir).replace_filename(node.name);
-    node.group += first;
-    config.nodes.push_back(node);
-    config.group_table(node.group) = {.number = node.group, .model = design.model, .standby = true};
-  }
-  save_pool(pool, config);
-  return {};
-}
-
-Result<> switch_groups(const std::vector<GroupId>& from, const std::vector<GroupId>& to,
-                       const std::vector<json>& statuses, ClusterConfig& config) {
-  if (Result<> followed = check_file_is_followed(statuses); !followed) return followed;
-  ClusterConfig edited = config;
-  for (const GroupId group : to) {
-    const Result<json> status = status_of(group, statuses);
-    if (!status) return tl::unexpected(status.error());
-    if (status->at("coverage").at("complete") != true || status->at("health").at("serving") != true)
-      return fail(fmt::format("group {} does not serve with its own workers", group));
-    edited.group_table(group).standby = false;
-  }
-  for (const GroupId group : from) edited.group_table(group).standby = true;
-  for (const GroupId group : from) {
-    Offer leaving = offer_of(edited.model_of(group), edited);
-    if (leaving.use == Offer::Use::kServed) continue;
-    const Result<json> status = status_of(group, statuses);
-    if (!status) return tl::unexpected(status.error());
-    leaving.aliases.push_back(status->at("model"));
-    std::erase(leaving.aliases, status_of(to.front(), statuses)->value("model", ""));
-    for (const std::string& name : leaving.aliases) add_alias(name, edited.model_of(to.front()), edited);
-  }
-  // An earlier switch may have passed on the name of a model that is now in service again.
-  for (const json& status : statuses) {
-    if (edited.is_standby(status.at("group")) || edited.workers(status.at("group")).empty()) continue;
-    for (ListedModel& model : edited.models) std::erase(model.aliases, status.value("model", ""));
-  }
-  config = std::move(edited);
-  return {};
-}
-
-Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<json>& statuses,
-                        ClusterConfig& config) {
-  ClusterConfig edited = config;
-  std::erase_if(edited.nodes, [&](const NodeConfig& node) {
-    return node.role == Role::kWorker && !node.spare && has(groups, node.group);
-  });
-  for (const GroupId group : groups) {
-    if (config.workers(group).empty()) continue;
-    const Result<json> status = status_of(group, statuses);
-    if (!status) return tl::unexpected(status.error());
-    const bool is_last = offer_of(config.model_of(group), edited).use == Offer::Use::kOnlyRead;
-    Result<> idle = check_computes_nothing(group, *status).and_then([&] {
-      return is_last ? check_none_unfinished(*status, statuses, config) : Result<>();
+Result<Nodes> add_groups(const std::string& path,
+                         const std::function<Result<ClusterConfig>(const Settings&)>& make_design) {
+  return LockedFile::open(path).and_then([&](const LockedFile& file) {
+    return make_design(file.config.settings).and_then([&](ClusterConfig design) -> Result<Nodes> {
+      design.model = spelling_in(file.config, design.model, path);
+      if (Nodes added = nodes_added_for(design, file.config); !added.empty()) return added;
+      // No node is asked, so a folder that this host lacks counts as having a name that no other has.
+      OwnNames own;
+      std::vector<Offer> offers = offers_of(file.config);
+      offers.push_back({design.model});
+      for (const Offer& offer : offers) {
+        const Result<ModelFolder> model = open_model(anchored(offer.folder, path));
+        own[offer.folder] = model ? model->config.name : offer.folder;
+      }
+      return with_standby_groups(design, own, file.config).and_then([&](const ClusterConfig& edited) {
+        return file.replace_by(edited).map([&] { return nodes_only_in(edited, file.config); });
+      });
     });
-    if (!idle) return idle;
-    if (pool_of(edited, std::nullopt).groups().empty())
-      make_top_level(heir_of(status->at("model"), statuses, edited), edited);
-  }
-  config = std::move(edited);
-  return {};
+  });
 }
 
-Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<json>& statuses,
-                             ClusterConfig& config) {
-  for (const GroupId group : groups) {
-    const Result<json> status = status_of(group, statuses);
-    if (!status) return tl::unexpected(status.error());
-    if (const int streams = status->value("streams_away", 0); streams > 0)
-      return fail(fmt::format("group {} is saving {} streams that other groups compute", group, streams));
-  }
-  std::set<std::string> unused;
-  for (const GroupId group : groups) unused.insert(config.model_of(group));
-  std::erase_if(config.nodes, [&](const NodeConfig& node) { return !node.spare && has(groups, node.group); });
-  std::erase_if(config.group_tables, [&](const GroupConfig& table) { return has(groups, table.number); });
-  for (const GroupId group : config.groups()) unused.erase(config.model_of(group));
-  std::erase_if(config.models, [&](const ListedModel& model) { return has(unused, model.path); });
-  return {};
+Result<> switch_groups(const Groups& from, const Groups& to, const std::string& path,
+                       const ClusterClient& cluster, Micros timeout) {
+  return carry_out(from, to, std::bind_front(switched, from, to), std::bind_front(prepare_switch, from, to),
+                   path, cluster, timeout)
+      .map([](const Nodes&) {});
+}
+
+Result<Nodes> remove_groups(Groups groups, Removal removal, const std::string& path,
+                            const ClusterClient& cluster, Micros timeout) {
+  const auto edit = [&](const OwnNames& own, const ClusterConfig& config) {
+    return without_workers(groups, own, config).and_then([&](const ClusterConfig& edited) {
+      return removal == Removal::kWorkers ? edited : without_coordinators(groups, own, edited);
+    });
+  };
+  return read_cluster_config(path).and_then([&](const ClusterConfig& config) {
+    std::erase_if(groups, [&](GroupId group) {
+      return !has(config.groups(), group) && has_handed_over_usage(group, cluster);
+    });
+    if (groups.empty()) return Result<Nodes>();
+    return carry_out(groups, {}, edit, std::bind_front(prepare_removal, groups, removal), path, cluster,
+                     timeout);
+  });
 }
 
 }  // namespace moehub

@@ -1,34 +1,32 @@
 #pragma once
 
-// The edits of a cluster file by which a group replaces another, and what each must wait for. `statuses` are
-// those of ClusterClient::group_statuses().
+// The commands by which a group replaces another. Each edits the cluster file once the cluster is ready for
+// that, and can be run again after it has ended or been killed. They return the nodes that come or go,
+// workers first.
 
 #include <vector>
 
-#include <nlohmann/json_fwd.hpp>
-
+#include "admin/cluster_client.h"
 #include "plan/cluster_config.h"
 
 namespace moehub {
 
-// Appends the groups of `design`, a settled cluster of its own, as standby groups with the next numbers and
-// names.
-Result<> add_standby_groups(const ClusterConfig& design, ClusterConfig& config);
+enum class Removal : uint8_t {
+  kWorkers,
+  kWholeGroup,     // once it holds no stream
+  kLosingStreams,  // the whole group, whatever streams it has saved
+};
 
-// These three fail, and change nothing, until the cluster is ready for the edit.
+// `make_design` is given the cluster's settings, and returns a settled cluster of its own.
+Result<std::vector<NodeConfig>> add_groups(
+    const std::string& path, const std::function<Result<ClusterConfig>(const Settings&)>& make_design);
 
-// Puts `from` on standby and `to` in service. The names of a model that leaves service go to the first of
-// `to`.
 Result<> switch_groups(const std::vector<GroupId>& from, const std::vector<GroupId>& to,
-                       const std::vector<nlohmann::json>& statuses, ClusterConfig& config);
+                       const std::string& path, const ClusterClient& cluster, Micros timeout);
 
-// For standby groups. If the top level's model and cut are left without workers, their heirs take their
-// place.
-Result<> remove_workers(const std::vector<GroupId>& groups, const std::vector<nlohmann::json>& statuses,
-                        ClusterConfig& config);
-
-// For groups without workers. Their models go too, unless another group has them.
-Result<> remove_coordinators(const std::vector<GroupId>& groups, const std::vector<nlohmann::json>& statuses,
-                             ClusterConfig& config);
+// The groups stay closed if it gives up.
+Result<std::vector<NodeConfig>> remove_groups(std::vector<GroupId> groups, Removal removal,
+                                              const std::string& path, const ClusterClient& cluster,
+                                              Micros timeout);
 
 }  // namespace moehub

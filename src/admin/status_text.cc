@@ -89,28 +89,35 @@ std::string safe_nodes(const json& status) {
   return safe.empty() ? "none" : fmt::to_string(fmt::join(safe, " "));
 }
 
+json own_row(const json& status) {
+  for (const json& row : status.value("groups", json::array())) {
+    if (row.at("group") == status.at("group")) return row;
+  }
+  return json::object();
+}
+
+std::string coverage_of(const json& status) {
+  if (!lists_workers(status)) return "none, since the cluster file gives it no workers";
+  return fmt::format("{}, at least {} copies of each part",
+                     status.at("coverage").at("complete") == true ? "complete" : "INCOMPLETE",
+                     status.at("coverage").value("min_copies", 0));
+}
+
 }  // namespace
 
-bool is_on_standby(const json& status) {
-  const json rows = status.value("groups", json::array());
-  return std::any_of(rows.begin(), rows.end(), [&](const json& row) {
-    return row.at("group") == status.at("group") && row.value("standby", false);
-  });
-}
+bool lists_workers(const json& status) { return own_row(status).value("workers", 1) > 0; }
 
 std::string describe_status(const json& status) {
   const json& layout = status.at("layout");
   std::string text = fmt::format(
       "Group {}, as {} sees it: {}\n"
       "Model {} ({}), {} layout: {} spans, {} shards, {} round trips a token at {}\n"
-      "Coverage: {}, at least {} copies of each part\n"
+      "Coverage: {}\n"
       "Streams: {} running, {} waiting; {} requests queued at this coordinator\n",
       status.value("group", 0), status.value("coordinator", ""), health_of(status), status.value("model", ""),
       status.value("model_fingerprint", "?"), layout.value("kind", ""), layout.value("spans", 0),
       layout.value("shards", 0), status.value("round_trips_per_token", 0.0),
-      milliseconds(status.at("round_trip_us")),
-      status.at("coverage").at("complete") == true ? "complete" : "INCOMPLETE",
-      status.at("coverage").value("min_copies", 0), status.value("running_streams", 0),
+      milliseconds(status.at("round_trip_us")), coverage_of(status), status.value("running_streams", 0),
       status.value("waiting_streams", 0), status.value("queued_requests", 0));
   if (status.value("guest_streams", 0) + status.value("streams_away", 0) > 0) {
     text += fmt::format("Guests: {} computed here for other groups, {} computed by them\n",
@@ -156,11 +163,12 @@ std::string describe_groups(const std::vector<json>& statuses) {
     nodes += members.size();
     nodes_up += up;
     streams += status.value("running_streams", 0);
-    rows.push_back({status.at("group").dump(), fmt::format("{}/{}", up, members.size()),
-                    status.at("coverage").at("min_copies").dump(), status.at("running_streams").dump(),
-                    std::to_string(status.at("slow").size()), std::to_string(status.at("at_risk").size()),
-                    health_of(status),
-                    status.value("model", "") + (is_on_standby(status) ? ", on standby" : "")});
+    rows.push_back(
+        {status.at("group").dump(), fmt::format("{}/{}", up, members.size()),
+         status.at("coverage").at("min_copies").dump(), status.at("running_streams").dump(),
+         std::to_string(status.at("slow").size()), std::to_string(status.at("at_risk").size()),
+         health_of(status),
+         status.value("model", "") + (own_row(status).value("standby", false) ? ", on standby" : "")});
   }
   rows.push_back({"all", fmt::format("{}/{}", nodes_up, nodes), "", std::to_string(streams)});
   return format_table(rows) + failures;

@@ -7,7 +7,7 @@
 
 namespace moehub {
 
-bool is_on_standby(const nlohmann::json& status);
+bool lists_workers(const nlohmann::json& status);
 
 // One group's /status, for a terminal.
 std::string describe_status(const nlohmann::json& status);

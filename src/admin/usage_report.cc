@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <ranges>
 
 #include <fmt/chrono.h>
 #include <nlohmann/json.hpp>
@@ -15,6 +16,8 @@ namespace {
 using nlohmann::json;
 
 constexpr std::array kCounts{"requests", "prompt_tokens", "completion_tokens"};
+// Far below the default of `max_body_kib`.
+constexpr size_t kPieceBytes = 32 << 10;
 
 void add_counts(const json& counts, json& sum) {
   for (const auto& [name, count] : counts.items())
@@ -45,17 +48,16 @@ std::map<json, json> counts_among(const std::vector<json>& answers) {
     if (!answer.contains("group")) continue;
     const json*& kept = earliest[answer["group"]];
     if (kept == nullptr || answer.at("since") < kept->at("since")) kept = &answer;
+    std::ranges::for_each(answer.value("removed_groups", json::array()), take_higher);
   }
-  for (const auto& [group, answer] : earliest) {
-    take_higher(*answer);
-    std::ranges::for_each(answer->value("removed_groups", json::array()), take_higher);
-  }
+  for (const auto& [group, answer] : earliest) take_higher(*answer);
   return counts;
 }
 
 json missing_among(const std::vector<json>& answers) {
   std::map<int, bool> has_answered;
   std::vector<std::string> failures;
+  bool any_tells_of_removals = false;
   for (const json& answer : answers) {
     if (!answer.contains("group")) {
       failures.push_back(answer.value("error", "a coordinator runs an older version"));
@@ -63,16 +65,90 @@ json missing_among(const std::vector<json>& answers) {
     }
     for (const json& group : answer.at("groups")) has_answered.try_emplace(group);
     has_answered[answer["group"]] = true;
+    any_tells_of_removals |= answer.contains("removed_groups");
   }
   json missing = json::array();
   for (const auto& [group, answered] : has_answered) {
     if (!answered) missing.push_back(fmt::format("no coordinator of group {} gave its counts", group));
   }
+  if (!any_tells_of_removals && !has_answered.empty() &&
+      has_answered.rbegin()->first >= std::ssize(has_answered))
+    missing.push_back(
+        "a group seems to have been removed, and coordinators before 0.12.0 leave its counts out");
   if (has_answered.empty() || !missing.empty()) std::ranges::copy(failures, std::back_inserter(missing));
   return missing;
 }
 
+// The answers of those of the group's coordinators that gave one.
+Result<std::vector<json>> post_usage(GroupId group, const json& removed, const ClusterClient& cluster) {
+  const std::vector<Result<json>> replies = cluster.post_to_group(group, "/admin/usage", removed);
+  std::vector<json> answers;
+  for (const Result<json>& reply : replies) {
+    if (reply) answers.push_back(*reply);
+  }
+  if (!answers.empty()) return answers;
+  return fail(fmt::format("group {} cannot {} usage counts: {}", group,
+                          removed.empty() ? "give" : "take over", replies.at(0).error().message));
+}
+
+Result<std::map<json, json>> counts_of(const std::vector<GroupId>& groups, const ClusterClient& cluster) {
+  std::vector<json> answers;
+  for (const GroupId group : groups) {
+    const Result<std::vector<json>> given = post_usage(group, json::array(), cluster);
+    if (!given) return tl::unexpected(given.error());
+    std::ranges::copy(*given, std::back_inserter(answers));
+  }
+  return counts_among(answers);
+}
+
+Result<> give(const std::vector<json>& pieces, const std::vector<GroupId>& heirs,
+              const ClusterClient& cluster) {
+  for (const GroupId heir : heirs) {
+    for (const json& piece : pieces) {
+      if (const auto taken = post_usage(heir, piece, cluster); !taken) return tl::unexpected(taken.error());
+    }
+  }
+  return {};
+}
+
+// As far as the coordinators that answer know.
+std::map<json, json> removed_counts(const ClusterClient& cluster) {
+  const std::vector<json> answers = cluster.ask_every_coordinator("/usage").value_or(std::vector<json>());
+  std::map<json, json> all = counts_among(answers);
+  std::map<json, json> removed;
+  for (const json& answer : answers) {
+    for (const json& one : answer.value("removed_groups", json::array()))
+      removed.insert(all.extract(json{one.at("group"), one.at("since")}));
+  }
+  return removed;
+}
+
 }  // namespace
+
+std::vector<json> pieces_to_hand_over(const std::map<json, json>& counts) {
+  std::vector<json> pieces;
+  size_t bytes = kPieceBytes;
+  for (const json& group : counts | std::views::values) {
+    json* keys = nullptr;
+    for (const auto& [name, of_key] : group.at("keys").items()) {
+      // One row stays, to show that the group was removed.
+      if (keys != nullptr &&
+          std::all_of(of_key.begin(), of_key.end(), [](const json& count) { return count == 0; }))
+        continue;
+      if (bytes >= kPieceBytes) {
+        pieces.emplace_back();
+        bytes = 0;
+      }
+      if (keys == nullptr || bytes == 0) {
+        pieces.back().push_back({{"group", group.at("group")}, {"since", group.at("since")}});
+        keys = &pieces.back().back()["keys"];
+      }
+      (*keys)[name] = of_key;
+      bytes += name.size() + of_key.dump().size();
+    }
+  }
+  return pieces;
+}
 
 json sum_usage(const std::vector<json>& answers) {
   json sum{{"since", nullptr}, {"keys", json::object()}, {"missing", missing_among(answers)}};
@@ -87,29 +163,25 @@ json sum_usage(const std::vector<json>& answers) {
   return sum;
 }
 
-Result<> hand_over_usage(const std::vector<GroupId>& leaving, const ClusterClient& cluster) {
-  // One answer from each group that leaves, or from each that stays.
-  const auto post = [&](const json& body, bool to_leaving) {
-    return cluster.post_to_every_group("/admin/usage", body, "")
-        .and_then([&](const auto& groups) -> Result<std::vector<json>> {
-          std::vector<json> answers;
-          for (const auto& [group, replies] : groups) {
-            if ((std::ranges::count(leaving, group) > 0) != to_leaving) continue;
-            const auto reply = std::ranges::find_if(replies, &Result<json>::has_value);
-            if (reply == replies.end()) {
-              return fail(fmt::format("group {} cannot {} usage counts: {}", group,
-                                      to_leaving ? "give" : "take over", replies.at(0).error().message));
-            }
-            answers.push_back(**reply);
-          }
-          return answers;
+Result<> hand_over_usage(const std::vector<GroupId>& leaving, const std::vector<GroupId>& heirs,
+                         const ClusterClient& cluster) {
+  return counts_of(leaving, cluster).and_then([&](const std::map<json, json>& counts) {
+    return give(pieces_to_hand_over(counts), heirs, cluster)
+        .and_then([&] { return counts_of(leaving, cluster); })
+        .and_then([&](const std::map<json, json>& later) -> Result<> {
+          if (later != counts) return fail("the usage counts have changed since they were handed over");
+          return {};
         });
-  };
-  return post(json::array(), true).and_then([&](const std::vector<json>& answers) {
-    json removed = json::array();
-    for (const auto& [identity, group] : counts_among(answers)) removed.push_back(group);
-    return post(removed, false).map([](const auto&) {});
   });
+}
+
+Result<> pass_on_removed_usage(const std::vector<GroupId>& heirs, const ClusterClient& cluster) {
+  return give(pieces_to_hand_over(removed_counts(cluster)), heirs, cluster);
+}
+
+bool has_handed_over_usage(GroupId group, const ClusterClient& cluster) {
+  return std::ranges::any_of(removed_counts(cluster),
+                             [group](const auto& one) { return one.second.at("group") == group; });
 }
 
 std::string describe_usage(const json& usage) {

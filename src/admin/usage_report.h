@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,14 @@ namespace moehub {
 // {"since": the earliest, "keys": {name: counts}, "total": counts, "missing": [why a group is left out]}.
 nlohmann::json sum_usage(const std::vector<nlohmann::json>& answers);
 
-// Has every other group save the counts of those that leave, and of any that left before. It can be repeated.
-Result<> hand_over_usage(const std::vector<GroupId>& leaving, const ClusterClient& cluster);
+// Has the heirs save the counts of the groups that leave, and of any that left before. It can be repeated.
+Result<> hand_over_usage(const std::vector<GroupId>& leaving, const std::vector<GroupId>& heirs,
+                         const ClusterClient& cluster);
+// The same for groups that may have been added since others left.
+Result<> pass_on_removed_usage(const std::vector<GroupId>& heirs, const ClusterClient& cluster);
+bool has_handed_over_usage(GroupId group, const ClusterClient& cluster);
+// Bodies for POST /admin/usage, from each group's counts by its number and start.
+std::vector<nlohmann::json> pieces_to_hand_over(const std::map<nlohmann::json, nlohmann::json>& counts);
 
 // A table of that sum, heaviest user first.
 std::string describe_usage(const nlohmann::json& usage);

@@ -9,27 +9,19 @@
 
 namespace moehub {
 
-Catalogue::Catalogue(std::vector<Entry> entries, std::string_view top_level_name, std::string oldest_name)
+Catalogue::Catalogue(std::vector<Entry> entries, std::string oldest_name)
     : entries_(std::move(entries)), oldest_name_(std::move(oldest_name)) {
-  const auto add_name = [this](const std::string& name, const ServedModel& model) {
-    if (find(name) == nullptr) names_.push_back({name, &model});
-  };
   for (const Entry& entry : entries_) {
-    if (!entry.takes_requests) continue;
-    add_name(entry.model->folder.config.name, *entry.model);
-    for (const std::string& alias : entry.aliases) add_name(alias, *entry.model);
+    for (const std::string& name : entry.names) names_.push_back({name, entry.model.get()});
   }
   MOEHUB_CHECK(!names_.empty());
-  if (const Name* top_level = find(top_level_name))
-    std::ranges::stable_partition(
-        names_, [model = top_level->model](const Name& name) { return name.model == model; });
   for (const auto& [text, model] : names_)
     digest_ = XXH3_64bits_withSeed(text.data(), text.size(), digest_ + model->folder.fingerprint);
 }
 
 std::shared_ptr<const Catalogue> Catalogue::of_one(ModelFolder folder) {
   const auto model = std::make_shared<ServedModel>(ServedModel{std::move(folder)});
-  return std::make_shared<Catalogue>(std::vector<Entry>{{model}}, model->made_with.name,
+  return std::make_shared<Catalogue>(std::vector<Entry>{{model, {model->made_with.name}}},
                                      model->made_with.name);
 }
 

@@ -32,20 +32,20 @@ class Catalogue {
  public:
   struct Entry {
     std::shared_ptr<const ServedModel> model;
-    std::vector<std::string> aliases;
-    bool takes_requests = true;  // or else it only words saved streams
+    std::vector<std::string> names;  // that lead to it
+    bool takes_requests = true;      // or else it only words saved streams
   };
   struct Name {
     std::string text;
     const ServedModel* model;
   };
 
-  // A name goes to the first entry that has it. The first of all must take requests.
-  Catalogue(std::vector<Entry> entries, std::string_view top_level_name, std::string oldest_name);
+  // The first entry is the default model, and must have a name.
+  Catalogue(std::vector<Entry> entries, std::string oldest_name);
   static std::shared_ptr<const Catalogue> of_one(ModelFolder folder);
 
   const std::vector<Entry>& entries() const { return entries_; }
-  // The first is for requests that name no model: it leads where the top-level name does, if that is served.
+  // The first is for requests that name no model.
   const std::vector<Name>& names() const { return names_; }
   // Null if there is none.
   const Name* find(std::string_view name) const;

@@ -103,9 +103,15 @@ void add_facts(const json& node, const Labels& labels, std::vector<MetricSample>
 
 std::vector<MetricSample> samples_from_status(const std::string& status_json) {
   std::vector<MetricSample> samples;
-  const json status = json::parse(status_json, nullptr, false);
+  json status = json::parse(status_json, nullptr, false);
   if (!status.is_object()) return samples;
   const std::string group = std::to_string(status.value("group", 0));
+  const json rows = status.value("groups", json::array());
+  // As between the last two steps of a change of model.
+  const bool is_meant_to_compute_nothing = std::any_of(rows.begin(), rows.end(), [&](const json& row) {
+    return row.value("group", -1) == status.value("group", 0) && row.value("workers", -1) == 0;
+  });
+  if (is_meant_to_compute_nothing) status.erase("coverage");
   for (const Source& source : kGroupSources) add(source, status, {{"group", group}}, samples);
   add({"/queued_requests", "moehub_queued_requests", "Requests that wait for admission at this coordinator."},
       status, {}, samples);

@@ -1,12 +1,8 @@
 #include <memory>
-#include <ranges>
 
 #include <fmt/core.h>
-#include <nlohmann/json.hpp>
 
 #include "admin/group_changes.h"
-#include "admin/usage_report.h"
-#include "base/edit_lock.h"
 #include "cli/command.h"
 #include "cli/deployment_options.h"
 #include "cli/operator_options.h"
@@ -20,79 +16,32 @@ struct GroupArguments {
   std::vector<GroupId> leaving;
   std::vector<GroupId> coming;
   bool coordinators_too = false;
-  uint32_t wait_s = 7200;
+  bool loses_streams = false;
+  uint32_t wait_s = 10800;  // outlasts a stream, by the default settings
 };
 
-// Prints the host and name of each node that comes or goes, workers first.
-Result<> edit_file(const std::string& file, const std::function<Result<>(ClusterConfig&)>& edit) {
-  const Result<Descriptor> lock = lock_for_editing(file);
-  if (!lock) return tl::unexpected(lock.error());
-  return read_cluster_config(file, Paths::kAsWritten).and_then([&](const ClusterConfig& before) {
-    ClusterConfig after = before;
-    return edit(after)
-        .and_then([&] { return parse_cluster_config(format_cluster_config(after), file); })
-        .and_then([&](const ClusterConfig&) { return write_cluster_config(after, file); })
-        .map([&] {
-          for (const NodeConfig& node :
-               (after.nodes.size() > before.nodes.size() ? after : before).nodes | std::views::reverse) {
-            if (!before.find(node.name) || !after.find(node.name))
-              fmt::print("{} {}\n", node.link.host, node.name);
-          }
-        });
-  });
-}
-
-// What no waiting would mend.
-Result<> check_numbers(const GroupArguments& arguments, const ClusterConfig& config) {
-  for (const auto* numbers : {&arguments.leaving, &arguments.coming}) {
-    for (const GroupId group : *numbers) {
-      if (config.coordinators(group).empty())
-        return fail(fmt::format("{} has no group {}", arguments.file, group));
-    }
-  }
-  for (const GroupId group : arguments.coming) {
-    if (config.workers(group).empty()) return fail(fmt::format("group {} has no workers", group));
-    if (std::ranges::count(arguments.leaving, group) > 0)
-      return fail(fmt::format("group {} is in both --from and --to", group));
-  }
-  for (const GroupId group : arguments.leaving) {
-    if (arguments.coming.empty() && !config.is_standby(group))
-      return fail(fmt::format("group {} is in service; `moehub group switch` puts it on standby", group));
-  }
-  const auto stays_with_workers = [&](GroupId group) {
-    return std::ranges::count(arguments.leaving, group) == 0 && !config.workers(group).empty();
-  };
-  if (std::ranges::none_of(config.groups(), stays_with_workers)) return fail("no other group has workers");
-  return {};
+void print_nodes(const std::vector<NodeConfig>& nodes) {
+  for (const NodeConfig& node : nodes) fmt::print("{} {}\n", node.link.host, node.name);
 }
 
 Result<> add(GroupArguments& arguments) {
-  return edit_file(arguments.file, [&](ClusterConfig& config) {
-    arguments.hosts.deployment.settings = config.settings;
+  const auto design = [&](const Settings& settings) {
+    arguments.hosts.deployment.settings = settings;
     arguments.hosts.deployment.settings.hub_lanes = 0;
-    return arguments.hosts.design().and_then(
-        [&](const ClusterConfig& design) { return add_standby_groups(design, config); });
-  });
+    return arguments.hosts.design();
+  };
+  return add_groups(arguments.file, design).map(print_nodes);
 }
 
 Result<> switch_or_remove(const GroupArguments& arguments, const ClusterClient& cluster) {
-  const auto edit = [&](const std::vector<nlohmann::json>& statuses, ClusterConfig& config) {
-    if (!arguments.coming.empty())
-      return switch_groups(arguments.leaving, arguments.coming, statuses, config);
-    Result<> removed = remove_workers(arguments.leaving, statuses, config);
-    if (!arguments.coordinators_too) return removed;
-    return removed.and_then([&] { return remove_coordinators(arguments.leaving, statuses, config); })
-        .and_then([&] { return hand_over_usage(arguments.leaving, cluster); });
-  };
-  const auto attempt = [&] {
-    return cluster.status().and_then([&](const nlohmann::json& status) {
-      return edit_file(arguments.file, std::bind_front(edit, cluster.group_statuses(status)));
-    });
-  };
-  return read_cluster_config(arguments.file)
-      .and_then([&](const ClusterConfig& config) { return check_numbers(arguments, config); })
-      .and_then([&] { return cluster.status(); })
-      .and_then([&](const auto&) { return try_until_it_works(attempt, arguments.wait_s * kSecond); });
+  if (Result<> allowed = cluster.check_admin_key(); !allowed) return allowed;
+  const Micros timeout = arguments.wait_s * kSecond;
+  if (!arguments.coming.empty())
+    return switch_groups(arguments.leaving, arguments.coming, arguments.file, cluster, timeout);
+  const Removal removal = arguments.loses_streams      ? Removal::kLosingStreams
+                          : arguments.coordinators_too ? Removal::kWholeGroup
+                                                       : Removal::kWorkers;
+  return remove_groups(arguments.leaving, removal, arguments.file, cluster, timeout).map(print_nodes);
 }
 
 CommandAction declare(CLI::App& app) {
@@ -108,11 +57,15 @@ CommandAction declare(CLI::App& app) {
   switching->add_option("--from", arguments->leaving,
                         "Those that go on standby, and pass their model's names on");
   CLI::App* removing = app.add_subcommand(
-      "remove", "Wait until no stream needs standby groups' workers, and remove and list them");
+      "remove", "Close standby groups, and once no stream needs their workers, remove and list those");
   removing->add_option("groups", arguments->leaving, "Their numbers")->required();
-  removing->add_flag(
+  CLI::Option* whole = removing->add_flag(
       "--and-saved-streams", arguments->coordinators_too,
-      "Remove their coordinators too, with their saved streams. Other groups keep their usage");
+      "Remove their coordinators too, once their saved streams have expired. Other groups keep their usage");
+  removing
+      ->add_flag("--lose-streams", arguments->loses_streams,
+                 "Do not wait for that: those streams are lost, and their requests' retries run again")
+      ->needs(whole);
   std::map<const CLI::App*, std::shared_ptr<ClusterAddress>> addresses;
   for (CLI::App* verb : {switching, removing}) {
     addresses[verb] = add_cluster_options(*verb);

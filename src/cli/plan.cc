@@ -14,6 +14,7 @@
 #include "model/model_folder.h"
 #include "model/presets.h"
 #include "plan/cut_overrides.h"
+#include "plan/group_edits.h"
 #include "plan/planner.h"
 #include "plan/pools.h"
 
@@ -64,6 +65,7 @@ Result<> write_overrides(const PlanArguments& arguments, const ModelConfig& mode
                overrides_key(arguments.overrides, fmt::format("group{}.{}", group, key));
       });
   return read_cluster_config(arguments.config, Paths::kAsWritten).and_then([&](ClusterConfig config) {
+    const ClusterConfig before = config;
     return apply_overrides_to_settled(config, model, arguments.overrides)
         .and_then([&]() -> Result<> {
           if (!names_cut) return {};
@@ -71,7 +73,14 @@ Result<> write_overrides(const PlanArguments& arguments, const ModelConfig& mode
           return settle_layout(pool, model).map([&](const Layout&) { save_pool(pool, config); });
         })
         .and_then([&] { return parse_cluster_config(format_cluster_config(config), arguments.config); })
-        .and_then([&](const ClusterConfig&) { return write_cluster_config(config, arguments.config); });
+        .and_then([&](const ClusterConfig&) {
+          // Reading gives each folder one spelling.
+          return parse_cluster_config(format_cluster_config(config), arguments.config, Paths::kAsWritten);
+        })
+        .and_then([&](ClusterConfig edited) {
+          let_aliases_follow_groups(before, edited);
+          return write_cluster_config(edited, arguments.config);
+        });
   });
 }
 

@@ -22,6 +22,10 @@ Result<> show_status(const ClusterClient& client, nlohmann::json status, const S
     if (found == groups.end()) return fail(fmt::format("there is no group {}", *arguments.group));
     if (found->contains("error")) return fail(found->at("error"));
     status = *found;
+  } else if (!arguments.json && !lists_workers(status)) {
+    const auto found =
+        std::ranges::find_if(groups, [](const auto& g) { return !g.contains("error") && lists_workers(g); });
+    if (found != groups.end()) status = *found;
   }
   const bool summarise = groups.size() > 1 && !arguments.group;
   if (summarise) status["group_statuses"] = groups;

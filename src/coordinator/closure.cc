@@ -32,7 +32,8 @@ void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureR
   if (health.catching_up || !health.has_majority || !health.store_error.empty())
     return done({.failure = "this coordinator is not in step with a majority of its group"});
   if (wanted.state != ClosureState::kOpen && health.format < kFirstFormatThatCloses)
-    return done({.failure = "a group closes only once each of its coordinators has run 0.13.0 or later"});
+    return done({.failure = "a group closes only once each of its coordinators has run 0.13.0 or later, or "
+                            "is declared lost"});
   const ClosureOrder latest = std::max(wanted, order());
   const auto answer = [this, latest, done](bool is_saved) {
     if (!is_saved) return done({.failure = "no majority of this group's coordinators saved it in time"});

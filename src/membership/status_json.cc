@@ -64,6 +64,7 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"draining", report.draining},
           {"drained", report.drained},
           {"caught_up", report.coordinator.current},
+          {"knows_every_stream", report.coordinator.keys.has_value()},
           {"version", text_or_null(report.facts.version)},
           {"model_fingerprint", member.live ? Json(fingerprint_of(report.facts)) : Json()},
           {"refused", member.live ? Json() : text_or_null(member.refusal)},

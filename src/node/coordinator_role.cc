@@ -16,6 +16,7 @@
 #include "node/link_setup.h"
 #include "node/model_shelf.h"
 #include "node/old_usage_files.h"
+#include "node/removed_usage_log.h"
 #include "node/roles.h"
 #include "streams/store/rocks_store.h"
 #include "streams/store/spare_names.h"
@@ -106,6 +107,7 @@ class CoordinatorRole final : public NodeRole {
     control.add(*(key_holder_listener_ = make_key_holder_listener(spec_.self().data_dir)));
     control.add(
         usage_desk_.emplace(control_->coordinator().replica(), clock_, control, std::move(old_usage)));
+    control.add(removed_usage_log_.emplace(control_->coordinator().replica(), clock_));
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstHubLane + index);
@@ -135,6 +137,7 @@ class CoordinatorRole final : public NodeRole {
   std::optional<KeyKeeper> key_keeper_;
   std::unique_ptr<Actor> key_holder_listener_;
   std::optional<UsageDesk> usage_desk_;
+  std::optional<RemovedUsageLog> removed_usage_log_;
   std::deque<HubActors> hubs_;
   std::deque<HubDisk> hub_disks_;
   std::vector<std::unique_ptr<Actor>> api_actors_;

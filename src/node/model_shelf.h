@@ -10,7 +10,7 @@
 
 namespace moehub {
 
-// Opens the models that a coordinator's or a gateway's cluster file offers, each once. For one thread.
+// Opens the models that a coordinator's or a gateway's cluster file offers. For one thread.
 class ModelShelf {
  public:
   // Only a coordinator has a `data_dir`. `stand_ins` are opened in place of the listed folders that are their
@@ -23,12 +23,14 @@ class ModelShelf {
 
  private:
   Result<std::shared_ptr<const ServedModel>> open(const std::string& listed, const Settings& settings) const;
+  void keep_running_models(ClusterConfig& config) const;
 
   const std::filesystem::path data_dir_;
   const std::map<std::string, std::string> stand_ins_;
   std::map<std::string, std::shared_ptr<const ServedModel>> opened_;
   // Of the groups in service. They run those until they restart, whatever an edit says.
   std::map<GroupId, std::string> running_models_;
+  std::string running_top_level_;
 };
 
 }  // namespace moehub

@@ -132,8 +132,14 @@ struct ClusterConfig {
   bool operator==(const ClusterConfig&) const = default;
 };
 
-// A file that is copied to other hosts must keep its relative paths.
+// A file that is copied to other hosts must keep its relative paths. Models are told apart by their folders'
+// paths, so even then a folder that is spelt in several ways gets the first of them.
 enum class Paths : uint8_t { kAbsolute, kAsWritten };
+
+// `written` as a node with the cluster file at `path` takes it.
+std::string anchored(const std::string& written, const std::string& path);
+// How `config` spells that model folder, or else `folder` itself.
+std::string spelling_in(const ClusterConfig& config, const std::string& folder, const std::string& path);
 
 // Errors read "FILE:LINE: KEY: what is wrong". `path` names the text in errors and anchors relative paths.
 Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path,

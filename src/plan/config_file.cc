@@ -85,10 +85,7 @@ class ConfigReader {
   }
 
   void anchor(std::string& file_path) const {
-    if (file_path.empty() || paths_ == Paths::kAsWritten) return;
-    file_path = (fs::absolute(path_).parent_path() / file_path).lexically_normal();
-    // Models are told apart by their folders' paths.
-    if (file_path.size() > 1 && file_path.ends_with('/')) file_path.pop_back();
+    if (!file_path.empty() && paths_ == Paths::kAbsolute) file_path = anchored(file_path, path_);
   }
 
   template <typename Owner>
@@ -143,6 +140,7 @@ class ConfigReader {
     read_table(table, group_keys(), group);
     require(table, {"number"});
     anchor(group.model);
+    if (!group.model.empty()) group.model = spelling_in(config_, group.model, path_);
     if (config_.find_group(group.number)) complain(table, "number", "is that of another [[group]] table");
     if (config_.coordinators(group.number).empty()) complain(table, "number", "is no node's group");
     config_.group_tables.push_back(std::move(group));
@@ -153,6 +151,7 @@ class ConfigReader {
     read_table(table, model_keys(), model);
     require(table, {"path"});
     anchor(model.path);
+    model.path = spelling_in(config_, model.path, path_);
   }
 
   void check_groups(const toml::array& tables) {
@@ -200,6 +199,21 @@ Result<> set_key(const ConfigKey<Owner>& key, Owner& owner, std::string_view tex
 }
 
 }  // namespace
+
+std::string anchored(const std::string& written, const std::string& path) {
+  std::string absolute = (fs::absolute(path).parent_path() / written).lexically_normal();
+  if (absolute.size() > 1 && absolute.ends_with('/')) absolute.pop_back();
+  return absolute;
+}
+
+std::string spelling_in(const ClusterConfig& config, const std::string& folder, const std::string& path) {
+  std::vector<std::string> spellings{config.model};
+  for (const GroupConfig& group : config.group_tables) spellings.push_back(config.model_of(group.number));
+  for (const ListedModel& model : config.models) spellings.push_back(model.path);
+  spellings.push_back(folder);
+  return *std::ranges::find(spellings, anchored(folder, path),
+                            [&](const std::string& one) { return anchored(one, path); });
+}
 
 Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path, Paths paths) {
   for (size_t start = 0, line = 1; start < text.size(); ++line) {

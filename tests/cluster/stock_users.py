@@ -23,9 +23,9 @@ class Answer:
 class Users:
     """OpenAI's client, with no retries. Every other request has an Idempotency-Key."""
 
-    def __init__(self, cluster, count=6, max_tokens=60):
-        url = f"{cluster.gateway.url}/v1"
-        self._client = openai.OpenAI(base_url=url, api_key=cluster.api_key, max_retries=0, timeout=PATIENCE)
+    def __init__(self, cluster, count=6, max_tokens=60, key=None):
+        url, key = f"{cluster.gateway.url}/v1", key or cluster.api_key
+        self._client = openai.OpenAI(base_url=url, api_key=key, max_retries=0, timeout=PATIENCE)
         self._model = cluster.model_id
         self._max_tokens = max_tokens
         self._seeds = itertools.count(100)

@@ -163,6 +163,10 @@ Result<> share_out_models(const LocalOptions& options, LocalCluster& cluster) {
     if (std::ranges::count(models, models.back().name, &ModelConfig::name) > 1)
       listed.aliases = {fs::path(listed.path).filename()};
   }
+  // An alias would take the name from the model that has it.
+  for (ListedModel& listed : config.models) {
+    for (const ModelConfig& model : models) std::erase(listed.aliases, model.name);
+  }
   return make_nodes(options, models, cluster.dir).map([&](std::vector<NodeConfig> nodes) {
     config.nodes = std::move(nodes);
     for (const GroupId group : config.groups()) {

@@ -24,9 +24,6 @@ class Operator:
         self.file = folder / "cluster/cluster.toml"
         self.file.parent.mkdir()
         shutil.copy(cluster.dir / "cluster.toml", self.file)
-        # Loopback addresses that no other test has, so fixed ports will do.
-        network = f"127.{os.getpid() // 256 % 255 + 1}.{os.getpid() % 256}"
-        (folder / "new-hosts.txt").write_text("".join(f"{network}.{host}\n" for host in range(1, 6)))
         options += f" --memory 8GiB --data-dir {folder} --port 18000 --link-port 17000"
         self._variables = {"NEW": str(model), "OPTIONS": options, "HOSTS": str(cluster.dir)}
         self._variables |= {"MOEHUB_CONFIG": str(self.file), "MOEHUB_API_KEY": cluster.api_key}
@@ -34,14 +31,25 @@ class Operator:
     def run(self, commands, **options):
         follow(self._cluster, PUSH + commands, self._folder, **options, **self._variables)
 
-    def start_new_group(self):
+    def start_new_group(self, model=None):
+        if model:
+            self._variables["NEW"] = str(model)
+        group = 1 + max(table.get("group", 0) for table in tomllib.loads(self.file.read_text())["node"])
+        # Loopback addresses that no other test has, so fixed ports will do.
+        network = f"127.{os.getpid() // 256 % 255 + 1}.{os.getpid() % 256}"
+        hosts = "".join(f"{network}.{group}{host}\n" for host in range(5))
+        (self._folder / "new-hosts.txt").write_text(hosts)
         # For its first 5 s, a coordinator with a new disk looks for keys in every group, started or not.
         time.sleep(5)
         self.run(ADD)
         for table in tomllib.loads(self.file.read_text())["node"]:
-            if table.get("group") == 1:
+            if table.get("group") == group:
                 self._cluster.adopt(table)
         self.run(START)
+
+    def remove_with_streams(self, group=0):
+        self.run(f"moehub group remove {group} --and-saved-streams --wait 0", succeeds=False)
+        self.run(REMOVE_COORDINATORS.replace("remove 0", f"remove {group} --lose-streams"))
 
 
 def fingerprint_at(node, name):
@@ -103,7 +111,7 @@ def test_a_change_of_model(start_cluster, tmp_path, killed):
             if answer.headers:
                 assert users.ask(answer.body, answer.headers).id == answer.id
 
-        operator.run(REMOVE_COORDINATORS)
+        operator.remove_with_streams()
         after += users.next_answers()
 
     assert [answer.tokens for answer in before] == references(cluster, before, cluster.model)
@@ -131,7 +139,7 @@ def test_a_change_of_cut(start_cluster, tmp_path):
         users.next_answers()
         for answer in before:
             assert cluster.gateway.resume(answer.id).read().tokens == answer.tokens
-        operator.run(REMOVE_COORDINATORS)
+        operator.remove_with_streams()
         users.next_answers()
     assert [answer.tokens for answer in users.answers] == references(cluster, users.answers, cluster.model)
     assert cluster.node("c3").status()["layout"]["kind"] == "per-layer"
@@ -159,9 +167,9 @@ def test_a_removed_groups_usage_counts_once_and_outlasts_its_heir(start_cluster)
     for group in (0, 1):
         run("group", "switch", "--from", group, "--to", 2)
         unpushed = shutil.copy(file, cluster.dir / "unpushed.toml")
-        run("group", "remove", group, "--and-saved-streams", config=unpushed)
+        run("group", "remove", group, "--and-saved-streams", "--lose-streams", config=unpushed)
         assert usage() == before
-        run("group", "remove", group, "--and-saved-streams")
+        run("group", "remove", group, "--and-saved-streams", "--lose-streams")
         for node in cluster.coordinators[3 * group : 3 * group + 3]:
             node.kill()
         for node in cluster.coordinators[3 * group + 3 :]:

@@ -26,5 +26,30 @@ TEST(UsageReport, ARemovedGroupCountsBesideALaterOneWithItsNumber) {
   EXPECT_EQ(sum_usage({heir, counts_of(1, 500, 300)})["total"]["requests"], 321);
 }
 
+TEST(UsageReport, CoordinatorsThatLeaveRemovedGroupsOutDoNotLowerTheSumUnnoticed) {
+  json newer = counts_of(1, 100, 1);
+  newer["removed_groups"].push_back(counts_of(0, 50, 20));
+  EXPECT_EQ(sum_usage({counts_of(1, 100, 1), newer})["total"]["requests"], 21);
+  EXPECT_EQ(sum_usage({counts_of(1, 100, 1)})["missing"].size(), 1);
+  EXPECT_EQ(sum_usage({counts_of(0, 100, 1)})["missing"].size(), 0);
+}
+
+TEST(UsageReport, AHandOverHasEveryCountInSmallPiecesAndOneRowOfAnUnusedGroup) {
+  json used = counts_of(0, 1, 0);
+  json unused = counts_of(1, 1, 0);
+  for (int key = 0; key < 20'000; ++key) {
+    used["keys"][std::to_string(key)]["requests"] = key % 2;
+    unused["keys"][std::to_string(key)]["requests"] = 0;
+  }
+  json heir = counts_of(2, 1, 0);
+  for (const json& piece : pieces_to_hand_over({{0, used}, {1, unused}})) {
+    EXPECT_LT(piece.dump().size(), 64 << 10);
+    for (const json& group : piece) heir["removed_groups"].push_back(group);
+  }
+  EXPECT_EQ(sum_usage({heir, heir})["total"]["requests"], 10'000);
+  EXPECT_EQ(heir["removed_groups"].back()["group"], 1);
+  EXPECT_EQ(heir["removed_groups"].back()["keys"].size(), 1);
+}
+
 }  // namespace
 }  // namespace moehub

@@ -25,13 +25,13 @@ class CatalogueTest : public ServerFixture {
  protected:
   void SetUp() override {
     start();
-    offer({{tiny_}, {bytes_, {"alias"}}});
+    offer({{tiny_, {"tiny"}}, {bytes_, {"bytes", "alias"}}});
   }
 
   void offer(std::vector<Catalogue::Entry> entries) {
-    front_->set_models(std::make_shared<Catalogue>(std::move(entries), "tiny", "tiny"));
+    front_->set_models(std::make_shared<Catalogue>(std::move(entries), "tiny"));
   }
-  void retire_tiny() { offer({{bytes_, {"tiny"}}, {tiny_, {}, /*takes_requests=*/false}}); }
+  void retire_tiny() { offer({{bytes_, {"bytes", "tiny"}}, {tiny_, {}, /*takes_requests=*/false}}); }
 
   KeyQuery search_for(const json& model) {
     call("POST", "/v1/completions", {{"model", model}, {"prompt", "hi"}}, {{"idempotency-key", "k"}});
@@ -52,17 +52,11 @@ TEST_F(CatalogueTest, TextIsTokenizedByTheModelThatIsNamed) {
   EXPECT_EQ(tokens_by("tiny"), bytes_->tokenizer.encode("hello"));
 }
 
-TEST_F(CatalogueTest, TheDefaultFollowsTheTopLevelName) {
-  const auto heir = model_of_bytes();
-  EXPECT_EQ(Catalogue({{bytes_}, {heir, {"tiny"}}, {tiny_}}, "tiny", "tiny").names()[0].model, heir.get());
-  EXPECT_EQ(Catalogue({{bytes_}, {tiny_, {}, false}}, "tiny", "tiny").names()[0].model, bytes_.get());
-}
-
 TEST_F(CatalogueTest, AnOpenStreamKeepsItsModelWhenThatIsNoLongerListed) {
   const ClientPtr client =
       call("POST", "/v1/completions", {{"prompt", "hi"}, {"model", "alias"}, {"max_tokens", 2}});
   const Submit submit = accept();
-  offer({{tiny_}});
+  offer({{tiny_, {"tiny"}}});
   finish_with(submit.reader, bytes_->tokenizer.encode("ok"), Finish::kLength);
   EXPECT_EQ(client->json()["choices"][0]["text"], "ok");
   EXPECT_EQ(client->json()["model"], "bytes");

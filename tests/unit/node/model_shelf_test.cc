@@ -41,5 +41,23 @@ TEST_F(ModelShelfTest, AGroupInServiceKeepsItsModelThroughAnEdit) {
   EXPECT_EQ(catalogue()->find("tiny"), nullptr);
 }
 
+TEST_F(ModelShelfTest, ItKeepsItsAliasesAndStaysTheDefaultToo) {
+  config_.model = folder_ / "tiny";
+  config_.models = {{config_.model, {"chat"}}};
+  const auto before = catalogue();
+  ASSERT_TRUE(write_model(*find_preset("fernhollow", 7), folder_ / "new", {.with_weights = false}));
+  config_.model = config_.models[0].path = config_.group_table(0).model = folder_ / "new";
+  EXPECT_EQ(catalogue()->digest(), before->digest());
+}
+
+TEST_F(ModelShelfTest, AStandbyGroupsFolderIsReadAgainAsItGoesIntoService) {
+  config_.group_table(0).standby = true;
+  catalogue();
+  std::filesystem::remove_all(folder_ / "tiny");
+  ASSERT_TRUE(write_model(*find_preset("tiny", 7), folder_ / "tiny", {.with_weights = false}));
+  config_.group_table(0).standby = false;
+  EXPECT_EQ(catalogue()->find("tiny")->model->folder.fingerprint, open_model(folder_ / "tiny")->fingerprint);
+}
+
 }  // namespace
 }  // namespace moehub

@@ -1,0 +1,206 @@
+"""What `moehub group` must not lose or confuse: waiting requests, saved streams, usage and names."""
+
+import json
+import shutil
+
+import pytest
+from harness import completion, moehub, wait_until
+
+from availability.test_changing_the_model import follow_the_procedure
+from availability.test_changing_while_serving import (
+    REMOVE_WORKERS,
+    SWITCH,
+    Operator,
+)
+
+SHORT_LIVES = ["deadline_s=8", "retention_s=2", "max_clock_skew_s=2"]
+
+
+def synth(folder, seed, preset="tiny"):
+    moehub("synth", "--preset", preset, "--seed", seed, "--no-weights", "--out", folder)
+    return folder
+
+
+def run(cluster, *arguments, config=None, **options):
+    config = config or cluster.dir / "cluster.toml"
+    return moehub(*arguments, "--config", config, "--api-key", cluster.api_key, **options)
+
+
+def requests_counted(cluster):
+    def read():
+        done = run(cluster, "usage", "--json", check=False)
+        return done.returncode == 0 and json.loads(done.stdout)
+
+    return wait_until(read, "every group's usage")["total"]["requests"]
+
+
+def wait_for_answers_of(cluster, node, models):
+    """`models` has the folder for each name, and for None."""
+    for name, model in models.items():
+        body = completion(1, max_tokens=8)
+        expected = cluster.expected(body, model)
+        body |= {"model": name} if name else {}
+        wait_until(lambda b=body, e=expected: node.stream(b).read().tokens == e, f"{name} to lead to {model}")
+
+
+@pytest.fixture
+def namesakes(start_cluster, tmp_path):
+    """Groups 0 and 1, of one coordinator each. Both models are called tiny, and the second also tuned."""
+    base, tuned = synth(tmp_path / "base", 1), synth(tmp_path / "tuned", 2)
+    cluster = start_cluster("--keys", model=[base, tuned], coordinators=1)
+    cluster.wait_calm()
+    return cluster, base, tuned
+
+
+def test_a_group_counts_nothing_after_its_hand_over_until_a_switch_opens_it(namesakes):
+    cluster, _, tuned = namesakes
+    node, file = cluster.node("c0"), cluster.dir / "cluster.toml"
+    moehub("plan", "--config", file, "--set", "group1.standby=true", "--write")
+    wait_for_answers_of(cluster, node, {"tuned": tuned})
+    unpushed = shutil.copy(file, cluster.dir / "unpushed.toml")
+    run(cluster, "group", "remove", 1, "--and-saved-streams", "--lose-streams", config=unpushed)
+    cluster.node("c1").restart()
+    cluster.wait_calm()
+    for headers in ({}, {"Idempotency-Key": "as a guest"}):
+        assert node.stream(completion(2, model="tuned"), headers=headers).status == 503
+    assert requests_counted(cluster) == 1
+    run(cluster, "group", "switch", "--to", 1)
+    wait_for_answers_of(cluster, node, {"tuned": tuned})
+    assert requests_counted(cluster) == 2
+
+
+def test_the_last_step_waits_for_a_parked_stream_its_retention_and_an_erased_ones_key(start_cluster):
+    cluster = start_cluster(
+        "--keys", groups=2, coordinators=1, rtt_ms=2, set=["reader_grace_s=0", "key_groups=1"]
+    )
+    cluster.wait_calm()
+    node = cluster.node("c0")
+    parked = node.stream(completion(1, max_tokens=30_000), headers={"Idempotency-Key": "k"}).read(3)
+    parked.close()
+    run(cluster, "group", "switch", "--from", 0, "--to", 1)
+    run(cluster, "group", "remove", 0)
+
+    def complaint():
+        done = run(cluster, "group", "remove", 0, "--and-saved-streams", "--wait", 2, check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    assert "keeps 1 streams" in complaint()
+    assert node.cancel(parked.stream_id).status == 200
+    assert "keeps 1 streams" in complaint()
+    assert node.request("DELETE", f"/v1/streams/{parked.stream_id}").status == 200
+    wait_until(lambda: "keeps idempotency keys" in complaint())
+
+
+def test_a_removal_waits_for_a_coordinator_that_has_missed_the_switch(namesakes):
+    cluster, _, _ = namesakes
+    behind, file = cluster.node("c1"), cluster.dir / "cluster.toml"
+    old_file = shutil.copy(file, cluster.dir / "old.toml")
+    behind.argv[behind.argv.index("--config") + 1] = str(old_file)
+    behind.restart()
+    run(cluster, "group", "switch", "--from", 0, "--to", 1)
+    refused = run(cluster, "group", "remove", 0, "--wait", 4, check=False)
+    assert refused.returncode == 1 and "c1 still has group 0 in service" in refused.stderr
+
+
+def test_a_restore_and_a_later_group_get_a_removed_groups_usage(namesakes, tmp_path):
+    cluster, base, _ = namesakes
+    old, heir = cluster.coordinators
+    assert old.stream(completion(1)).read().tokens
+    heir.kill()
+    backup = shutil.copytree(heir.data_dir, tmp_path / "backup")
+    heir.restart()
+    run(cluster, "group", "switch", "--from", 0, "--to", 1)
+    run(cluster, "group", "remove", 0, "--and-saved-streams", "--lose-streams")
+    old.kill()
+    assert requests_counted(cluster) == 1
+    heir.kill()
+    shutil.rmtree(heir.data_dir)
+    logs = "".join(path.read_text() for path in cluster.folder.rglob("c1*.log"))
+    restore = [
+        "restore",
+        "--config",
+        cluster.dir / "cluster.toml",
+        "--name",
+        "c1",
+        "--from",
+        backup,
+        "--logs",
+    ]
+    moehub(*restore, input=logs)
+    heir.restart()
+    assert requests_counted(cluster) == 1
+
+    operator = Operator(cluster, tmp_path, base, "--set layout=spans")
+    operator.start_new_group()
+    operator.run(SWITCH.replace("0 --to 1", "1 --to 2"))
+    assert [group["group"] for group in cluster.node("c2").get("/usage").json()["removed_groups"]] == [0]
+
+
+@pytest.mark.parametrize("what", ["model", "cut"])
+def test_a_change_gives_a_namesake_neither_the_name_nor_the_default(namesakes, tmp_path, what):
+    cluster, base, tuned = namesakes
+    with (cluster.dir / "cluster.toml").open("a") as file:
+        file.write(f'\n[[models]]\npath = "{base}/"\naliases = ["fast"]\n')
+    new = synth(tmp_path / "new", 3) if what == "model" else base
+    operator = Operator(cluster, tmp_path, new, "--set layout=per-layer")
+    operator.start_new_group()
+    node = cluster.node("c1")
+    for block, field, value in (
+        (SWITCH.replace("to 1", "to 2"), "standby", True),
+        (REMOVE_WORKERS, "workers", 0),
+    ):
+        operator.run(block)
+        wait_until(lambda field=field, value=value: node.status()["groups"][0][field] == value)
+        wait_for_answers_of(cluster, node, {"tiny": new, "fast": new, None: new, "tuned": tuned})
+
+
+def test_a_switch_back_needs_no_word_from_the_stand_in_and_restores_every_name(namesakes):
+    cluster, base, tuned = namesakes
+    stand_in, node = cluster.coordinators
+    run(cluster, "group", "switch", "--from", 1, "--to", 0)
+    wait_for_answers_of(cluster, node, {"tuned": base})
+    stand_in.kill()
+    run(cluster, "group", "switch", "--from", 0, "--to", 1, "--wait", 30)
+    wait_until(lambda: node.status()["groups"][0]["standby"])
+    wait_for_answers_of(cluster, node, {"tuned": tuned, "tiny": tuned})
+    stand_in.restart()
+    run(cluster, "group", "switch", "--to", 0)
+    wait_for_answers_of(cluster, node, {"tiny": base, None: base, "tuned": tuned})
+
+
+def test_a_switch_waits_until_the_group_runs_what_its_folder_holds(namesakes):
+    cluster, _, tuned = namesakes
+    run(cluster, "group", "switch", "--from", 1, "--to", 0)
+    wait_until(lambda: cluster.node("c0").status()["groups"][1]["standby"])
+    shutil.rmtree(tuned)
+    synth(tuned, 3)
+    refused = run(cluster, "group", "switch", "--to", 1, "--wait", 2, check=False)
+    assert refused.returncode == 1 and "restart its nodes" in refused.stderr
+    for name in cluster.node("c1").states():
+        cluster.node(name).restart()
+    run(cluster, "group", "switch", "--to", 1)
+    wait_for_answers_of(cluster, cluster.node("c0"), {"tuned": tuned})
+
+
+def test_a_change_in_place_moves_the_aliases_and_leaves_the_other_model(namesakes, tmp_path, monkeypatch):
+    cluster, base, tuned = namesakes
+    monkeypatch.setenv("MOEHUB_API_KEY", cluster.api_key)
+    with (cluster.dir / "cluster.toml").open("a") as file:
+        file.write(f'\n[[models]]\npath = "{base}"\naliases = ["fast"]\n')
+    new = synth(tmp_path / "new", 3)
+    follow_the_procedure(cluster, tmp_path, new)
+    wait_for_answers_of(cluster, cluster.node("c0"), {"tiny": new, "fast": new, "tuned": tuned})
+
+
+def test_a_group_without_workers_neither_pages_nor_hides_the_spares(start_cluster, tmp_path):
+    cluster = start_cluster("--keys", spares=1)
+    operator = Operator(cluster, tmp_path, cluster.model, "--set layout=per-layer")
+    operator.start_new_group()
+    operator.run(SWITCH + REMOVE_WORKERS)
+    old = cluster.node("c0")
+    wait_until(lambda: old.status()["groups"][0]["workers"] == 0)
+    operator.run("moehub drain s0 && moehub wait s0")
+    assert "moehub_group_min_copies{" not in old.get("/metrics").text()
+    assert "moehub_group_min_copies{" in cluster.node("c3").get("/metrics").text()
+    assert "INCOMPLETE" not in run(cluster, "status").stdout
