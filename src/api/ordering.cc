@@ -47,8 +47,9 @@ ApiResult<> check_against_limits(const Order& order, const KeyHolder& holder) {
   return {};
 }
 
-ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const Front& front, OwnerId owner) {
-  size_t total = 0;
+ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const HttpRequest& posted,
+                                                const Front& front, OwnerId owner) {
+  size_t total = posted.body.size();
   for (const Submission& choice : order.choices) {
     const size_t bytes = encoded_bytes(choice.request);
     if (bytes > kMaxRequestBytes) {
@@ -68,8 +69,29 @@ ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const Front&
 }  // namespace
 
 // It is used by one thread at a time: the lane's, or the one that it has offloaded to.
-struct ApiServer::Ordering {
-  Shape shape;
+struct ApiServer::Ordering final : Origin, std::enable_shared_from_this<Ordering> {
+  Ordering(ApiServer& server, Shape shape, Call& call)
+      : server(server),
+        shape(shape),
+        request(std::move(call.request)),
+        reading{.exchange = call.exchange, .caller = call.caller, .key = call.key} {}
+
+  ApiResult<Next> on_opened(const Request& saved) override;
+  std::optional<ApiError> why_it_cannot_begin() const override { return cannot_begin; }
+  bool is_outdated() const override {
+    return names_have_moved() || key_holders != server.readers_.key_holders();
+  }
+  void order_again(std::vector<KeyLimits::Slot> kept) override {
+    slots = std::move(kept);
+    server.parse_and_submit(shared_from_this());
+  }
+
+  bool names_have_moved() const { return catalogue != server.front_->models()->digest(); }
+  ApiResult<> take_limits_and_submit(Order order);
+  void submit(Order order, const std::shared_ptr<RoomShare>& room);
+
+  ApiServer& server;
+  const Shape shape;
   HttpRequest request;
   Reading reading;
   bool only_counts = false;  // its input's tokens
@@ -78,24 +100,28 @@ struct ApiServer::Ordering {
   size_t recalled_bytes = 0;
   std::shared_ptr<RoomShare> recalled_room;
   Sources sources;
+  Precedent precedent;
+  uint32_t counted_prompts = 1;        // against its key's rate
+  std::vector<KeyLimits::Slot> slots;  // until it is submitted
+  // The rest is of its latest order.
+  uint32_t catalogue = 0;
+  std::vector<GroupId> key_holders;
+  std::optional<KeyedAttempt> attempt;
+  std::optional<ApiError> cannot_begin;
+  uint64_t model_fingerprint = 0;
 };
 
 template <Shape shape>
 ApiResult<> ApiServer::generate(Call& call) {
-  const auto ordering = std::make_shared<Ordering>(Ordering{
-      shape,
-      std::move(call.request),
-      {.exchange = call.exchange, .caller = call.caller, .key = call.key, .submitted_at = clock_.now()}});
+  const auto ordering = std::make_shared<Ordering>(*this, shape, call);
+  ordering->reading.submitted_at = clock_.now();
   within_limits(ordering->reading, {}, 1, [this, ordering](const auto&) { parse_and_submit(ordering); });
   return {};
 }
 
 ApiResult<> ApiServer::count_input_tokens(Call& call) {
-  const auto ordering =
-      std::make_shared<Ordering>(Ordering{Shape::kResponse,
-                                          std::move(call.request),
-                                          {.exchange = call.exchange, .caller = call.caller, .key = call.key},
-                                          /*only_counts=*/true});
+  const auto ordering = std::make_shared<Ordering>(*this, Shape::kResponse, call);
+  ordering->only_counts = true;
   within_limits(ordering->reading, {}, 1, [this, ordering](const auto&) { parse_and_submit(ordering); });
   return {};
 }
@@ -103,13 +129,15 @@ ApiResult<> ApiServer::count_input_tokens(Call& call) {
 void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
   readers_.with_time(ordering->reading, [this, ordering](Micros wall) {
     const Reading& reading = ordering->reading;
+    const std::shared_ptr<const Catalogue> models = front_->models();
+    ordering->catalogue = models->digest();
     // The work must not own the exchange, which only the lane may destroy. `then` outlives it, and keeps
     // `ordering`.
     offload(
         reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
-        [&given = *ordering, front = front_, owner = reading.caller->owner(), wall] {
-          if (given.only_counts) return front->parser().input_to_count(given.request, wall, given.recalled);
-          return front->parser().order(given.shape, given.request, owner, wall, given.recalled);
+        [&given = *ordering, parser = BodyParser(models), owner = reading.caller->owner(), wall] {
+          if (given.only_counts) return parser.input_to_count(given.request, wall, given.recalled);
+          return parser.order(given.shape, given.request, owner, wall, given.recalled, given.precedent);
         },
         [this, ordering](Order order) {
           ordering->mentions = std::move(order.mentions);
@@ -123,7 +151,7 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
           add_what_the_body_lacks(order, ordering->reading.caller->holder(), ordering->request);
           // Only a response has sources, and it has one choice.
           const ApiResult<> submitted = ordering->sources.give_to(order.choices.at(0).request).and_then([&] {
-            return take_limits_and_submit(ordering->shape, ordering->reading, std::move(order));
+            return ordering->take_limits_and_submit(std::move(order));
           });
           if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
         });
@@ -133,10 +161,11 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
 // One stream at a time, keeping only the turns that are wanted of it.
 void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
   const std::shared_ptr<HttpExchange> exchange = ordering->reading.exchange;
-  if (const size_t most = front_->options.listen.limits.body_bytes; ordering->recalled_bytes > most) {
+  if (ordering->recalled_bytes > kMaxRequestBytes) {
     return front_->send_error(
-        *exchange, {413, "body_too_large",
-                    fmt::format("the messages referred to are over the limit of {} bytes", most), "input"});
+        *exchange,
+        {413, "body_too_large",
+         fmt::format("the messages referred to are over the limit of {} bytes", kMaxRequestBytes), "input"});
   }
   const OwnerId owner = ordering->reading.caller->owner();
   if (!ordering->recalled_room) ordering->recalled_room = std::make_shared<RoomShare>(front_->room, owner);
@@ -151,6 +180,8 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
   };
   const auto take_snapshot = [this, ordering, exchange, owner, mention,
                               keep](ApiResult<EarlierStream> saved) {
+    if (!saved && mention.may_be_gone && (saved.error().status == 404 || saved.error().status == 409))
+      return keep({});
     if (!saved) return front_->send_error(*exchange, refusal_of_mention(mention, saved.error()));
     ordering->sources.add(mention, saved->request);
     const size_t bytes = encoded_bytes(saved->request) + saved->answer.size();
@@ -167,31 +198,88 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
 }
 
 // No choice is submitted unless the key's limits allow them all.
-ApiResult<> ApiServer::take_limits_and_submit(Shape shape, const Reading& reading, Order order) {
-  // It was counted as one prompt on arrival, and now counts as all of its choices or as none.
-  readers_.limits().give_back(reading.caller, reading.key, 1);
+ApiResult<> ApiServer::Ordering::take_limits_and_submit(Order order) {
+  attempt = order.attempt;
+  cannot_begin = order.cannot_begin;
+  model_fingerprint = order.choices.at(0).request.model_fingerprint;
+  // It only looks for now, so that a wrong request does not wait in line to be told.
+  if (cannot_begin && !precedent.model_fingerprint) {
+    order.choices.resize(1);
+    slots.resize(1);
+    submit(std::move(order), nullptr);
+    return {};
+  }
+  Readers& readers = server.readers_;
+  const Front& front = *server.front_;
+  if (slots.size() != order.choices.size() || std::ranges::count(slots, nullptr) > 0) {
+    slots.clear();
+    // It now counts as all of its choices or as none.
+    readers.limits().give_back(reading.caller, reading.key, counted_prompts);
+  }
+  counted_prompts = order.choices.size();
   if (auto fits = check_against_limits(order, reading.caller->holder()); !fits) return fits;
   const Precedence precedence = order.choices.at(0).request.precedence;
-  if (precedence.flex &&
-      surroundings_.count_connections() > front_->options.listen.limits.connections / 4 * 3 + 3)
+  if (precedence.flex && slots.empty() &&
+      server.surroundings_.count_connections() > front.options.listen.limits.connections / 4 * 3 + 3)
     return refuse(429, "overloaded",
                   "the last quarter of `max_connections` is kept for requests that are not flex");
-  const auto room = take_room(order, *front_, reading.caller->owner());
+  const auto room = take_room(order, request, front, reading.caller->owner());
   if (!room) return tl::unexpected(room.error());
+  request.body_room = nullptr;
+  if (!slots.empty()) {
+    submit(std::move(order), *room);
+    return {};
+  }
   std::vector<StreamId> ids;
   ids.reserve(order.choices.size());
-  for (Submission& choice : order.choices) ids.push_back(choice.id = readers_.place(choice));
-  const auto then = [this, shape, reading, room = *room,
-                     order = std::make_shared<Order>(std::move(order))](std::vector<KeyLimits::Slot> slots) {
-    std::vector<Reading> readings(slots.size(), reading);
-    for (size_t i = 0; i < readings.size(); ++i) {
-      readings[i].paid_room = room;
-      readings[i].slot = std::move(slots[i]);
-    }
-    readers_.submit(shape, std::move(readings), std::move(*order));
+  for (const Submission& choice : order.choices) ids.push_back(readers.place(choice));
+  const auto then = [self = shared_from_this(), room = *room,
+                     order = std::make_shared<Order>(std::move(order))](std::vector<KeyLimits::Slot> given) {
+    self->slots = std::move(given);
+    if (!self->names_have_moved()) return self->submit(std::move(*order), room);
+    room->resize(0);
+    self->server.parse_and_submit(self);
   };
-  within_limits(reading, ids, ids.size(), then, precedence);
+  server.within_limits(reading, ids, ids.size(), then, precedence);
   return {};
+}
+
+// It is placed now, since groups may have closed while it waited.
+void ApiServer::Ordering::submit(Order order, const std::shared_ptr<RoomShare>& room) {
+  key_holders = server.readers_.key_holders();
+  std::vector<Reading> readings(slots.size(), reading);
+  for (size_t i = 0; i < readings.size(); ++i) {
+    Submission& choice = order.choices[i];
+    choice.id = server.readers_.place(choice);
+    if (slots[i]) *slots[i] = choice.id;
+    readings[i].slot = std::move(slots[i]);
+    readings[i].paid_room = room;
+    readings[i].origin = shared_from_this();
+  }
+  slots.clear();
+  server.readers_.submit(shape, std::move(readings), std::move(order));
+}
+
+ApiResult<Origin::Next> ApiServer::Ordering::on_opened(const Request& saved) {
+  if (!attempt) return Next::kRead;
+  const bool is_by_its_model = precedent.model_fingerprint
+                                   ? saved.model_fingerprint == precedent.model_fingerprint
+                                   : !cannot_begin && saved.model_fingerprint == model_fingerprint;
+  const KeyedAttempt::Match match = attempt->match(saved);
+  if (match == KeyedAttempt::Match::kOtherSchemas)
+    return refuse(
+        409, "idempotency_key_reused",
+        "this Idempotency-Key was first sent with other schemas or settings for tools; send a new key");
+  if (is_by_its_model) return Next::kRead;
+  if (match == KeyedAttempt::Match::kMayBeOtherModels &&
+      !std::exchange(precedent.needs_model_in_digest, true))
+    return Next::kOrderAgain;
+  if (precedent.model_fingerprint)
+    return refuse(409, "wrong_model",
+                  "different models began the choices of this Idempotency-Key; send a new key");
+  if (counted_prompts == 1 && !cannot_begin) return Next::kRead;
+  precedent.model_fingerprint = saved.model_fingerprint;
+  return Next::kOrderAgain;
 }
 
 template ApiResult<> ApiServer::generate<Shape::kCompletion>(Call&);

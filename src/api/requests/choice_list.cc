@@ -35,8 +35,9 @@ size_t ChoiceList::index_of(const OpenRequest& choice) const {
 }
 
 void ChoiceList::add(OpenRequest& choice) {
-  line_.on_asked(choices_.size());
   choices_.push_back(&choice);
+  if (keyed_ && choices_.size() > 1) return;
+  line_.on_asked(choices_.size() - 1);
   choice.send();
 }
 
@@ -66,6 +67,7 @@ void ChoiceList::on_opened(OpenRequest& choice) {
   if (std::ranges::count(opened_, reading.id) > 0) return;
   opened_.push_back(reading.id);
   ask_again(line_.on_opened());
+  for (size_t i = 1; keyed_ && opened_.size() == 1 && i < choices_.size(); ++i) ask_again(i);
   if (keyed_ || opened_.size() < choices_.size()) return;
   for (const StreamId& id : opened_)
     lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()});
@@ -117,29 +119,56 @@ ApiError ChoiceList::explain_lack_of_room(ApiError error) const {
 // learns no id, so only a retry with its key could read what is saved.
 bool ChoiceList::refuse(const ApiError& error) {
   const std::vector<OpenRequest*> choices = wake_all();
-  if (std::ranges::none_of(choices, [](OpenRequest* one) { return one->trip().has<Submit>(); })) return false;
+  const auto unopened =
+      std::ranges::find_if(choices, [](OpenRequest* one) { return one->trip().has<Submit>(); });
+  if (unopened == choices.end()) return false;
+  const std::shared_ptr<Origin>& origin = (*unopened)->reading().origin;
+  if ((error.code == "overloaded" || error.code == "unavailable") && origin && origin->is_outdated()) {
+    origin->order_again(withdraw());
+    return true;
+  }
   const ApiError refusal = error.code == "overloaded" ? explain_lack_of_room(error) : error;
-  // All leave first, or the room of those that are erased would go to those that still wait.
-  std::vector<Erase> erasures;
+  std::vector<Erase> begun = erasures();
   for (OpenRequest* choice : choices) {
-    Trip& trip = choice->trip();
     Reading& reading = choice->reading();
-    if (!keyed_ && (trip.may_be_saved() || trip.is_unanswered())) {
-      erasures.push_back({.id = reading.id,
-                          .owner = reading.caller->owner(),
-                          .refused = true,
-                          .only_if_held = !trip.may_be_saved()});
-    }
-    if (trip.has<Submit>()) choice->reply().fail(refusal);
-    lane_.relay.detach(trip, /*with_grace=*/false);
+    if (choice->trip().has<Submit>()) choice->reply().fail(refusal);
+    lane_.relay.detach(choice->trip(), /*with_grace=*/false);
     reading.slot.reset();
     lane_.key_limits.give_back(reading.caller, reading.key, 1);
   }
+  erase(std::move(begun), choices.front()->reading());
+  return true;
+}
+
+std::vector<KeyLimits::Slot> ChoiceList::withdraw() {
+  const std::vector<OpenRequest*> choices = wake_all();
+  std::vector<Erase> begun = erasures();
+  std::vector<KeyLimits::Slot> slots(choices.size());
+  std::ranges::transform(choices, slots.begin(), &OpenRequest::withdraw);
+  erase(std::move(begun), choices.front()->reading());
+  return slots;
+}
+
+std::vector<Erase> ChoiceList::erasures() const {
+  std::vector<Erase> erasures;
+  for (OpenRequest* choice : choices_) {
+    if (keyed_ || choice == nullptr) continue;
+    const Trip& trip = choice->trip();
+    if (!trip.may_be_saved() && !trip.is_unanswered()) continue;
+    erasures.push_back({.id = choice->reading().id,
+                        .owner = choice->reading().caller->owner(),
+                        .refused = true,
+                        .only_if_held = !trip.may_be_saved()});
+  }
+  return erasures;
+}
+
+// All must have left, or the room of those that are erased would go to those that still wait.
+void ChoiceList::erase(std::vector<Erase> erasures, const Reading& clients) {
   for (Erase& erasure : erasures) {
     MOEHUB_PROBE("api.refused_choice_erased");
-    lane_.run_errand(choices.front()->reading(), std::move(erasure));
+    lane_.run_errand(clients, std::move(erasure));
   }
-  return true;
 }
 
 }  // namespace moehub

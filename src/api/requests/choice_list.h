@@ -13,7 +13,7 @@ class ChoiceList {
   // Makes the readings, one for each choice, share their client, and marks the choices as refusable.
   ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order);
 
-  // Sends it.
+  // Sends it. With an Idempotency-Key the first choice's stream decides the model, so the rest wait for that.
   void add(OpenRequest& choice);
   void forget(const OpenRequest& choice) { choices_[index_of(choice)] = nullptr; }
 
@@ -22,6 +22,8 @@ class ChoiceList {
   // True if the choice now waits in line, or the whole list is refused with `error`.
   bool on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error);
   bool refuse(const ApiError& error);
+  // As in OpenRequest, for every choice.
+  std::vector<KeyLimits::Slot> withdraw();
 
   // Then call look() a few times a second.
   bool is_streamed() const { return streamed_; }
@@ -30,6 +32,8 @@ class ChoiceList {
  private:
   size_t index_of(const OpenRequest& choice) const;
   std::vector<OpenRequest*> wake_all();
+  std::vector<Erase> erasures() const;
+  void erase(std::vector<Erase> erasures, const Reading& clients);
   void ask_again(std::optional<size_t> index);
   bool waits_in_line(OpenRequest& choice, const Refused& refused);
   ApiError explain_lack_of_room(ApiError error) const;

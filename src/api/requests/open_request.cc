@@ -32,7 +32,27 @@ void OpenRequest::join(std::shared_ptr<ChoiceList> list) {
   list_->add(*this);
 }
 
+KeyLimits::Slot OpenRequest::withdraw() {
+  lane_.relay.detach(trip_, /*with_grace=*/false);
+  is_withdrawn_ = true;
+  item_.wake();
+  reading().paid_room = nullptr;
+  return std::move(reading().slot);
+}
+
+void OpenRequest::order_again() {
+  reading().origin->order_again(list_ ? list_->withdraw() : std::vector{withdraw()});
+}
+
+bool OpenRequest::orders_again_if_outdated() {
+  const std::shared_ptr<Origin>& origin = reading().origin;
+  if (list_ || trip_.may_be_saved() || !origin || !origin->is_outdated()) return false;
+  order_again();
+  return true;
+}
+
 void OpenRequest::send() {
+  if (trip_.rounds() > 0 && orders_again_if_outdated()) return;
   lane_.relay.begin_round(trip_);
   if (trip_.has<Submit>()) reading().id = trip_.id();
 }
@@ -57,6 +77,15 @@ void OpenRequest::on_moved(const StreamId& id) {
 }
 
 void OpenRequest::on_opened(Opened opened, Micros as_of) {
+  if (reading().origin) {
+    const ApiResult<Origin::Next> next = reading().origin->on_opened(opened.request);
+    if (next == Origin::Next::kOrderAgain) return order_again();
+    reading().origin = nullptr;
+    if (!next) {
+      lane_.relay.detach(trip_, /*with_grace=*/false);
+      return fail(next.error());
+    }
+  }
   const Micros now = lane_.clock.now();
   lease_.renew(as_of, now);
   lease_.note_created(opened.request.created_wall);
@@ -79,10 +108,14 @@ void OpenRequest::on_refused(const Refused& refused) {
     MOEHUB_PROBE("api.asked_again");
     return send();
   }
+  const bool found_no_place = refused.why == Refusal::kOverloaded || refused.why == Refusal::kUnavailable;
+  if (found_no_place && orders_again_if_outdated()) return;
   const bool is_submitted = reading().submitted_at != 0;
   ApiError error = error_of(refused, /*is_new=*/is_submitted && !reply_.opened());
+  const bool has_own_id = trip_.has<Submit>() && trip_.unopened()->id == trip_.id();
+  if (refused.why == Refusal::kNotFound && has_own_id && reading().origin)
+    error = reading().origin->why_it_cannot_begin().value_or(error);
   if (list_ && list_->on_refused(*this, refused, error)) return;
-  const bool found_no_place = refused.why == Refusal::kOverloaded || refused.why == Refusal::kUnavailable;
   if (found_no_place && is_submitted && !trip_.may_be_saved())
     lane_.key_limits.give_back(reading().caller, reading().key, 1);
   refused.why == Refusal::kNotFound&& reply_.opened() ? lease_.end(std::move(error)) : fail(std::move(error));
@@ -128,6 +161,7 @@ std::optional<HeldStream> OpenRequest::look(Micros now, Micros quiet_since) {
 
 bool OpenRequest::advance(Micros now, std::string& scratch, const Offload& offload) {
   using Progress = Reply::Progress;
+  if (is_withdrawn_) return false;
   const bool has_words_to_come = reply_.opened() && !reply_.answered() && !reading().exchange->closed();
   if (has_words_to_come && lease_.awaits_word()) return true;
   const Progress progress = reply_.advance(now, scratch);

@@ -33,6 +33,8 @@ class OpenRequest {
   void join(std::shared_ptr<ChoiceList> list);
   void note_follows_cancel() { follows_cancel_ = true; }
   void send();
+  // Leaves its client to its Origin, with nothing sent. Returns its slot.
+  KeyLimits::Slot withdraw();
   // This node has held it for so much longer, whether frozen or busy. True if it is refused for that.
   bool refuse_if_stale(Micros held_up);
 
@@ -58,6 +60,8 @@ class OpenRequest {
 
  private:
   void fail(ApiError error);
+  void order_again();
+  bool orders_again_if_outdated();
 
   RequestLane& lane_;
   Agenda::Item item_;
@@ -68,6 +72,7 @@ class OpenRequest {
   std::shared_ptr<ChoiceList> list_;
   Micros held_up_ = 0;
   bool follows_cancel_ = false;  // it only shows the response that was cancelled
+  bool is_withdrawn_ = false;
 };
 
 }  // namespace moehub

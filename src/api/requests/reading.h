@@ -5,6 +5,7 @@
 #include <string>
 
 #include "api/keys/limits.h"
+#include "api/requests/origin.h"
 #include "api/shapes/conversation.h"
 #include "api/shapes/wording.h"
 #include "api/shared_room.h"
@@ -38,6 +39,7 @@ struct Reading {
   std::string key;  // the caller's, which a gateway must show
   KeyLimits::Slot slot;
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
+  std::shared_ptr<Origin> origin;        // likewise
   std::shared_ptr<WholeChoices> whole_choices;
   bool is_one_of_several = false;
   Micros submitted_at = 0;        // 0 unless this request made the stream

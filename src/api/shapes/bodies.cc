@@ -124,16 +124,12 @@ void take_names(std::vector<Submission>& choices, const std::vector<Submission>&
   }
 }
 
-void mark_choices(std::vector<Submission>& choices, uint64_t attempt, std::string_view model) {
-  std::set<StreamId> ids;
-  for (size_t i = 0; i < choices.size(); ++i) {
-    Submission& choice = choices[i];
-    choice.unmarked.digest_without_model = digest_of_choice(attempt, i);
-    choice.digest = digest_with_model(choice.unmarked.digest_without_model, model);
-    if (ids.insert(choice.id).second) continue;
-    choice.unmarked.ids.push_back(choice.id);
-    choice.id = name_duplicate(choice.id, i);
-  }
+// Requests with equal ids join. These two kinds must also have equal digests: a list is found choice by
+// choice, and an erasure follows a reference, of which the id has only the text.
+bool id_needs_digest(const Order& order, const json& body, const Recalled& recalled) {
+  const auto is_item = [](const Mention& mention) { return mention.part != Mention::Part::kEverything; };
+  return order.choices.size() > 1 ||
+         (!recalled.empty() && std::ranges::any_of(mentions_in(body).value(), is_item));
 }
 
 struct Posted {
@@ -143,10 +139,11 @@ struct Posted {
   Micros wall;
   const Recalled& recalled;
   const ServedModel& model;
+  uint64_t schemas_digest;
 };
 
 ApiResult<Order> order_of(json body, const Posted& posted, const Served& served) {
-  const auto& [shape, key, owner, wall, recalled, model] = posted;
+  const auto& [shape, key, owner, wall, recalled, model, schemas_digest] = posted;
   Parsed<Choices> choices =
       refuse_unsupported_in(posted.shape, body).and_then([&] { return take_choices(body, posted.shape); });
   if (!choices) return tl::unexpected(bad_request(choices.error()));
@@ -178,6 +175,7 @@ ApiResult<Order> order_of(json body, const Posted& posted, const Served& served)
     Submission first{.request = {std::move(parsed->generation), owner, model.folder.fingerprint},
                      .idempotent = !key.empty()};
     Presentation& presentation = parsed->presentation;
+    presentation.schemas_digest = schemas_digest;
     const Parsed<> delivery =
         parse_cache_salt(body, first.request)
             .and_then([&] { return parse_precedence(body, first.request.precedence); })
@@ -221,12 +219,8 @@ ApiResult<> name_as_released(Order& order, const json& body, const Posted& poste
     choice.id = named[i].id;
     choice.request.generation.sampling.seed = generation.sampling.seed;
     choice.request.prompt_is_dated = has_own_date && generation.prompt != choice.request.generation.prompt;
-    choice.key_hash = hash_of_key(posted.owner, posted.key, i);
     choice.unmarked = {.key_seconds = key_seconds, .model_fingerprint = posted.model.folder.fingerprint};
   }
-  const json* name = find_field(body, "model");
-  mark_choices(order.choices, digest_of_attempt(posted.owner, posted.key, posted.shape, body),
-               name != nullptr ? name->get<std::string>() : "");
   served.answer_room = kEarlierAnswerRoom;
   for (json& earlier_body : earlier_bodies) {
     const ApiResult<Order> earlier = order_of(std::move(earlier_body), posted, served);
@@ -249,13 +243,25 @@ ApiResult<const ServedModel*> model_named_in(const json& body, const Catalogue& 
                 "model");
 }
 
-// Releases with one model refused any other's name, so none of their streams is such a request's.
-void note_catalogue(std::vector<Submission>& choices, const json& body, const Catalogue& models) {
-  const json* name = find_field(body, "model");
-  for (Submission& choice : choices) {
-    choice.catalogue = models.digest();
-    if (name != nullptr && *name != models.oldest_name()) choice.unmarked.digest_without_model = 0;
+ApiResult<const ServedModel*> model_that_began(uint64_t fingerprint, const Catalogue& models) {
+  for (const Catalogue::Entry& entry : models.entries()) {
+    if (entry.takes_requests && entry.model->folder.fingerprint == fingerprint) return entry.model.get();
   }
+  return refuse(409, "wrong_model",
+                "the model that began this Idempotency-Key's answer is no longer served; send a new key");
+}
+
+ApiResult<Order> order_that_only_joins(json body, Shape shape, OwnerId owner, ApiError cannot_begin) {
+  const Parsed<Choices> choices = take_choices(body, shape);
+  if (!choices) return tl::unexpected(std::move(cannot_begin));
+  const Submission choice{.request = {.owner = owner, .background = body["background"] == true},
+                          .idempotent = true,
+                          .streamed = body["stream"] == true,
+                          .only_joins = true};
+  return Order{
+      .choices = std::vector(std::max<size_t>(choices->prompts.size(), 1) * choices->per_prompt, choice),
+      .choices_per_prompt = choices->per_prompt,
+      .cannot_begin = std::move(cannot_begin)};
 }
 
 // Calls `use` with the parsed body and the model that it is for.
@@ -269,20 +275,45 @@ auto with_body_and_model(const std::string& text, const Catalogue& models, const
 }  // namespace
 
 ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                                   const Recalled& recalled) const {
-  return with_body_and_model(request.body, *models_, [&](json& body, const ServedModel& model) {
-    const Posted posted{shape, request.header("idempotency-key"), owner, wall, recalled, model};
-    const int64_t key_seconds = seconds_in_key(posted.key);
-    const Served served{model.tokenizer, model.limits, key_seconds != 0 ? key_seconds : wall / kSecond,
+                                   const Recalled& recalled, const Precedent& precedent) const {
+  Parsed<json> body = parse_request_body(request.body);
+  if (!body) return tl::unexpected(bad_request(body.error()));
+  const std::string_view key = request.header("idempotency-key");
+  const uint64_t schemas_digest = key.empty() ? 0 : digest_of_schemas(*body, request.body);
+  const ApiResult<const ServedModel*> chosen = precedent.model_fingerprint
+                                                   ? model_that_began(*precedent.model_fingerprint, *models_)
+                                                   : model_named_in(*body, *models_);
+  ApiResult<Order> order = chosen.and_then([&](const ServedModel* model) {
+    const Posted posted{shape, key, owner, wall, recalled, *model, schemas_digest};
+    const int64_t key_seconds = seconds_in_key(key);
+    const Served served{model->tokenizer, model->limits, key_seconds != 0 ? key_seconds : wall / kSecond,
                         request.body};
-    if (posted.key.empty()) return order_of(std::move(body), posted, served);
-    return order_of(body, posted, served).and_then([&](Order order) {
-      return name_as_released(order, body, posted, served).map([&] {
-        note_catalogue(order.choices, body, *models_);
-        return std::move(order);
-      });
+    if (key.empty()) return order_of(std::move(*body), posted, served);
+    return order_of(*body, posted, served).and_then([&](Order parsed) {
+      return name_as_released(parsed, *body, posted, served).map([&] { return std::move(parsed); });
     });
   });
+  if (key.empty()) return order;
+  const json name = body->value("model", json());
+  if (!name.is_null() && !name.is_string()) return order;
+  if (!order) order = order_that_only_joins(*body, shape, owner, std::move(order.error()));
+  if (!order) return order;
+  const KeyedAttempt& attempt =
+      order->attempt.emplace(KeyedAttempt{name.is_null() ? "" : name.get<std::string>(), schemas_digest});
+  const uint64_t digest = digest_of_attempt(owner, key, shape, *body);
+  const bool is_named_by_digest = order->cannot_begin || id_needs_digest(*order, *body, recalled);
+  for (size_t i = 0; i < order->choices.size(); ++i) {
+    Submission& choice = order->choices[i];
+    const uint64_t without_model = digest_of_choice(digest, i);
+    choice.digest = digest_with_model(without_model, attempt.model);
+    choice.unmarked.digest_without_model = precedent.needs_model_in_digest ? 0 : without_model;
+    choice.key_hash = hash_of_key(owner, key, i);
+    choice.catalogue = models_->digest();
+    if (!is_named_by_digest) continue;
+    choice.unmarked.ids.push_back(choice.id);
+    choice.id = name_by_digest(choice.id, choice.digest);
+  }
+  return order;
 }
 
 ApiResult<Order> BodyParser::input_to_count(const HttpRequest& request, Micros wall,

@@ -7,6 +7,7 @@
 
 #include "api/catalogue.h"
 #include "api/http/error.h"
+#include "api/shapes/attempt.h"
 #include "api/shapes/conversation.h"
 #include "api/shapes/generations.h"
 #include "api/shapes/presentation.h"
@@ -33,6 +34,8 @@ struct Order {
   std::vector<Submission> choices;
   size_t choices_per_prompt = 1;
   bool tells_date = false;
+  std::optional<KeyedAttempt> attempt;   // with an Idempotency-Key
+  std::optional<ApiError> cannot_begin;  // so its choices only join
   // If there are any, nothing else is set: read those streams, and parse again with what they stand for.
   std::vector<Mention> mentions;
 };
@@ -42,8 +45,10 @@ class BodyParser {
   explicit BodyParser(std::shared_ptr<const Catalogue> models) : models_(std::move(models)) {}
 
   // Validates everything, and names each stream: at random, or by a hash if there is an Idempotency-Key.
+  // With a key, what this model refuses is in `cannot_begin`, since another may have taken an earlier
+  // attempt.
   ApiResult<Order> order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                         const Recalled& recalled) const;
+                         const Recalled& recalled, const Precedent& precedent = {}) const;
 
   // The same for /v1/responses/input_tokens: one choice, which has only a prompt.
   ApiResult<Order> input_to_count(const HttpRequest& request, Micros wall, const Recalled& recalled) const;

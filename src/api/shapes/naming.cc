@@ -97,8 +97,8 @@ std::optional<nlohmann::json> respelt_for_naming(const nlohmann::json& body, Sha
   return respelt;
 }
 
-StreamId name_duplicate(const StreamId& id, uint64_t choice) {
-  const Words words = hash_of_values(id, choice);
+StreamId name_by_digest(const StreamId& id, uint64_t digest) {
+  const Words words = hash_of_values(id, digest);
   return {words[0], words[1]};
 }
 

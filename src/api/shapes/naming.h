@@ -27,8 +27,7 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
 // has that already.
 std::optional<nlohmann::json> respelt_for_naming(const nlohmann::json& body, Shape shape);
 
-// For a choice that asks for the same as an earlier one of its request, and so hashes alike.
-StreamId name_duplicate(const StreamId& id, uint64_t choice);
+StreamId name_by_digest(const StreamId& id, uint64_t digest);
 
 // Chooses the group, so that all attempts with one key meet there, whatever their bodies.
 uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice);

@@ -695,10 +695,12 @@ TEST_F(ApiBounds, AKeyedRetryOfSeveralChoicesKeepsThemComputingOnlyWithSlots) {
     control_.clear();
     const ClientPtr retry =
         call("POST", "/v1/completions", {{"prompt", "a"}, {"n", 2}, {"stream", true}}, key);
-    ASSERT_EQ(control_.count<Submit>(), 2);
-    for (const Submit& submit : control_.all<Submit>()) {
-      if (acknowledged) reply(Opened{submit.reader, submit.id, submit.request, /*saved_tokens=*/1});
+    for (size_t choice = 0; acknowledged && choice < 2; ++choice) {
+      const Submit submit = control_.all<Submit>().at(choice);
+      reply(Opened{submit.reader, submit.id, submit.request, /*saved_tokens=*/1});
+      reply(KeyedFound{last<FindKeyed>().reader});
     }
+    ASSERT_EQ(control_.count<Submit>(), acknowledged ? 2 : 1);
     retry->gone = true;
     retry->on_change();
     settle();
