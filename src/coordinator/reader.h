@@ -16,6 +16,7 @@ struct Reader {
     kRead,
     kPoll,  // reads without keeping the stream computing
     kCancel,
+    kLearnIfGone,  // its stream has expired or been erased here, so it reads no more
   };
   // When it joined its stream. What a look-up says may be older than a reader that came after that began.
   enum class Arrival : uint8_t {

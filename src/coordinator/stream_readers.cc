@@ -74,7 +74,7 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
     } else if (why == OpenFailure::kNotInReach) {
       MOEHUB_PROBE("readers.denial_needed");
       const OwnerId owner = reader->owner;  // the next line removes the reader
-      replica_.deny(owner, stream.id, not_found_once_saved({reader}));
+      replica_.deny(owner, stream.id, not_found_once_saved(*reader));
     } else if (why == OpenFailure::kOutcomeUnknown && reader->submits()) {
       MOEHUB_PROBE("readers.submit_outcome_unknown");
       refuse(*reader, Refusal::kOutcomeUnknown,
@@ -91,6 +91,8 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   MOEHUB_CHECK(record.has_value());
   if (record->request.owner != reader.owner) return refuse(reader, Refusal::kNotFound, kUnknownStream);
   if (record->expired) return;  // the review that follows answers it
+  if (reader.purpose == Reader::Purpose::kLearnIfGone)
+    return refuse(reader, Refusal::kUnavailable, "this coordinator's copy of the stream had expired");
   reader.unsaved.reset();
   reader.progress_at = clock_.now();
   if (reader.cancels()) {
@@ -252,39 +254,27 @@ std::vector<ReaderKey> StreamReaders::on_ended(Stream& stream) {
 
 std::vector<ReaderKey> StreamReaders::on_expired(Stream& stream) {
   MOEHUB_PROBE("readers.record_expired");
-  std::vector<ReaderKey> trying_again;
-  for (Reader* reader : std::vector(stream.readers)) {
-    // One that came late may mean its key's next stream. But a cancel may as well be from before a freeze.
-    if (reader->arrival == Arrival::kFirst || reader->delivery.sent) continue;
-    if (reader->cancels()) {
-      refuse(*reader, Refusal::kUnavailable, kTooFewKnow);
-    } else {
-      trying_again.push_back(reader->key);
-      leave_stream(*reader);
-    }
+  // Only a majority can say that it is gone, so all open it again.
+  std::vector<ReaderKey> trying_again = on_ended(stream);
+  for (const ReaderKey& key : trying_again) {
+    Reader& reader = readers_.at(key);
+    // One that has been shown nothing may mean its key's next stream. But a cancel may be from before a freeze.
+    if (!reader.delivery.sent && !reader.cancels()) continue;
+    reader = {.key = key,
+              .stream = reader.stream,
+              .owner = reader.owner,
+              .purpose = Reader::Purpose::kLearnIfGone,
+              .came_at = clock_.now()};
   }
-  if (!stream.readers.empty()) tell_it_is_gone(stream, std::vector(stream.readers));
   return trying_again;
 }
 
-// An erasure may have got no further than this member.
-void StreamReaders::tell_it_is_gone(Stream& stream, const std::vector<Reader*>& readers) {
-  if (replica_.is_erased(stream.id))
-    return replica_.erase(stream.owner, stream.id, not_found_once_saved(readers));
-  for (Reader* reader : readers) refuse(*reader, Refusal::kNotFound, kUnknownStream);
-}
-
-EraseDone StreamReaders::not_found_once_saved(const std::vector<Reader*>& readers) {
-  std::vector<ReaderKey> keys;
-  for (Reader* reader : readers) {
-    keys.push_back(reader->key);
-    remove(*reader);
-  }
-  return [this, keys](EraseOutcome outcome) {
-    for (const ReaderKey& key : keys) {
-      transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
-                                              : Refused{key.reader, Refusal::kUnavailable, kTooFewKnow});
-    }
+EraseDone StreamReaders::not_found_once_saved(Reader& reader) {
+  const ReaderKey key = reader.key;
+  remove(reader);
+  return [this, key](EraseOutcome outcome) {
+    transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
+                                            : Refused{key.reader, Refusal::kUnavailable, kTooFewKnow});
   };
 }
 

@@ -57,9 +57,8 @@ class StreamReaders {
 
  private:
   void welcome(Stream& stream, Reader& reader);
-  void tell_it_is_gone(Stream& stream, const std::vector<Reader*>& readers);
-  // Lets go of them at once.
-  EraseDone not_found_once_saved(const std::vector<Reader*>& readers);
+  // Lets go of it at once.
+  EraseDone not_found_once_saved(Reader& reader);
   Micros answer_by(const Reader& reader) const;
   void seek_confirmation(Reader& reader);
   void begin_reading(Stream& stream, Reader& reader, const RecordView& record);

@@ -103,7 +103,8 @@ struct Erasure {
   KeyMark key;
   Micros before_wall = kNever;  // it covers no copy that was created since
   // For kExpired. It counts only once a member's own time has passed this, so that one wrong clock deletes
-  // nothing elsewhere. But if the record had ended, it covers unfinished copies at once.
+  // nothing elsewhere. But if the record had ended, it covers unfinished copies at once. It becomes 0 before
+  // any client is told, once a majority's times have passed it.
   Micros expired_wall = 0;
   bool had_ended = false;
   // With kErasedUnseen: it also covers the owner's records that have `id` among their sources.
@@ -184,6 +185,7 @@ struct RecordQuestion {
   Micros created_wall = 0;    // its date, which the answer may make later
   bool erased = false;        // the receiver answers only once its disk has an erasure of the record
   bool may_be_older = false;  // so the receiver says that it lacks it only if it cannot have forgotten it
+  bool rests_on_time = false;  // in an answer: that erasure would not count if the sender's time fell back
 };
 
 // Answered by DiskReports, unless the receiver cannot be trusted to say. A question with a number may be

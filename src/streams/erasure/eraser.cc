@@ -56,10 +56,23 @@ void Eraser::begin(Job job, EraseDone done) {
 }
 
 void Eraser::on_message(Seat from, const Envelope& envelope) {
-  envelope.handle<AskErasable>([&](const AskErasable& ask) { group_.send(only(from), drafter_.list(ask)); });
+  envelope.handle<AskErasable>([&](const AskErasable& ask) { on_asked(from, ask); });
   envelope.handle<Erasable>([&](const Erasable& listed) { on_listed(from, listed); });
   envelope.handle<Erasures>([&](const Erasures& erasures) { on_erasures(from, erasures); });
   envelope.handle<ErasuresStored>([&](const ErasuresStored& stored) { on_stored(from, stored); });
+}
+
+void Eraser::on_asked(Seat from, const AskErasable& ask) {
+  if (ask.aim != EraseAim::kDenial) return answer(from, drafter_.list(ask));
+  // A member that cannot write would pile these up.
+  if (!table_.error().empty()) return;
+  Erasable listed = drafter_.list(ask);
+  if (!listed.trusted) return answer(from, listed);
+  owed_pledges_.push_back({from, group_.session(from), table_.committer().next_commit(), std::move(listed)});
+}
+
+void Eraser::answer(Seat to, const Erasable& listed) {
+  to == group_.self() ? on_listed(to, listed) : group_.send(only(to), listed);
 }
 
 void Eraser::on_listed(Seat from, const Erasable& listed) {
@@ -81,6 +94,7 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   // What an untrusted member lists later may come before its last page.
   if (!listed.trusted) return;
   if (job.aim == EraseAim::kDenial && !take_promise(job, listed)) return;
+  share.session = group_.session(from);
   share.listed = listed.erasures.size() < kErasuresPerPage;
   if (share.listed) return;
   share.listed_to = listed.erasures.back().id;
@@ -154,6 +168,10 @@ void Eraser::on_erasures(Seat from, const Erasures& erasures) {
   for (const Erasure& erasure : erasures.erasures) commit = std::max(commit, table_.erase(erasure));
   // A member that cannot write would pile these up.
   if (erasures.job == 0 || !table_.error().empty()) return;
+  const auto is_unpledged = [this](const Erasure& erasure) {
+    return erasure.cause == Erasure::Cause::kDenied && !table_.pledges().still_keeps_out(erasure);
+  };
+  if (std::ranges::any_of(erasures.erasures, is_unpledged)) return;
   const auto is_repeat = [&](const OwedAnswer& owed) {
     return owed.to == from && owed.answer.job == erasures.job && owed.answer.end == erasures.end;
   };
@@ -180,7 +198,7 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
     const StreamId id = job.ids.empty() ? StreamId{} : job.ids.front();
     const AskErasable question{number,          job.aim,         job.owner,           id,
                                share.listed_to, job.before_wall, job.latest_date_wall};
-    if (member == group_.self()) return on_listed(member, drafter_.list(question));
+    if (member == group_.self()) return on_asked(member, question);
     return group_.send(only(member), question);
   }
   const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
@@ -197,14 +215,19 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
     job.shares[member].ask_at = now + kAskAgain;
     ask(number, job, member);
   }
+  // A member that has started again may have lost its pledge with its disk, and merged before this is stored.
+  const bool denies = job.aim == EraseAim::kDenial;
+  for (Seat member = 0; denies && !job.storing && member < group_.size(); ++member)
+    job.shares[member].listed &= job.shares[member].session == group_.session(member);
   if (!group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; })))
     return std::nullopt;
   if (!job.storing && !begin_storing(job)) return EraseOutcome{};
   // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
   // disk since then has got them back by merging.
   const MemberSet stored = group_.select([&](Seat member) {
-    return member == group_.self() ? table_.committer().commits() >= job.own_commit
-                                   : job.shares[member].stored == job.erasures.size();
+    if (member != group_.self()) return job.shares[member].stored == job.erasures.size();
+    return table_.committer().commits() >= job.own_commit &&
+           (!denies || table_.pledges().still_keeps_out(job.erasures.back()));
   });
   if (!group_.is_majority(stored)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
@@ -218,6 +241,11 @@ Micros Eraser::poll() {
     if (group_.session(owed.to) == owed.session) group_.send(only(owed.to), owed.answer);
     return true;
   });
+  for (; !owed_pledges_.empty() && owed_pledges_.front().commit <= table_.committer().commits();
+       owed_pledges_.pop_front()) {
+    const OwedPledge& owed = owed_pledges_.front();
+    if (group_.session(owed.to) == owed.session) answer(owed.to, owed.answer);
+  }
   if (jobs_.empty()) return kNever;
   const Micros now = clock_.now();
   Micros next = now + kAskAgain;

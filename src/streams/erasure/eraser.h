@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -33,6 +34,7 @@ class Eraser {
   struct Share {
     StreamId listed_to;
     bool listed = false;
+    uint64_t session = 0;  // in which it did
     size_t stored = 0;  // of the job's erasures
     Micros ask_at = 0;
   };
@@ -58,8 +60,16 @@ class Eraser {
     uint64_t commit = 0;
     ErasuresStored answer;
   };
+  struct OwedPledge {
+    Seat to = 0;
+    uint64_t session = 0;
+    uint64_t commit = 0;
+    Erasable answer;
+  };
 
   void begin(Job job, EraseDone done);
+  void on_asked(Seat from, const AskErasable& ask);
+  void answer(Seat to, const Erasable& listed);
   void on_listed(Seat from, const Erasable& listed);
   static bool take_promise(Job& job, const Erasable& listed);
   void add(Job& job, const Erasure& erasure);
@@ -79,6 +89,7 @@ class Eraser {
   std::map<uint64_t, Job> jobs_;
   uint64_t numbers_ = 0;
   std::vector<OwedAnswer> owed_;
+  std::deque<OwedPledge> owed_pledges_;
 };
 
 }  // namespace moehub

@@ -15,7 +15,7 @@ class ErasureDrafter {
   ErasureDrafter(const ReplicaGroup& group, RecordTable& table, const ReplicaOptions& options)
       : group_(group), table_(table), retention_(options.retention), margin_(options.erasure_margin()) {}
 
-  // For a denial, this also makes the member's promise.
+  // For a denial, this also makes the member's promise, which holds once the next commit is on disk.
   Erasable list(const AskErasable& ask);
 
   // For what nobody within reach holds. `last_expiry_wall` is the latest that a member has listed.

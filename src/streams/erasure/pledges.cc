@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace moehub {
 
 using Cause = Erasure::Cause;
 
-Pledges::Pledges(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
+Pledges::Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures, const StreamIndex& streams,
                  const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options)
     : group_(group),
+      committer_(committer),
       erasures_(erasures),
       streams_(streams),
       time_(time),
@@ -46,10 +49,42 @@ Micros Pledges::latest_date_of(const StreamId& id) const {
   return std::max(dates_ahead_.wall_of(id, clock_.now()), group_.lost() == 0 ? 0 : latest_date_at_start_);
 }
 
-Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall) {
+Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall,
+                               Micros lapses_wall) {
   const Micros wall = std::max(group_.wall(), later_by(std::max(last_cut_off(owner), latest_date_wall), 1));
   denials_.add(id, clock_.now(), wall);
+  load({id, wall, lapses_wall});
+  committer_.add(entry_of(key_of(KeyKind::kPledge, id), saved_.at(id)));
+  committer_.guard_next_commit();
   return wall;
+}
+
+bool Pledges::still_keeps_out(const Erasure& denial) const {
+  return denials_.wall_of(denial.id, clock_.now()) >= denial.before_wall;
+}
+
+void Pledges::seal_if_pledged(RecordCopy& copy) const {
+  const auto found = saved_.find(copy.id);
+  if (found == saved_.end() || !is_denied(copy.origin, copy.progress, found->second.before_wall)) return;
+  MOEHUB_PROBE("records.sealed_by_a_pledge");
+  uint64_t& promised = copy.progress.stand.promised;
+  promised = std::max(promised, ballot_of_denial(found->second.before_wall));
+}
+
+void Pledges::load(const SavedPledge& pledge) {
+  SavedPledge& known = saved_[pledge.id];
+  saved_by_lapse_.erase({known.lapses_wall, pledge.id});
+  known = {pledge.id, std::max(known.before_wall, pledge.before_wall),
+           std::max(known.lapses_wall, pledge.lapses_wall)};
+  saved_by_lapse_.emplace(known.lapses_wall, pledge.id);
+}
+
+void Pledges::forget_lapsed() {
+  while (!saved_by_lapse_.empty() && time_.has_passed(saved_by_lapse_.begin()->first)) {
+    const StreamId id = saved_by_lapse_.extract(saved_by_lapse_.begin()).value().second;
+    saved_.erase(id);
+    committer_.add({key_of(KeyKind::kPledge, id)});
+  }
 }
 
 Micros Pledges::denied_before(const StreamId& id, OwnerId owner) const {

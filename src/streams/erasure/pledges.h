@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 
 #include "streams/erasure/held_erasures.h"
@@ -13,7 +14,7 @@ namespace moehub {
 // erasure that is under way: how they are dated, and which are kept out.
 class Pledges {
  public:
-  Pledges(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
+  Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures, const StreamIndex& streams,
           const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options);
 
   // Call when the group's time first becomes known.
@@ -29,8 +30,18 @@ class Pledges {
   Micros latest_date_of(const StreamId& id) const;
 
   // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
-  Micros promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall);
+  // Tell nobody before the next commit is on disk.
+  Micros promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall, Micros lapses_wall);
+  // Only then may this member say that it has stored the denial, since it has voted for no copy meanwhile.
+  bool still_keeps_out(const Erasure& denial) const;
+  // Copies from before this are kept out.
   Micros denied_before(const StreamId& id, OwnerId owner) const;
+  // Call on a copy that is about to be taken. If a denial may have been stored somewhere, this seals the copy,
+  // so that it is acknowledged only by a vote that outranks the denial.
+  void seal_if_pledged(RecordCopy& copy) const;
+  // For one that a start has read.
+  void load(const SavedPledge& pledge);
+  void forget_lapsed();
 
   // Keeps out untouched copies with one of these sources, for the rest of a search and the erasure after it.
   void bar_follow_ups(OwnerId owner, std::span<const StreamId> sources);
@@ -42,6 +53,7 @@ class Pledges {
   Micros last_cut_off(OwnerId owner) const;
 
   const ReplicaGroup& group_;
+  Committer& committer_;
   const HeldErasures& erasures_;
   const StreamIndex& streams_;
   const ExpiryTime& time_;
@@ -49,6 +61,8 @@ class Pledges {
   const Micros max_clock_skew_;
   const Micros promise_time_;
   RecentWalls denials_;
+  std::map<StreamId, SavedPledge> saved_;
+  std::set<std::pair<Micros, StreamId>> saved_by_lapse_;
   RecentWalls dates_ahead_;
   Micros latest_date_at_start_ = 0;
   std::map<Source, Micros> barred_until_;

@@ -55,6 +55,20 @@ inline bool is_only_a_candidate(const RecordProgress& progress) {
   return progress.stand.promised != 0 && progress.stand.accepted == 0 && is_untouched(progress);
 }
 
+// Of the first ballot of an attempt that is made then. It leaves room for later rounds in 32 bits.
+constexpr uint64_t round_at(Micros wall) { return std::clamp<Micros>(wall / kSecond, 1, 0xF000'0000); }
+
+// A denial takes part in the vote between attempts, as the last ballot of its second.
+constexpr uint64_t ballot_of_denial(Micros before_wall) { return round_at(before_wall) << 32 | UINT32_MAX; }
+
+// `before_wall` is 0 if there is no denial.
+inline bool is_denied(const RecordOrigin& origin, const RecordProgress& progress, Micros before_wall) {
+  // A cut-off may have dated it ahead, but nobody sends a random id again.
+  const Micros sent_wall = origin.keyed ? origin.request.created_wall : 0;
+  return sent_wall < before_wall && is_untouched(progress) &&
+         progress.stand.accepted <= ballot_of_denial(before_wall);
+}
+
 struct Record {
   static constexpr uint32_t kAllSent = UINT32_MAX;
   static constexpr uint32_t kMostWaitingTokens = 16;

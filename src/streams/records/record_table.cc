@@ -28,7 +28,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
     : HeldRecords(group, store, clock, observer, options),
       options_(options),
       erasures_(committer_, index_, time_),
-      pledges_(group, erasures_, index_, time_, clock, options),
+      pledges_(group, committer_, erasures_, index_, time_, clock, options),
       old_retention_(group, committer_, [this](std::optional<Micros> from, Micros to) {
         old_streams_retention_ = to;
         if (!from) return;
@@ -66,6 +66,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   take(std::move(recovered.rows), std::move(recovered.ended));
   for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
   for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
+  for (const SavedPledge& pledge : recovered.pledges) pledges_.load(pledge);
   // A salvage can bring back what had been erased.
   for (const Erasure& erasure : recovered.erasures) {
     for (const StreamId& id : held_under(erasure)) {
@@ -93,6 +94,7 @@ Micros RecordTable::poll() {
 void RecordTable::absorb(RecordCopy copy) {
   if (!is_well_formed(copy.progress) || copy.origin.retention < 0) return;
   if (!make_way_for(copy)) return tally().charge(copy.id, copy.origin, copy.progress);
+  pledges_.seal_if_pledged(copy);
   // What cannot be written would pile up in memory.
   merge(std::move(copy), /*takes_new=*/error().empty());
 }
@@ -116,9 +118,7 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
     if (ended) erase(erasure_from(copy.id, theirs, Cause::kExpired));
     return false;
   }
-  // A cut-off may have dated it ahead, but nobody sends a random id again.
-  const Micros sent_wall = copy.origin.keyed ? theirs.created_wall : 0;
-  if (is_untouched(copy.progress) && sent_wall < pledges_.denied_before(copy.id, theirs.owner)) return false;
+  if (is_denied(copy.origin, copy.progress, pledges_.denied_before(copy.id, theirs.owner))) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
   if (!own && is_untouched(copy.progress) && pledges_.bars(theirs.owner, theirs.sources)) {
     MOEHUB_PROBE("records.follow_up_barred");
@@ -147,9 +147,12 @@ std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
       erasure != nullptr && time_.is_due(erasure->expired_wall))
     return *erasure;
   // Many may expire at once, and then wait their turn.
-  const std::optional<EndedIndex::Item> item = ended_.find(id);
-  if (!item || !time_.has_passed(item->entry.expires_wall)) return std::nullopt;
-  const Erasure due = erasure_from(id, item->entry, Cause::kExpired);
+  const auto found = records_.find(id);
+  if (found != records_.end() && (!is_expired(*found->second) || found->second->may_be_stray()))
+    return std::nullopt;
+  const std::optional<EndedEntry> held = entry_held(id);
+  if (!held || !time_.has_passed(held->expires_wall)) return std::nullopt;
+  const Erasure due = erasure_from(id, *held, Cause::kExpired);
   return time_.has_passed(due.lapses_wall) ? std::nullopt : std::optional(due);
 }
 
@@ -227,11 +230,10 @@ void RecordTable::erase_if_covered(const StreamId& id, const EndedEntry& held) {
   Record* record = find(id);
   if (!erasure) {
     const Erasure* denial = erasures_.find({id, held.owner, 0, Cause::kDenied});
-    const bool is_random = record != nullptr && !record->origin.keyed;
-    if (denial == nullptr || (!is_random && held.created_wall >= denial->before_wall)) return;
+    if (denial == nullptr || record == nullptr || !is_denied(record->origin, record->progress, denial->before_wall))
+      return;
     MOEHUB_PROBE("records.denied_copy_found");
-    if (record != nullptr && is_untouched(record->progress)) drop(id);
-    return;
+    return drop(id);
   }
   MOEHUB_PROBE("records.erased_unseen");
   if (record != nullptr && record->may_be_stray() && erasure->cause == Cause::kOwnerErased)
@@ -250,6 +252,7 @@ bool RecordTable::expire() {
   const bool more = expire_ended() || erasures_.forget_lapsed(kExpiriesPerTurn);
   if (time_.wall() == 0) return more;
   if (!more) expire_unfinished();
+  pledges_.forget_lapsed();
   while (const auto misdated = next_misdated())
     erase(erasure_from(misdated->first, misdated->second, Cause::kExpired));
   return more;

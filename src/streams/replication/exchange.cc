@@ -29,8 +29,6 @@ constexpr uint32_t kMostDoublings = 4;
 constexpr size_t kBallotsPerMessage = 1024;
 // A line for each token would crowd the erasures out of a log.
 constexpr uint32_t kTokensPerLoggedLength = 32;
-// Leaves room for later rounds in 32 bits.
-constexpr Micros kHighestFirstRound = 0xF000'0000;
 
 bool wants_vote(const Record& record) {
   const bool called = record.calling != Finish::kNone || record.progress.wanted != Finish::kNone;
@@ -120,8 +118,8 @@ void ReportExchange::note_growth(Record& record, Growth growth, Micros now) {
 
 // A stray that others have dropped, and whose ballots they have forgotten, is then below a later attempt.
 void ReportExchange::nominate(Record& record) {
-  call_ballot(record,
-              std::clamp<Micros>(record.origin.request.created_wall / kSecond, 1, kHighestFirstRound));
+  call_ballot(record, std::max(round_at(record.origin.request.created_wall),
+                               (record.progress.stand.promised >> 32) + 1));
   review(record);
 }
 

@@ -83,6 +83,7 @@ void Opener::on_lacked(Seat from, const RecordQuestion& question, bool surely) {
   const bool awaited = opening->creation && !may_create(*opening);
   opening->lacking |= only(from);
   if (question.erased) opening->erasing |= only(from);
+  if (question.erased && !question.rests_on_time) opening->erasing_for_good |= only(from);
   if (surely) opening->surely_lacking |= only(from);
   if (awaited && may_create(*opening)) opening->retry_at = 0;
   advance_at_ = 0;
@@ -176,15 +177,23 @@ void Opener::advance() {
   }
 }
 
-// Empty while the record may yet open.
-std::optional<OpenFailure> Opener::judge_absence(const StreamId& id, const Opening& opening, Micros now) {
+// Whether a majority has saved it, in a form that no clock undoes. An expiry gets that form only once a
+// majority's own times have passed it, so that one wrong clock deletes nothing elsewhere.
+bool Opener::settle(Erasure erasure, Opening& opening) {
+  const MemberSet own = table_.has_saved_erasure_of(erasure.id) ? only(group_.self()) : 0;
+  if (erasure.expired_wall == 0) return group_.is_majority(opening.erasing_for_good | own);
+  if (!group_.is_majority(opening.erasing | only(group_.self()))) return false;
+  MOEHUB_PROBE("records.expiry_made_final");
+  erasure.expired_wall = 0;
+  table_.erase(erasure);
+  opening.retry_at = 0;
+  return false;
+}
+
+// The one gate before any reader's 404. Empty while the record may yet open.
+std::optional<OpenFailure> Opener::judge_absence(const StreamId& id, Opening& opening, Micros now) {
   if (const std::optional<Erasure> erasure = table_.erasure_of(id)) {
-    // Each member dates an ending itself, so the others must hear that it has expired here. And a user's
-    // erasure may have got no further than this member.
-    const MemberSet own = table_.has_saved_erasure_of(id) ? only(group_.self()) : 0;
-    const bool stands = erasure->cause == Erasure::Cause::kErased ? group_.is_majority(opening.erasing | own)
-                                                                  : is_lacked_by_majority(opening);
-    if (!stands) return std::nullopt;
+    if (!settle(*erasure, opening)) return std::nullopt;
     if (erasure->is_about_every_attempt()) return OpenFailure::kNoSuchStream;
   } else if (opening.creation || opening.retry_at == 0 || table_.holds(id) ||
              !is_surely_lacked_by_majority(opening)) {
@@ -210,7 +219,7 @@ void Opener::try_opening(const StreamId& id, Opening& opening) {
     table_.load(id);
   } else if (const std::optional<Erasure> erasure = table_.erasure_of(id)) {
     group_.send(group_.peers(), Erasures{.erasures = {*erasure}});
-    exchange_.ask({.id = id, .number = opening.number, .erased = erasure->cause == Erasure::Cause::kErased});
+    exchange_.ask({.id = id, .number = opening.number, .erased = true});
   } else if (opening.creation) {
     try_creating(id, opening);
   } else {

@@ -54,6 +54,7 @@ class Opener {
     MemberSet lacking = 0;         // the peers that hold no copy
     MemberSet surely_lacking = 0;  // those of them that cannot have forgotten one
     MemberSet erasing = 0;         // those of them that have saved an erasure of it
+    MemberSet erasing_for_good = 0;  // those of them whose erasure counts whatever the time
     MemberSet keeping = 0;         // the peers that have no erasure of it
   };
 
@@ -72,7 +73,8 @@ class Opener {
   bool awaits_vote(const StreamId& id);
 
   void advance();
-  std::optional<OpenFailure> judge_absence(const StreamId& id, const Opening& opening, Micros now);
+  bool settle(Erasure erasure, Opening& opening);
+  std::optional<OpenFailure> judge_absence(const StreamId& id, Opening& opening, Micros now);
   void try_opening(const StreamId& id, Opening& opening);
   void try_creating(const StreamId& id, Opening& opening);
   void tell_listener();

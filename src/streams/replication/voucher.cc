@@ -37,6 +37,7 @@ void Voucher::say_what_is_lacked(Seat to, const AskRecords& asks) {
     }
     if (const std::optional<Erasure> erasure = table_.erasure_of(question.id)) {
       gone.erasures.push_back(*erasure);
+      question.rests_on_time = erasure->expired_wall != 0;
     } else if (question.sent_wall < denials_.wall_of(question.id, group_.session(to)) ||
                (question.may_be_older && !group_.remembers_every_stream())) {
       continue;

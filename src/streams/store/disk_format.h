@@ -15,7 +15,7 @@
 
 namespace moehub {
 
-// The first byte of a key. A start reads all but the last two kinds, in this order. The letters from 'n' to
+// The first byte of a key. A start reads all but the last two kinds, in this order. The letters from 'o' to
 // 'u', less 'p', are free; the rest were those of earlier formats.
 enum class KeyKind : char {
   kSalvaged = Store::kSalvagedKey[0],
@@ -27,6 +27,7 @@ enum class KeyKind : char {
   kLog = 'j',         // + slot
   kUnfinished = 'k',  // + id: RecordProgress, less what the log adds
   kLedger = 'm',      // + the row's key
+  kPledge = 'n',      // + id
   kFinished = 'v',    // + id: RecordProgress
   kOrigin = 'w',      // + id
 };
@@ -36,6 +37,13 @@ constexpr const char* kEndOfKeys = "z";
 struct StoredHeader {
   Standing standing;
   uint64_t log_position = 0;
+};
+
+// This member's word that it lacked a record, on which a denial may rest that it has never seen.
+struct SavedPledge {
+  StreamId id;
+  Micros before_wall = 0;  // these two are as in Erasure
+  Micros lapses_wall = 0;
 };
 
 struct SavedPrefix {

@@ -123,6 +123,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         return decode_into(entry, recovered_.old_retention);
       case KeyKind::kErased:
         return decode_onto(entry, recovered_.erasures);
+      case KeyKind::kPledge:
+        return decode_onto(entry, recovered_.pledges);
       case KeyKind::kLog:
         recovered_.corrections.push_back({entry.key});
         return decode_onto(entry, log_);

@@ -19,6 +19,7 @@ struct Recovered {
   std::optional<StoredHeader> header;
   EndedIndex ended;
   std::vector<Erasure> erasures;
+  std::vector<SavedPledge> pledges;
   PackedRows rows;
   // With the log replayed; `rewrite` is set on those that it extended.
   std::map<StreamId, Record> unfinished;
