@@ -25,24 +25,38 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     if (order_.follow_ups == FollowUps::kKeep) return erase_stream(&Deletion::finish);
     if (order_.follow_ups == FollowUps::kErase) return erase_stream(&Deletion::find_all_to_erase);
     // A bar would hold up new follow-ups in other groups, although the stream is to stay.
-    unless_followed(Step::kFindFollowUps, &Deletion::bar);
+    search(Step::kFindFollowUps, &Deletion::take_ticket, &Deletion::find_all_in_the_way);
   }
 
  private:
   using Next = void (Deletion::*)();
 
-  void bar() { unless_followed(Step::kBarFollowUps, &Deletion::erase_while_barred); }
+  void take_ticket() {
+    ask({{.id = order_.id, .owner = order_.owner, .step = Step::kTakeTicket}}, [this](const EraseAnswer& answer) {
+      ticket_ = answer.ticket;
+      search(Step::kBarFollowUps, &Deletion::erase_while_barred, &Deletion::lift_bars);
+    });
+  }
+
+  // A bar that this does not reach is lifted by its own group.
+  void lift_bars() {
+    send_all(orders_for(Step::kLiftBar, {}), send_,
+             [self = shared_from_this()](const auto&) { self->find_all_in_the_way(); });
+  }
+
   void erase_while_barred() { erase_stream(&Deletion::bar_again); }
-  // The first bar may have lapsed, and a follow-up that was acknowledged then must not be erased unasked.
-  void bar_again() { unless_followed(Step::kBarAgain, &Deletion::erase_follow_ups); }
+  // A coordinator of 0.12.0 lets its bar lapse.
+  void bar_again() { search(Step::kBarAgain, &Deletion::erase_follow_ups, &Deletion::report_lapsed_bar); }
+  void report_lapsed_bar() { done_(tl::unexpected(failure({503, "", "one was begun meanwhile"}))); }
+  void find_all_in_the_way() { find(&Deletion::report_follow_ups); }
   void find_all_to_erase() { find(&Deletion::erase_follow_ups); }
 
-  void unless_followed(Step step, Next next) {
-    ask_every_group(step, {order_.id}, [this, next](const Ids& ids) {
-      if (ids.empty()) return (this->*next)();
+  void search(Step step, Next if_none, Next if_any) {
+    ask_every_group(step, {order_.id}, [this, if_none, if_any](const Ids& ids) {
+      if (ids.empty()) return (this->*if_none)();
       MOEHUB_PROBE("api.delete_met_follow_ups");
       add_generation(ids);
-      find(&Deletion::report_follow_ups);
+      (this->*if_any)();
     });
   }
 
@@ -63,19 +77,17 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
 
   void erase_stream(Next next) {
     has_begun_erasing_ = true;
-    send_({.id = order_.id, .owner = order_.owner}, [this, next,
-                                                     self = shared_from_this()](const auto& answer) {
-      if (!answer) not_found_ = answer.error();
-      // What has expired can live on in its follow-ups.
-      const bool goes_on = answer || (answer.error().status == 404 && order_.follow_ups == FollowUps::kErase);
-      goes_on ? (this->*next)() : done_(tl::unexpected(answer.error()));
-    });
+    send_({.id = order_.id, .owner = order_.owner, .ticket = ticket_},
+          [this, next, self = shared_from_this()](const auto& answer) {
+            if (!answer) not_found_ = answer.error();
+            // What has expired can live on in its follow-ups, also in those that are not saved yet.
+            answer || answer.error().status == 404 ? (this->*next)() : done_(tl::unexpected(answer.error()));
+          });
   }
 
   // From the last generation back, so that a DELETE which is sent again still finds the way to what is left.
   // For the same reason a source's own group, where this erases it too, comes after the others.
   void erase_follow_ups() {
-    if (not_found_ && found_.empty()) return done_(tl::unexpected(*not_found_));
     if (generations_.size() > 1) generations_.pop_back();  // it has none
     erase_last_generation();
   }
@@ -92,28 +104,29 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     for (Erase& order : orders)
       std::erase_if(order.sources,
                     [&](const StreamId& source) { return source.group() == order.id.group(); });
-    ask(orders, [in_every_group](const Ids&) { in_every_group(); });
+    ask(orders, [in_every_group](const EraseAnswer&) { in_every_group(); });
   }
 
   void report_follow_ups() { done_(Ids(found_.begin(), found_.end())); }
-  void finish() { done_(Ids()); }
+  void finish() { not_found_ && found_.empty() ? done_(tl::unexpected(*not_found_)) : done_(Ids()); }
 
   std::vector<Erase> orders_for(Step step, const Ids& sources) const {
     std::vector<Erase> orders;
     orders.reserve(order_.groups.size());
+    const bool only_looks = step == Step::kFindFollowUps || step == Step::kBarAgain;
     for (const GroupId group : order_.groups)
       orders.push_back(
-          {.id = StreamId{}.in_group(group), .owner = order_.owner, .step = step, .sources = sources});
+          {.id = StreamId{}.in_group(group), .owner = order_.owner, .step = step, .sources = sources, .ticket = only_looks ? std::nullopt : ticket_});
     return orders;
   }
 
   void ask_every_group(Step step, const Ids& sources, std::function<void(const Ids&)> then) {
-    ask(orders_for(step, sources), std::move(then));
+    ask(orders_for(step, sources), [then = std::move(then)](const EraseAnswer& sum) { then(sum.follow_ups); });
   }
 
-  void ask(const std::vector<Erase>& orders, std::function<void(const Ids&)> then) {
+  void ask(const std::vector<Erase>& orders, std::function<void(const EraseAnswer&)> then) {
     send_all(orders, send_, [this, then = std::move(then), self = shared_from_this()](const auto& answer) {
-      answer ? then(answer->follow_ups) : done_(tl::unexpected(failure(answer.error())));
+      answer ? then(*answer) : done_(tl::unexpected(failure(answer.error())));
     });
   }
 
@@ -135,6 +148,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   const DeleteDone done_;
   std::vector<Ids> generations_{{order_.id}};  // the stream, then what each search added
   std::set<StreamId> found_;
+  std::optional<DeleteTicket> ticket_;
   bool has_begun_erasing_ = false;
   std::optional<ApiError> not_found_;
 };
@@ -154,6 +168,7 @@ void send_all(const std::vector<Erase>& orders, const SendErase& send, TakeErasu
       if (!answer) sum = answer;
       if (sum) {
         sum->erased += answer->erased;
+        if (answer->ticket) sum->ticket = answer->ticket;
         std::ranges::copy(answer->follow_ups, std::back_inserter(sum->follow_ups));
       }
       if (--gathering->left == 0) gathering->done(std::move(sum));

@@ -1,9 +1,25 @@
 #include "coordinator/erase_orders.h"
 
+#include "base/probe.h"
+#include "streams/erasure/bars.h"
+#include "streams/erasure/verdicts.h"
+
 namespace moehub {
 namespace {
 
 using Step = Erase::Step;
+
+constexpr const char* kNotConfirmed = "no majority of coordinators confirmed the erasure in time; send it again";
+
+void give_ticket(const Erase& erase, Address from, GroupId home, Replica& replica, Transport& transport) {
+  const auto ticket = replica.ticket_for(erase.owner, erase.id, home);
+  if (ticket) return transport.send(from, EraseAnswer{.reader = erase.reader, .ticket = *ticket});
+  transport.send(from, Refused{erase.reader, Refusal::kUnavailable, ticket.error().message});
+}
+
+void lift_bar(const Erase& erase, Replica& replica) {
+  if (Bars* bars = replica.bars(); bars != nullptr && erase.ticket) bars->lift(*erase.ticket);
+}
 
 void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transport& transport) {
   const auto answer = [reader = erase.reader, from, &transport](std::optional<std::vector<StreamId>> ids) {
@@ -11,28 +27,21 @@ void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transpo
     transport.send(from,
                    Refused{reader, Refusal::kUnavailable, "no majority of coordinators answered in time"});
   };
-  replica.find_follow_ups(
-      {erase.owner, erase.sources, erase.step != Step::kFindFollowUps, erase.step == Step::kBarAgain},
-      answer);
+  replica.find_follow_ups({erase.owner, erase.sources, erase.step != Step::kFindFollowUps,
+                           erase.step == Step::kBarAgain, erase.ticket},
+                          answer);
 }
 
-}  // namespace
-
-void carry_out(const Erase& erase, Address from, Replica& replica, Transport& transport) {
-  if (erase.step != Step::kErase && erase.sources.empty())
-    return transport.send(from, EraseAnswer{erase.reader});
-  if (erase.step != Step::kErase && erase.step != Step::kEraseFollowUps)
-    return find_follow_ups(erase, from, replica, transport);
-  const auto answer = [erase, from, &transport](EraseOutcome outcome) {
+void save_erasure(const Erase& erase, Address from, Replica& replica, Transport& transport) {
+  const auto answer = [erase, from, &replica, &transport](EraseOutcome outcome) {
     if (!outcome.saved) {
-      transport.send(from,
-                     Refused{erase.reader, Refusal::kOutcomeUnknown,
-                             "no majority of coordinators confirmed the erasure in time; send it again"});
+      transport.send(from, Refused{erase.reader, Refusal::kOutcomeUnknown, kNotConfirmed});
     } else if (erase.all && erase.cut_off_wall == 0) {
       transport.send(from, CutOff{erase.reader, outcome.cut_off_wall});
     } else if (outcome.streams == 0 && !erase.all && erase.step == Step::kErase) {
       transport.send(from, Refused{erase.reader, Refusal::kNotFound});
     } else {
+      if (erase.step == Step::kEraseFollowUps) lift_bar(erase, replica);
       transport.send(from, EraseAnswer{erase.reader, static_cast<uint32_t>(outcome.streams)});
     }
   };
@@ -40,6 +49,36 @@ void carry_out(const Erase& erase, Address from, Replica& replica, Transport& tr
     return replica.erase_follow_ups(erase.owner, erase.sources, answer);
   erase.all ? replica.erase_before(erase.owner, erase.cut_off_wall, answer)
             : replica.erase(erase.owner, erase.id, answer);
+}
+
+void erase_if_still_barred(const Erase& erase, const DeleteTicket& ticket, Address from, GroupId home,
+                           Replica& replica, Transport& transport) {
+  const auto go_on = [erase, from, &replica, &transport](std::optional<DeleteVerdict> verdict) {
+    if (verdict == DeleteVerdict::kErase) return save_erasure(erase, from, replica, transport);
+    if (!verdict) return transport.send(from, Refused{erase.reader, Refusal::kOutcomeUnknown, kNotConfirmed});
+    MOEHUB_PROBE("readers.delete_came_too_late");
+    transport.send(from, Refused{erase.reader, Refusal::kUnavailable,
+                                 "it was held up until new follow-up turns were allowed again, so nothing was "
+                                 "erased; send it again"});
+  };
+  if (ticket.group != home) return go_on(DeleteVerdict::kSpare);
+  decide(replica.ledger(), ticket, DeleteVerdict::kErase, go_on);
+}
+
+}  // namespace
+
+void carry_out(const Erase& erase, Address from, GroupId home, Replica& replica, Transport& transport) {
+  if (erase.ticket && erase.ticket->owner != erase.owner)
+    return transport.send(from, Refused{erase.reader, Refusal::kUnavailable, "the ticket is another key's"});
+  if (erase.step == Step::kTakeTicket) return give_ticket(erase, from, home, replica, transport);
+  if (erase.step == Step::kLiftBar) lift_bar(erase, replica);
+  if (erase.step != Step::kErase && erase.sources.empty())
+    return transport.send(from, EraseAnswer{erase.reader});
+  if (erase.step != Step::kErase && erase.step != Step::kEraseFollowUps)
+    return find_follow_ups(erase, from, replica, transport);
+  if (erase.step == Step::kErase && erase.ticket)
+    return erase_if_still_barred(erase, *erase.ticket, from, home, replica, transport);
+  save_erasure(erase, from, replica, transport);
 }
 
 }  // namespace moehub

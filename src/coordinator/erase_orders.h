@@ -6,6 +6,6 @@
 namespace moehub {
 
 // Answers `from` in a later poll of the replica. The caller has checked that the order is not late.
-void carry_out(const Erase& erase, Address from, Replica& replica, Transport& transport);
+void carry_out(const Erase& erase, Address from, GroupId home, Replica& replica, Transport& transport);
 
 }  // namespace moehub

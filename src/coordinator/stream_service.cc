@@ -83,6 +83,7 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
+  bar_settler_.on_message(envelope, hosts_.groups().home);
   envelope.handle<ListBegan>([&](const ListBegan& began) {
     settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader});
   });
@@ -113,7 +114,7 @@ void StreamService::on_erase(Address from, const Erase& erase) {
   if (erase.refused && erase.only_if_held && !replica_.holds(erase.id))
     return settle(from, erase.owner, erase.id, ListVerdict::kRefused, EraseAnswer{erase.reader});
   if (erase.refused) replica_.usage().settle(erase.owner, erase.id, ListVerdict::kRefused, [](bool) {});
-  carry_out(erase, from, replica_, transport_);
+  carry_out(erase, from, hosts_.groups().home, replica_, transport_);
 }
 
 void StreamService::on_closure_query(Address from, const ClosureQuery& query) {
@@ -412,6 +413,7 @@ void StreamService::tick() {
   driving_.set_drain_over(drain_over());
   intake_.tick();
   readers_.time_out_openings();
+  bar_settler_.tick(hosts_.groups());
   if (closure_.is_stopped()) return close_all();
 
   if (now < next_sweep_) return;

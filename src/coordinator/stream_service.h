@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "coordinator/bar_settler.h"
 #include "coordinator/intake.h"
 #include "coordinator/scheduler.h"
 #include "streams/ledger/usage_rows.h"
@@ -83,6 +84,7 @@ class StreamService final : public Actor, private RecordListener {
   WatchedStreams streams_;
   StreamReaders readers_;
   Intake intake_;
+  BarSettler bar_settler_{lane_clock_, transport_, replica_};
 
   TokensMade made_;  // reused, so that a token needs no allocation
   std::bitset<kLaneLimit> lanes_with_answers_;

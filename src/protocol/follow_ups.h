@@ -3,9 +3,10 @@
 // A follow-up is a stream whose request holds a copy of other streams' text, its sources. These pass between
 // a group's members, as the messages in protocol/records.h do.
 
+#include <optional>
 #include <vector>
 
-#include "protocol/actor.h"
+#include "protocol/deletion.h"
 
 namespace moehub {
 
@@ -16,6 +17,8 @@ struct FollowUpQuery {
   // So an untouched copy is one that the bar has kept from a majority, and is not listed. Otherwise the
   // search would wait for a member that has died, and comes back without its bar.
   bool were_barred = false;
+  // Each member saves this bar before it answers, in place of that one. 0.12.0 sends none.
+  std::optional<DeleteTicket> ticket;
 };
 
 struct AskForFollowUps {

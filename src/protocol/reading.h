@@ -10,6 +10,7 @@
 
 #include "base/request.h"
 #include "protocol/actor.h"
+#include "protocol/deletion.h"
 #include "protocol/key_mark.h"
 
 namespace moehub {
@@ -68,7 +69,7 @@ struct Cancel {
 // Ends and erases a stream, or with `all` every stream of the owner in that id's group. Answered by
 // EraseAnswer once a majority has saved that, or by Refused.
 struct Erase {
-  enum class Step : uint8_t { kErase, kFindFollowUps, kBarFollowUps, kBarAgain, kEraseFollowUps };
+  enum class Step : uint8_t { kErase, kFindFollowUps, kBarFollowUps, kBarAgain, kEraseFollowUps, kTakeTicket, kLiftBar };
 
   static constexpr MessageKind kKind = 0x0409;
   ReaderId reader = 0;
@@ -80,12 +81,14 @@ struct Erase {
   Micros cut_off_wall = 0;
   std::optional<Micros> sent_wall;
   Step step = Step::kErase;
-  // The other steps are about the follow-ups of these, and `id` then only names the group.
+  // The four middle steps are about the follow-ups of these, and `id` then only names the group. The last two
+  // have none, so 0.12.0 answers them without doing anything.
   std::vector<StreamId> sources;
   bool refused = false;  // it is a choice of a list that was refused, and so costs nothing
   // For such a choice that may never have been saved. The erasure of an unknown id is kept, and a key may
   // have only so many.
   bool only_if_held = false;
+  std::optional<DeleteTicket> ticket;  // with kErase, nothing is erased unless that becomes its verdict
 };
 
 struct EraseAnswer {
@@ -93,6 +96,7 @@ struct EraseAnswer {
   ReaderId reader = 0;
   uint32_t erased = 0;
   std::vector<StreamId> follow_ups;
+  std::optional<DeleteTicket> ticket;
 };
 
 // This choice's list can no longer be refused, so it is charged. Answered by Ended once that is saved, or by

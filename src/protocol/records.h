@@ -109,6 +109,7 @@ struct Erasure {
   bool had_ended = false;
   // With kErasedUnseen: it also covers the owner's records that have `id` among their sources.
   bool with_follow_ups = false;
+  bool of_unknown_id = false;  // so it counts against its owner's limit, even with the follow-ups
 
   static Erasure of_owner(OwnerId owner, Micros cut_off_wall) {
     return {.owner = owner, .lapses_wall = kNever, .cause = Cause::kOwnerErased, .before_wall = cut_off_wall};

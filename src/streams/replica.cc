@@ -226,6 +226,21 @@ void Replica::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
   parts_->eraser.erase_before(owner, cut_off_wall, std::move(done));
 }
 
+Result<std::optional<DeleteTicket>> Replica::ticket_for(OwnerId owner, const StreamId& id, GroupId home) {
+  RecordTable& table = parts_->table;
+  const Erasure unseen{id, owner, 0, Erasure::Cause::kErasedUnseen};
+  // Anyone may send DELETEs without end, and each ticket leaves rows.
+  if (const Erasure* earlier = table.erasures().find(unseen); earlier != nullptr && earlier->with_follow_ups)
+    return std::nullopt;
+  if (!holds(id) && !is_erased(id) && !table.erasures().has_room_for(unseen))
+    return fail("this key has named too many unknown or expired streams");
+  const Micros lapses_wall = later_by(parts_->group.last_expiry_wall(), options_.erasure_margin());
+  return DeleteTicket{id, owner, parts_->group.random(), home,
+                      std::max(lapses_wall, table.bars().forgotten_before())};
+}
+
+Bars* Replica::bars() { return parts_->table.ready() ? &parts_->table.bars() : nullptr; }
+
 void Replica::find_follow_ups(FollowUpQuery query, FollowUpsDone done) {
   parts_->follow_up_finder.find(std::move(query), std::move(done));
 }

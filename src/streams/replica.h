@@ -19,6 +19,7 @@
 
 namespace moehub {
 
+class Bars;
 class LedgerExchange;
 class Usage;
 
@@ -210,8 +211,12 @@ class Replica : public Actor {
   // erases nothing.
   void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
 
-  // Lists the owner's records that have one of these sources. If the query bars them and finds none, none is
-  // acknowledged for open_timeout more, unless a member restarts.
+  // For a DELETE that this group, `home`, is to decide. Empty if an earlier one has doomed every follow-up.
+  Result<std::optional<DeleteTicket>> ticket_for(OwnerId owner, const StreamId& id, GroupId home);
+  // Valid until on_restarted(). Null until the disk has been read.
+  Bars* bars();
+  // Lists the owner's records that have one of these sources. With a ticket, no other is acknowledged until its
+  // bar is lifted.
   void find_follow_ups(FollowUpQuery query, FollowUpsDone done);
   // Erases those, and any that is still on its way. There must be a source, and any that is here goes too.
   void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);

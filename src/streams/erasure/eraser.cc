@@ -158,6 +158,7 @@ bool Eraser::add_for_unseen(Job& job) {
                                        denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen,
                                        job.last_expiry_wall);
   if (!table_.erasures().has_room_for(unseen)) return false;
+  unseen.of_unknown_id = !denies;
   if (denies) unseen.before_wall = job.before_wall;
   add(job, unseen);
   return true;

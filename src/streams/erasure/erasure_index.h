@@ -17,13 +17,14 @@ inline bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
   const bool gains = gains_key || other.lapses_wall > known.lapses_wall || other.cause < known.cause ||
                      other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
-                     other.had_ended > known.had_ended || other.with_follow_ups > known.with_follow_ups;
+                     other.had_ended > known.had_ended || other.with_follow_ups > known.with_follow_ups || other.of_unknown_id > known.of_unknown_id;
   known.lapses_wall = std::max(known.lapses_wall, other.lapses_wall);
   known.cause = std::min(known.cause, other.cause);
   known.before_wall = std::max(known.before_wall, other.before_wall);
   known.expired_wall = std::min(known.expired_wall, other.expired_wall);
   known.had_ended |= other.had_ended;
   known.with_follow_ups |= other.with_follow_ups;
+  known.of_unknown_id |= other.of_unknown_id;
   if (gains_key) known.key = other.key;
   return gains;
 }
@@ -96,9 +97,8 @@ class ErasureIndex {
  private:
   static constexpr size_t kMostPassed = 8192;
 
-  // One for follow-ups comes only after a stream or a follow-up has been found.
   static bool is_unseen(const Erasure& erasure) {
-    return (erasure.cause == Cause::kErasedUnseen && !erasure.with_follow_ups) ||
+    return (erasure.cause == Cause::kErasedUnseen && (!erasure.with_follow_ups || erasure.of_unknown_id)) ||
            erasure.cause == Cause::kDenied;
   }
 

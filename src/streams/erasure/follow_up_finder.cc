@@ -20,7 +20,7 @@ FollowUpFinder::Listed FollowUpFinder::list(const FollowUpQuery& query) {
     return record != nullptr && !may_have_been_shown(record->progress);
   });
   if (ids.size() > kMostListed) ids.resize(kMostListed);
-  if (query.bars && ids.empty()) table_.pledges().bar_follow_ups(query.owner, query.sources);
+  if (query.bars && !query.ticket && ids.empty()) table_.pledges().bar_follow_ups(query.owner, query.sources);
   return ids;
 }
 
@@ -33,19 +33,38 @@ FollowUpFinder::Listed FollowUpFinder::agreed(const Search& search) const {
   return std::nullopt;
 }
 
+void FollowUpFinder::on_asked(Seat from, const AskForFollowUps& ask) {
+  if (!ask.query.ticket) return answer(from, ask);
+  // A member that cannot write would pile these up.
+  if (table_.ready() && table_.error().empty())
+    owed_.push_back({from, group_.session(from), table_.bars().raise(*ask.query.ticket), ask});
+}
+
+void FollowUpFinder::answer(Seat to, const AskForFollowUps& ask) {
+  Listed ids = list(ask.query);
+  if (to != group_.self()) {
+    if (ids) group_.send(only(to), FollowUpsHeld{ask.search, std::move(*ids)});
+  } else if (Search* search = searches_.find(ask.search)) {
+    search->answers[to] = std::move(ids);
+  }
+}
+
 void FollowUpFinder::on_message(Seat from, const Envelope& envelope) {
-  envelope.handle<AskForFollowUps>([&](const AskForFollowUps& ask) {
-    if (Listed ids = list(ask.query)) group_.send(only(from), FollowUpsHeld{ask.search, std::move(*ids)});
-  });
+  envelope.handle<AskForFollowUps>([&](const AskForFollowUps& ask) { on_asked(from, ask); });
   envelope.handle<FollowUpsHeld>([&](FollowUpsHeld& held) {
     if (Search* search = searches_.find(held.search)) search->answers[from] = std::move(held.ids);
   });
 }
 
 Micros FollowUpFinder::poll() {
-  const auto ask = [this](uint64_t number, Search& search) {
-    search.answers[group_.self()] = list(search.query);
-    group_.send(group_.peers(), AskForFollowUps{number, search.query});
+  for (; !owed_.empty() && owed_.front().commit <= table_.committer().commits(); owed_.pop_front()) {
+    const OwedList& owed = owed_.front();
+    if (group_.session(owed.to) == owed.session) answer(owed.to, owed.ask);
+  }
+  const auto ask = [this](uint64_t number, const Search& search) {
+    const AskForFollowUps question{number, search.query};
+    on_asked(group_.self(), question);
+    group_.send(group_.peers(), question);
   };
   return searches_.poll(ask, [this](const Search& search) { return agreed(search); });
 }

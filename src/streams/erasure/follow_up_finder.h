@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 
 #include "protocol/follow_ups.h"
@@ -28,7 +29,15 @@ class FollowUpFinder {
     FollowUpQuery query;
     std::array<Listed, kMaxMembers> answers;
   };
+  struct OwedList {
+    Seat to = 0;
+    uint64_t session = 0;
+    uint64_t commit = 0;  // that stores its bar
+    AskForFollowUps ask;
+  };
 
+  void on_asked(Seat from, const AskForFollowUps& ask);
+  void answer(Seat to, const AskForFollowUps& ask);
   // Empty while this member may lack some.
   Listed list(const FollowUpQuery& query);
   Listed agreed(const Search& search) const;
@@ -36,6 +45,7 @@ class FollowUpFinder {
   ReplicaGroup& group_;
   RecordTable& table_;
   Searches<Search, std::vector<StreamId>> searches_;
+  std::deque<OwedList> owed_;
 };
 
 }  // namespace moehub

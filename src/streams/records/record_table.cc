@@ -64,6 +64,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   if (recovered.old_retention) old_streams_retention_ = recovered.old_retention->retention;
   committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
   take(std::move(recovered.rows), std::move(recovered.ended));
+  bars_.load();
   for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
   for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
   for (const SavedPledge& pledge : recovered.pledges) pledges_.load(pledge);
@@ -253,6 +254,7 @@ bool RecordTable::expire() {
   if (time_.wall() == 0) return more;
   if (!more) expire_unfinished();
   pledges_.forget_lapsed();
+  bars_.forget_lapsed(group_.time().witnessed_wall());
   while (const auto misdated = next_misdated())
     erase(erasure_from(misdated->first, misdated->second, Cause::kExpired));
   return more;

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "streams/erasure/bars.h"
 #include "streams/erasure/held_erasures.h"
 #include "streams/erasure/pledges.h"
 #include "streams/records/held_records.h"
@@ -34,6 +35,7 @@ class RecordTable final : public HeldRecords {
 
   const HeldErasures& erasures() const { return erasures_; }
   Pledges& pledges() { return pledges_; }
+  Bars& bars() { return bars_; }
   // What is left of a record that has been erased or has expired.
   std::optional<Erasure> erasure_of(const StreamId& id) const;
   bool has_saved_erasure_of(const StreamId& id) const { return erasures_.is_on_disk({id}) && erasure_of(id); }
@@ -74,6 +76,7 @@ class RecordTable final : public HeldRecords {
   const ReplicaOptions options_;
   HeldErasures erasures_;
   Pledges pledges_;
+  Bars bars_{ledger(), clock_};
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   bool ready_ = false;

@@ -271,7 +271,7 @@ void ReportExchange::take_answer(Record& record, Seat from, const DiskReport& re
 }
 
 void ReportExchange::on_durable(Record& record, const DiskReport& report) {
-  if (record.dropped) return;
+  if (record.dropped || table_.bars().hold_up(record)) return;
   if (!report.ended) take_answer(record, group_.self(), report);
   if (report.trust == Trust::kNone && !report.ended) return;
   DiskReport sent = report;
@@ -287,7 +287,7 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
 }
 
 std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {
-  if (!Committer::is_clean(record)) return std::nullopt;
+  if (!Committer::is_clean(record) || table_.bars().hold_up(record)) return std::nullopt;
   const DiskReport report = record.report(group_.trust_for(record.origin));
   take_answer(record, group_.self(), report);
   return report.trust == Trust::kNone ? std::nullopt : std::optional(report);
