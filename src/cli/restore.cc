@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "cli/command.h"
 #include "streams/erasure/erasure_log.h"
+#include "streams/erasure/log_reader.h"
 
 namespace moehub {
 namespace {
@@ -47,7 +48,9 @@ Result<> restore(const ClusterConfig& config, const RestoreArguments& arguments)
         "or add "
         "--accept-undone-erasures if there are none");
   }
-  const Logged logged = arguments.logs ? read_logs(std::cin) : Logged{};
+  const Result<Logged> read = arguments.logs ? read_logs(std::cin) : Logged{};
+  if (!read) return tl::unexpected(read.error());
+  const Logged& logged = *read;
   if (arguments.logs)
     fmt::print("the logs have {} lines on erasures, {} on cancels and {} on keys\n", logged.erasures.size(),
                logged.cancels.size(), logged.rows.size());

@@ -3,7 +3,6 @@
 // The log lines of saved erasures, cancels and changes to keys. They may outlast every store, and then keep a
 // restore from undoing those.
 
-#include <iosfwd>
 #include <vector>
 
 #include "protocol/ledger.h"
@@ -33,8 +32,5 @@ void log_erasure(const Erasure& erasure);
 void log_ledger_row(const LedgerRow& row);
 void log_cancel(const LoggedCancel& cancel);
 void log_saved_length(const LoggedLength& saved);
-
-// From coordinators' logs, with or without what a collector adds to each line. All other lines are skipped.
-Logged read_logs(std::istream& log);
 
 }  // namespace moehub

@@ -8,6 +8,8 @@
 #include <spdlog/async.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <boost/algorithm/string/replace.hpp>
+#include <nlohmann/json.hpp>
 
 #include "unit/streams/restore_log.h"
 
@@ -19,7 +21,7 @@ TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\" from key\n" +
                          start + told + "\n");
-  const std::vector<Erasure> erasures = read_logs(log).erasures;
+  const std::vector<Erasure> erasures = read_logs(log).value().erasures;
   ASSERT_EQ(erasures.size(), 1);
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
   EXPECT_EQ(erasures[0].owner, 255);
@@ -31,7 +33,7 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   const std::string line = start + "erased stream=all owner=00000000000000ff before=123";
   const auto count_in = [](const std::string& text) {
     std::istringstream log(text + "\n");
-    return std::ranges::count(read_logs(log).erasures, 123, &Erasure::before_wall);
+    return std::ranges::count(read_logs(log).value().erasures, 123, &Erasure::before_wall);
   };
   const std::string syslog = "Jan 02 03:04:05 host moehub[12]: ";
   EXPECT_EQ(count_in(line + "\r"), 1);
@@ -44,11 +46,65 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   EXPECT_EQ(count_in("2026-01-02 03:04:05.678 c0 warning: refused key=\"" + line + "\", and"), 0);
 }
 
+// Each of these has a line of every kind, in a form that some collector gives.
+std::vector<std::string> collected(const std::string& text) {
+  std::vector<std::string> forms(8);
+  nlohmann::json all;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    const std::string filler(200'000, 'a');
+    const nlohmann::json entry{{"host", filler}, {"log", line + "\n"}, {"tail", filler}};
+    all.push_back({{"log", line}});
+    forms[0] += entry.dump() + "\n";
+    forms[1] += boost::replace_all_copy(entry.dump(), "=", "\\u003d") + "\r\n";
+    forms[2] += boost::replace_all_copy(entry.dump(), " ", "\\u0020") + ",\n";
+    forms[3] += fmt::format("{} {}\n", filler, line);
+    forms[4] += fmt::format("host={0} msg=\"{1}\" tail={0}\n", filler, line);
+    for (const char letter : line + "\r\n") forms[5] += {letter, '\0'};
+  }
+  forms[6] = all.dump();
+  forms[7] = nlohmann::json{{"lines", text}}.dump();
+  return forms;
+}
+
+TEST(ErasureLog, IsReadWholeHoweverLongOrEscapedItsLinesAre) {
+  const CapturedLog written;
+  log_erasure({{1, 2}, 3, 4});
+  log_cancel({{1, 2}, 3, 4});
+  log_saved_length({{1, 2}, 3, 4});
+  log_ledger_row({.key = {RowKind::kKeyFact, "a"}, .value = Bytes(100'000, 7)});
+  for (int form = 0; const std::string& text : collected(written.text())) {
+    SCOPED_TRACE(form++);
+    std::istringstream log(text);
+    const Logged read = read_logs(log).value();
+    for (const size_t count : {read.erasures.size(), read.cancels.size(), read.lengths.size(), read.rows.size()})
+      EXPECT_EQ(count, 1);
+  }
+}
+
+TEST(ErasureLog, ALineThatCannotBeReadIsNamed) {
+  const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
+  const std::string told = "erased stream=all owner=00000000000000ff before=123";
+  const std::string line = start + told;
+  const std::string quoting = start + "finished request_id=\"" + line + "\"";
+  for (const std::string& text :
+       {told, start + "erased stream=all own", start + "ledger row=0a0", start + "ledger row=0a05",
+        start + "cancelled stream=12", line + " and more", start + "serv" + line,
+        "msg=\"" + boost::replace_all_copy(line, "=", "\\=") + "\"",
+        fmt::format(R"({{"log":"{0}"}}{{"log":"{0}"}})", line),
+        nlohmann::json{{"id", line}, {"log", quoting}}.dump()}) {
+    std::istringstream log(fmt::format("{}\n{}\n{}\n", line, quoting, text));
+    const Result<Logged> read = read_logs(log);
+    ASSERT_FALSE(read) << text;
+    EXPECT_TRUE(read.error().message.starts_with("line 3 ")) << read.error().message;
+  }
+}
+
 TEST(ErasureLog, SaysWhetherFollowUpsWereErasedToo) {
   const std::string line = "2026-01-02 03:04:05.678 c0 info: erased stream=" + StreamId{1, 2}.to_string() +
                            " owner=00000000000000ff before=123 found=no";
   std::istringstream log(line + "\n" + line + " follow_ups=yes\n");
-  const std::vector<Erasure> erasures = read_logs(log).erasures;
+  const std::vector<Erasure> erasures = read_logs(log).value().erasures;
   ASSERT_EQ(erasures.size(), 2);
   EXPECT_FALSE(erasures[0].with_follow_ups);
   EXPECT_TRUE(erasures[1].with_follow_ups);
@@ -58,7 +114,7 @@ TEST(ErasureLog, HasCancelsToo) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   const std::string told = "cancelled stream=" + StreamId{1, 2}.to_string() + " created=34 length=56";
   std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\n");
-  const std::vector<LoggedCancel> cancels = read_logs(log).cancels;
+  const std::vector<LoggedCancel> cancels = read_logs(log).value().cancels;
   ASSERT_EQ(cancels.size(), 1);
   EXPECT_EQ(cancels[0].id, (StreamId{1, 2}));
   EXPECT_EQ(cancels[0].created_wall, 34);

@@ -5,7 +5,7 @@
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "streams/erasure/erasure_log.h"
+#include "streams/erasure/log_reader.h"
 
 namespace moehub {
 
@@ -23,7 +23,7 @@ class CapturedLog {
   std::string text() const { return text_.str(); }
   Logged read() const {
     std::istringstream lines(text_.str());
-    return read_logs(lines);
+    return read_logs(lines).value();
   }
 
  private:

@@ -1,0 +1,140 @@
+#include "streams/erasure/log_reader.h"
+
+#include <istream>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include <fmt/format.h>
+#include <boost/algorithm/hex.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/tagged.h"
+
+namespace moehub {
+namespace {
+
+using Cause = Erasure::Cause;
+using Entries = std::vector<std::string>;
+
+// std::regex recurses for each character that it matches, so every repetition has a bound.
+class LogReader {
+ public:
+  // False if it cannot be read.
+  bool take_line(const std::string& line) {
+    const auto has = [&](const char* text) { return line.find(text) != std::string::npos; };
+    if (!has("erased stream") && !has("cancelled stream") && !has("saved stream") && !has("ledger row") &&
+        !has("\\u00"))
+      return true;
+    const Entries entries = entries_in(line);
+    // A collector may have made a field of what a message quotes.
+    std::set<std::string> quoted;
+    for (const std::string& entry : entries) {
+      std::sregex_iterator next(entry.begin(), entry.end(), head_);
+      if (next == std::sregex_iterator()) continue;
+      while (++next != std::sregex_iterator()) quoted.insert(next->str());
+    }
+    return std::ranges::all_of(entries, [&](const std::string& entry) { return take_entry(entry, quoted); });
+  }
+
+  Logged& logged() { return logged_; }
+
+ private:
+  using Place = std::string::const_iterator;
+
+  // The lines in the strings of a collector's JSON, or else the line itself.
+  Entries entries_in(const std::string& line) const {
+    const size_t start = line.starts_with('[') || line.starts_with('"') ? 0 : line.find('{');
+    if (start == std::string::npos || std::regex_search(line.substr(0, start), head_)) return {line};
+    Entries entries;
+    const auto take_strings = [&](int, nlohmann::json::parse_event_t event, const nlohmann::json& value) {
+      if (event != nlohmann::json::parse_event_t::value || !value.is_string()) return true;
+      std::istringstream text(value.get<std::string>());
+      for (std::string entry; std::getline(text, entry);) entries.push_back(entry);
+      return true;
+    };
+    // It may be an element of an array that has a line for each.
+    const std::string values = "[" + line.substr(start, line.find_last_not_of(", \r") + 1 - start) + "]";
+    return nlohmann::json::parse(values, take_strings, /*allow_exceptions=*/false).is_discarded() ? Entries{line}
+                                                                                               : entries;
+  }
+
+  // Only the first message counts, and only all of it, since messages quote what users have sent.
+  bool take_entry(const std::string& entry, const std::set<std::string>& quoted) {
+    std::smatch head;
+    std::smatch start;
+    if (!std::regex_search(entry, start, start_)) return true;
+    if (!std::regex_search(entry, head, head_) || start[0].first < head[0].second) return false;
+    if (start[0].first > head[0].second) return std::count(head[0].second, start[0].first, '"') > 0;
+    return !quoted.contains(head.str()) && take_message(start[0].first, entry.end()) &&
+           !std::regex_search(start[0].second, entry.end(), start_);
+  }
+
+  bool take_message(Place first, Place last) {
+    std::smatch parts;
+    const auto has_form = [&](const std::regex& form) {
+      return std::regex_search(first, last, parts, form, std::regex_constants::match_continuous);
+    };
+    if (has_form(with_length_)) {
+      (parts[1] == "saved" ? logged_.lengths : logged_.cancels)
+          .push_back({StreamId::parse(parts.str(2)).value_or(StreamId()), std::stoll(parts[3]),
+                      static_cast<uint32_t>(std::stoul(parts[4])),
+                      parts[5].matched ? std::stoull(parts[5]) : 0});
+      return true;
+    }
+    if (has_form(erased_)) {
+      const std::optional<StreamId> id = StreamId::parse(parts.str(1));
+      const OwnerId owner = std::stoull(parts[2], nullptr, 16);
+      const Micros wall = std::stoll(parts[3]);
+      const Cause cause = parts[4] == "yes" ? Cause::kErased : Cause::kErasedUnseen;
+      logged_.erasures.push_back(id ? Erasure{*id, owner, wall, cause} : Erasure::of_owner(owner, wall));
+      logged_.erasures.back().with_follow_ups = parts[5].matched;
+      return true;
+    }
+    if (!has_form(row_)) return false;
+    const Place digits = parts[0].second;
+    first = std::find_if_not(digits, last, [](unsigned char one) { return std::isxdigit(one) != 0; });
+    if (first == digits || (first - digits) % 2 != 0 || !has_form(only_end_)) return false;
+    Bytes bytes;
+    boost::algorithm::unhex(digits, first, std::back_inserter(bytes));
+    return tagged::decode(bytes, logged_.rows.emplace_back());
+  }
+
+  const std::regex head_{
+      R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} \S{1,256} (?:trace|debug|info|warning|error|critical): )"};
+  const std::regex start_{R"((?:(?:erased|cancelled|saved) stream|ledger row)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
+  // Of the line, or of a collector's quoted field.
+  const std::string end_ =
+      R"((?:\s{0,64}$|(?:\\r)?(?:\\n)?"(?:\s{0,64}(?:[,}]|$)|\s{1,64}[\w.-]{1,256}=)))";
+  const std::regex only_end_{end_};
+  const std::regex erased_{
+      R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
+      R"(( follow_ups=yes)?)" +
+      end_};
+  const std::regex with_length_{
+      R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9})(?: restore=(\d{1,18}))?)" +
+      end_};
+  const std::regex row_{"ledger row="};
+  Logged logged_;
+};
+
+}  // namespace
+
+Result<Logged> read_logs(std::istream& log) {
+  LogReader reader;
+  size_t number = 0;
+  for (std::string line; std::getline(log, line);) {
+    ++number;
+    // UTF-16 has these between its letters, and so can a log after a power cut.
+    std::erase(line, '\0');
+    if (reader.take_line(line)) continue;
+    return fail(
+        fmt::format("line {} of the logs seems to tell of an erasure, a cancel or a key, but cannot be read; give "
+                    "it as the coordinator wrote it, with its date, or take it out",
+                    number));
+  }
+  if (log.bad()) return fail(fmt::format("the logs cannot be read after line {}", number));
+  return std::move(reader.logged());
+}
+
+}  // namespace moehub
