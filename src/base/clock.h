@@ -18,12 +18,15 @@ class Clock {
   virtual Micros now() const = 0;
   // Since the Unix epoch; may jump.
   virtual Micros wall() const = 0;
+  // Differs from an earlier call's if wall() has been set since, even if it was set back again.
+  virtual uint64_t times_set() const { return 0; }
 };
 
 class SystemClock final : public Clock {
  public:
   Micros now() const override { return read<std::chrono::steady_clock>(); }
   Micros wall() const override { return read<std::chrono::system_clock>(); }
+  uint64_t times_set() const override;
 
  private:
   template <typename Source>

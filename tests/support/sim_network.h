@@ -54,9 +54,12 @@ class SimLane final : public Transport, public Clock {
   }
   Micros now() const override;
   Micros wall() const override;
+  uint64_t times_set() const override { return times_set_; }
 
  private:
   friend class SimNetwork;
+
+  void set_wall_skew(Micros skew) { times_set_ += std::exchange(wall_skew_, skew) != skew; }
 
   struct Packet {
     Micros due = 0;
@@ -87,6 +90,7 @@ class SimLane final : public Transport, public Clock {
   Micros last_turn_ = 0;
   Micros slowness_ = 0;
   Micros wall_skew_ = 0;
+  uint64_t times_set_ = 0;
   Micros jumped_ = 0;
   Micros suspended_at_ = kNever;
   bool paused_ = false;
@@ -213,11 +217,11 @@ class SimNetwork {
   }
 
   void set_wall_skew(NodeId node, Micros skew) {
-    for_lanes_of(node, [skew](SimLane& lane) { lane.wall_skew_ = skew; });
+    for_lanes_of(node, [skew](SimLane& lane) { lane.set_wall_skew(skew); });
   }
   // The same, but from the true time, whatever jumps and suspensions the node has had.
   void set_wall_error(NodeId node, Micros error) {
-    for_lanes_of(node, [&](SimLane& lane) { lane.wall_skew_ = error + now_ - lane.now(); });
+    for_lanes_of(node, [&](SimLane& lane) { lane.set_wall_skew(error + now_ - lane.now()); });
   }
   // Both of its clocks go ahead at once, which to the node is like a pause.
   void jump_clocks(NodeId node, Micros by) {

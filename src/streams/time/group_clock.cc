@@ -26,7 +26,9 @@ GroupClock::GroupClock(Seat size, Micros max_skew, const Clock& clock)
       peers_(size),
       updated_at_(clock.now()),
       latest_(own_offset()),
-      own_(latest_) {
+      own_(latest_),
+      own_set_at_(updated_at_),
+ own_times_set_(clock.times_set()) {
   update(0);
 }
 
@@ -37,6 +39,9 @@ ClockReading GroupClock::reading_for(Seat peer) const {
                        .read_after = peers_[peer].sent_at + now - peers_[peer].arrived_at};
   if (agreed_) reading.agreed = agreed_->plus(now - reading.wall);
   reading.kept_pace = has_kept_pace(peers_[peer]);
+  // It may have been set since the last update.
+  const bool is_steady = clock_.times_set() == own_times_set_ && std::abs(own_offset() - own_) < kLeastJump;
+  reading.steady_for = is_steady ? now - own_set_at_ : 0;
   return reading;
 }
 
@@ -50,6 +55,7 @@ void GroupClock::read(Seat peer, const ClockReading& reading, bool is_answer) {
   // A status that was held up makes its clock look slow, so the estimate moves only as far as it must.
   const Micros least = reading.wall - now;
   from.offset = std::clamp(from.offset.value_or(least), least, reading.wall - from.read_at);
+  from.set_by = now - std::clamp<Micros>(reading.steady_for, 0, now);
   from.agreed = reading.agreed;
   from.says_we_kept_pace = reading.kept_pace;
   if (agreed_ && from.agreed && std::abs(from.agreed->reached + least - agreed_->reached) <= max_skew_)
@@ -64,7 +70,9 @@ bool GroupClock::has_kept_pace(const Peer& peer) const {
 void GroupClock::update(MemberSet live_peers) {
   const Micros now = clock_.now();
   const Micros own_before = std::exchange(own_, own_offset());
-  if (std::abs(own_ - own_before) >= kLeastJump) own_set_at_ = now;
+  // Otherwise it may have been right just while a peer's wrong one was read.
+  const uint64_t times_before = std::exchange(own_times_set_, clock_.times_set());
+  if (std::abs(own_ - own_before) >= kLeastJump || own_times_set_ != times_before) own_set_at_ = now;
   const Micros read_since = std::max(now - kReadingLife, own_set_at_);
   std::vector<Micros> clocks{own_};
   std::vector<AgreedTime> remembered;
@@ -98,9 +106,9 @@ void GroupClock::update(MemberSet live_peers) {
 
   if (has_agreement(clocks)) {
     const AgreedTime agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
-    // In a larger group, two peers' clocks may have been wrong one after the other.
+    // Two clocks may have been wrong one after the other.
     const bool is_plain =
-        majority_ <= 2 || (clocks.size() == peers_.size() && clocks.back() - clocks.front() <= max_skew_);
+        clocks.size() == peers_.size() && clocks.back() - clocks.front() <= max_skew_ && were_read_together();
     if (believes(agreement, remembered, is_plain)) {
       agreed_ = agreement;
       unconfirmed_ = 0;
@@ -163,6 +171,16 @@ bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {
     if (sorted[first + majority_ - 1] - sorted[first] <= max_skew_) return true;
   }
   return false;
+}
+
+// Whether a majority of the clocks, with this one, showed these times at one instant.
+bool GroupClock::were_read_together() const {
+  return std::ranges::any_of(peers_, [this](const Peer& one) {
+    const auto overlaps = [&](const Peer& other) {
+      return &other == &one || (other.offset && other.set_by <= one.read_at && one.set_by <= other.read_at);
+    };
+    return one.offset && std::ranges::count_if(peers_, overlaps) + 1 >= majority_;
+  });
 }
 
 bool GroupClock::believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered,

@@ -42,11 +42,12 @@ class GroupClock {
   bool own_is_far_off() const;
 
  private:
-  // Every time but those named _at is an offset from this member's monotonic clock.
+  // Every time but those named _at or _by is an offset from this member's monotonic clock.
   struct Peer {
     Micros sent_at = 0;  // on its own clock
     Micros arrived_at = 0;
     Micros read_at = 0;
+    Micros set_by = 0;  // its clock was not set between this and `read_at`
     std::optional<Micros> offset;
     std::optional<AgreedTime> agreed;  // from its clock
     // What it remembered when this member last did the same, from its own monotonic clock.
@@ -59,6 +60,7 @@ class GroupClock {
   Micros own_offset() const { return clock_.wall() - clock_.now(); }
   bool has_kept_pace(const Peer& peer) const;
   bool has_agreement(const std::vector<Micros>& sorted) const;
+  bool were_read_together() const;
   bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered, bool is_plain);
   void note_peers_time(std::vector<Micros> peer_times);
   Micros unconfirmed_after(Micros elapsed) const;
@@ -80,7 +82,8 @@ class GroupClock {
   Micros seen_to_pass_ = 0;
   Micros latest_;
   Micros own_;
-  Micros own_set_at_ = 0;
+  Micros own_set_at_;  // or the start, if that is later
+  uint64_t own_times_set_;
 };
 
 }  // namespace moehub

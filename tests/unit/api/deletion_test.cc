@@ -95,13 +95,26 @@ TEST_F(Deleting, ErasesNothingWhileAGroupCannotBeAskedUnlessFollowUpsAreToStay) 
   EXPECT_THAT(streams_, IsEmpty());
 }
 
-TEST_F(Deleting, SparesAFollowUpThatWasAcknowledgedWhileItWasHeldUp) {
+TEST_F(Deleting, SparesAFollowUpThatAGroupWithoutSavedBarsAcknowledged) {
   fails_ = [this](const Erase& order) {
     if (order.step == Step::kErase) streams_[turn(1, 2)] = {kFirst};
     return false;
   };
-  EXPECT_THAT(run(FollowUps::kRefuse).value(), ElementsAre(turn(1, 2)));
+  EXPECT_EQ(run(FollowUps::kRefuse).error().code, "outcome_unknown");
   EXPECT_TRUE(streams_.contains(turn(1, 2)));
+}
+
+TEST_F(Deleting, KeepsOutTheUnsavedFollowUpsOfAStreamThatHasExpired) {
+  streams_.clear();
+  for (const FollowUps follow_ups : {FollowUps::kRefuse, FollowUps::kErase}) {
+    std::set<GroupId> told;
+    fails_ = [&](const Erase& order) {
+      if (order.step == Step::kEraseFollowUps && order.sources == Ids{kFirst}) told.insert(order.id.group());
+      return false;
+    };
+    EXPECT_EQ(run(follow_ups).error().status, 404);
+    EXPECT_THAT(told, ElementsAre(0, 1));
+  }
 }
 
 TEST_F(Deleting, ReachesTheFollowUpsOfAStreamThatHasExpired) {

@@ -120,6 +120,36 @@ TEST_F(Clocks, AWrongTimeThatMovesJustAfterAStartIsNoAgreement) {
   }
 }
 
+// Only one clock is ever wrong. But a's is right only between two of its turns, while b's is read.
+TEST_F(Clocks, AWrongTimeThatHopsAwayAndBackUnseenExpiresNothing) {
+  create(a_);
+  wait();
+  for (const auto& member : members_) member->crash();
+  for (const Micros hopping_for : {kSecond, 6 * kSecond}) {
+    set_clock(a_, kHours);
+    a_.start();
+    b_.start();
+    for (const Micros end = network_.now() + hopping_for; network_.now() < end;) {
+      for (const auto& [wrong, right] : {std::pair(&b_, &a_), {&a_, &b_}}) {
+        network_.pause(right->node);
+        set_clock(*right, 0);
+        set_clock(*wrong, kHours);
+        network_.resume(wrong->node);
+        wait(12 * kMillisecond);
+        ASSERT_FALSE(wrong->replica().has_passed(true_time() + kSecond));
+        ASSERT_TRUE(wrong->replica().health().time_unknown);
+      }
+    }
+    for (SimMember* member : {&a_, &b_}) {
+      member->crash();
+      network_.resume(member->node);
+      set_clock(*member, 0);
+    }
+  }
+  for (const auto& member : members_) member->start();
+  expect_stream_everywhere();
+}
+
 TEST_F(Clocks, AClockThatIsSetBackJustAfterAStartDatesNoEndingEarly) {
   set_clock(a_, kHours);
   restart(a_);

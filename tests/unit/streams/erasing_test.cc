@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -202,8 +200,7 @@ TEST_F(Erasing, ADenialSparesARequestThatWasAcknowledgedAfterItsPledgerRestarted
   a_->close(kId);
   b_.start();
   wait();
-  // A known issue: a pledge is kept only in memory.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_->holds(kId)), "holds");
+  for (const auto& member : members_) EXPECT_TRUE(stored_lengths(member->disk).contains(kId));
 }
 
 TEST_F(Erasing, AMemberThatIsDeclaredLostMayStillReturnWithARequest) {

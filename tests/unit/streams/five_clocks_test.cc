@@ -23,6 +23,24 @@ TEST(FiveClocks, TwoPeersThatAreWrongOneAfterTheOtherMakeNoAgreement) {
   }
 }
 
+TEST(FiveClocks, NorDoAllFourPeers) {
+  constexpr Micros kHours = 10'000 * kSecond;
+  SimNetwork network;
+  const auto members = make_members(network, 5, {});
+  network.set_wall_skew(1, kHours);
+  for (const auto& member : members) member->start();
+  for (NodeId node = 2; node <= 5; ++node) network.pause(node);
+  for (NodeId turn = 0; turn < 100; ++turn) {
+    const NodeId wrong = 2 + turn % 4;
+    network.set_wall_skew(wrong, kHours);
+    network.resume(wrong);
+    network.run_for(10 * kMillisecond);
+    network.pause(wrong);
+    network.set_wall_skew(wrong, 0);
+    ASSERT_FALSE(members[0]->replica().has_passed(SimNetwork::kWallAtStart + network.now() + kSecond));
+  }
+}
+
 TEST(FiveClocks, NorDoTheyConfirmAThirdOnesJump) {
   constexpr Micros kHours = 10'000 * kSecond;
   SimNetwork network;

@@ -5,6 +5,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "protocol/ledger.h"
+#include "protocol/deletion.h"
 #include "streams/store/disk_format.h"
 
 namespace moehub {
@@ -118,6 +119,14 @@ TEST(StoredValues, Erasure) {
                    "0a04086510661002180320052a060867106818693004380640004801");
 }
 
+TEST(StoredValues, ErasureOfAnUnknownId) {
+  expect_stored_as(Erasure{.id = kId, .of_unknown_id = true}, "0a04086510665001");
+}
+
+TEST(StoredValues, Pledge) { expect_stored_as(SavedPledge{kId, 2, 3}, "0a040865106610021803"); }
+
+TEST(StoredValues, Bar) { expect_stored_as(DeleteTicket{kId, 2, 3, 4, 5}, "0a04086510661002180320042805"); }
+
 TEST(StoredValues, Header) {
   const Provenance provenance{
       .place = 7,
@@ -169,7 +178,8 @@ TEST(StoredValues, EveryFieldHasACase) {
   EXPECT_THAT((field_counts<Request, Generation, Sampling, Extras, LogitBias, Precedence>()),
               ElementsAre(17, 6, 4, 9, 2, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
-  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 9, 3, 3));
+  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 10, 3, 3));
+  EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
               ElementsAre(2, 7, 4, 4, 2));
   EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(3, 3, 4, 4));

@@ -1,0 +1,95 @@
+#include "streams/erasure/bars.h"
+
+#include "streams/erasure/verdicts.h"
+#include "streams/ledger/ledger_exchange.h"
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+class SavedBars : public GroupFixture {
+ protected:
+  static constexpr StreamId kSource{9, 9};
+
+  SavedBars() : GroupFixture({.retention = 60 * kSecond, .longest_deadline = 60 * kSecond}) {}
+
+  DeleteTicket take_ticket() { return a_->ticket_for(0, kSource, 0).value().value(); }
+
+  DeleteTicket bar() {
+    const DeleteTicket ticket = take_ticket();
+    bool none = false;
+    a_->find_follow_ups({.sources = {kSource}, .bars = true, .ticket = ticket},
+                        [&](const auto& ids) { none = ids && ids->empty(); });
+    EXPECT_TRUE(network_.run_until([&] { return none; }));
+    return ticket;
+  }
+};
+
+TEST_F(SavedBars, OutlastTimeRestartsAndALostDiskUntilTheyAreLifted) {
+  const DeleteTicket ticket = bar();
+  for (const auto& member : members_) restart(*member);
+  wipe(b_);
+  wait(20 * kSecond);
+  Request request = make_request(c_->wall(), kMaxTokens);
+  request.sources = {kSource};
+  c_->create(kId, request, false);
+  wait(4 * kSecond);
+  EXPECT_EQ(c_.failures.at(kId), OpenFailure::kOutcomeUnknown);
+  EXPECT_EQ(open(b_), OpenFailure::kUnavailable);
+  a_->bars()->lift(ticket);
+  EXPECT_EQ(open(b_), std::nullopt);
+}
+
+TEST_F(SavedBars, LeaveOneRowInTheEnd) {
+  const size_t rows = a_->ledger().rows().size();
+  for (int count = 0; count < 3; ++count) decide(a_->ledger(), bar(), DeleteVerdict::kErase, [](auto) {});
+  wait(200 * kSecond);
+  EXPECT_EQ(a_->ledger().rows().size(), rows + 1);
+  EXPECT_THAT(a_->bars()->standing_since(kNever), testing::IsEmpty());
+}
+
+TEST_F(SavedBars, EveryCallerGetsOneVerdictWhateverFails) {
+  std::mt19937 random(1);
+  std::set<DeleteVerdict> ever;
+  for (int round = 0; round < 300; ++round) {
+    const DeleteTicket ticket = take_ticket();
+    std::set<DeleteVerdict> given;
+    const auto call = [&](DeleteVerdict wanted) {
+      decide((*members_[random() % 3])->ledger(), ticket, wanted, [&](std::optional<DeleteVerdict> verdict) {
+        if (verdict) given.insert(*verdict);
+      });
+    };
+    if (random() % 2 == 0) network_.cut(members_[round % 3]->node, members_[(round + 1) % 3]->node);
+    for (int caller = 0; caller < 4; ++caller) {
+      call(random() % 2 == 0 ? DeleteVerdict::kErase : DeleteVerdict::kSpare);
+      wait(static_cast<Micros>(random() % 4000));
+      if (random() % 4 == 0) restart(*members_[random() % 3]);
+    }
+    wait(4 * kSecond);
+    network_.heal();
+    wait(4 * kSecond);
+    wipe(*members_[random() % 3]);
+    wait();
+    for (const DeleteVerdict wanted : {DeleteVerdict::kErase, DeleteVerdict::kSpare}) call(wanted);
+    wait();
+    ASSERT_EQ(given.size(), 1) << round;
+    ever.merge(given);
+  }
+  EXPECT_EQ(ever.size(), 2);
+}
+
+TEST_F(SavedBars, UnknownIdsCountThoughTheirFollowUpsAreErasedToo) {
+  std::vector<StreamId> ids;
+  for (uint64_t n = 0; n < 10'000; ++n) {
+    a_->erase(0, ids.emplace_back(StreamId{3, n}), [](EraseOutcome) {});
+    if (n % 100 == 0) wait(20 * kMillisecond);
+  }
+  wait();
+  a_->erase_follow_ups(0, ids, [](EraseOutcome) {});
+  wait();
+  EXPECT_FALSE(b_->ticket_for(0, kSource, 0));
+  EXPECT_EQ(b_->ticket_for(0, ids[0], 0).value(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace moehub
