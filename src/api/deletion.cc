@@ -32,10 +32,11 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   using Next = void (Deletion::*)();
 
   void take_ticket() {
-    ask({{.id = order_.id, .owner = order_.owner, .step = Step::kTakeTicket}}, [this](const EraseAnswer& answer) {
-      ticket_ = answer.ticket;
-      search(Step::kBarFollowUps, &Deletion::erase_while_barred, &Deletion::lift_bars);
-    });
+    ask({{.id = order_.id, .owner = order_.owner, .step = Step::kTakeTicket}},
+        [this](const EraseAnswer& answer) {
+          ticket_ = answer.ticket;
+          search(Step::kBarFollowUps, &Deletion::erase_while_barred, &Deletion::lift_bars);
+        });
   }
 
   // A bar that this does not reach is lifted by its own group.
@@ -108,20 +109,24 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
   void report_follow_ups() { done_(Ids(found_.begin(), found_.end())); }
-  void finish() { not_found_ && found_.empty() ? done_(tl::unexpected(*not_found_)) : done_(Ids()); }
+  void finish() { not_found_&& found_.empty() ? done_(tl::unexpected(*not_found_)) : done_(Ids()); }
 
   std::vector<Erase> orders_for(Step step, const Ids& sources) const {
     std::vector<Erase> orders;
     orders.reserve(order_.groups.size());
     const bool only_looks = step == Step::kFindFollowUps || step == Step::kBarAgain;
     for (const GroupId group : order_.groups)
-      orders.push_back(
-          {.id = StreamId{}.in_group(group), .owner = order_.owner, .step = step, .sources = sources, .ticket = only_looks ? std::nullopt : ticket_});
+      orders.push_back({.id = StreamId{}.in_group(group),
+                        .owner = order_.owner,
+                        .step = step,
+                        .sources = sources,
+                        .ticket = only_looks ? std::nullopt : ticket_});
     return orders;
   }
 
   void ask_every_group(Step step, const Ids& sources, std::function<void(const Ids&)> then) {
-    ask(orders_for(step, sources), [then = std::move(then)](const EraseAnswer& sum) { then(sum.follow_ups); });
+    ask(orders_for(step, sources),
+        [then = std::move(then)](const EraseAnswer& sum) { then(sum.follow_ups); });
   }
 
   void ask(const std::vector<Erase>& orders, std::function<void(const EraseAnswer&)> then) {

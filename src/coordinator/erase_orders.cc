@@ -9,7 +9,8 @@ namespace {
 
 using Step = Erase::Step;
 
-constexpr const char* kNotConfirmed = "no majority of coordinators confirmed the erasure in time; send it again";
+constexpr const char* kNotConfirmed =
+    "no majority of coordinators confirmed the erasure in time; send it again";
 
 void give_ticket(const Erase& erase, Address from, GroupId home, Replica& replica, Transport& transport) {
   const auto ticket = replica.ticket_for(erase.owner, erase.id, home);
@@ -57,9 +58,10 @@ void erase_if_still_barred(const Erase& erase, const DeleteTicket& ticket, Addre
     if (verdict == DeleteVerdict::kErase) return save_erasure(erase, from, replica, transport);
     if (!verdict) return transport.send(from, Refused{erase.reader, Refusal::kOutcomeUnknown, kNotConfirmed});
     MOEHUB_PROBE("readers.delete_came_too_late");
-    transport.send(from, Refused{erase.reader, Refusal::kUnavailable,
-                                 "it was held up until new follow-up turns were allowed again, so nothing was "
-                                 "erased; send it again"});
+    transport.send(from,
+                   Refused{erase.reader, Refusal::kUnavailable,
+                           "it was held up until new follow-up turns were allowed again, so nothing was "
+                           "erased; send it again"});
   };
   if (ticket.group != home) return go_on(DeleteVerdict::kSpare);
   decide(replica.ledger(), ticket, DeleteVerdict::kErase, go_on);

@@ -258,7 +258,8 @@ std::vector<ReaderKey> StreamReaders::on_expired(Stream& stream) {
   std::vector<ReaderKey> trying_again = on_ended(stream);
   for (const ReaderKey& key : trying_again) {
     Reader& reader = readers_.at(key);
-    // One that has been shown nothing may mean its key's next stream. But a cancel may be from before a freeze.
+    // One that has been shown nothing may mean its key's next stream. But a cancel may be from before a
+    // freeze.
     if (!reader.delivery.sent && !reader.cancels()) continue;
     reader = {.key = key,
               .stream = reader.stream,

@@ -1,7 +1,7 @@
 #pragma once
 
-// A plain DELETE bars follow-ups in every group before it erases. One group decides whether it does erase, and
-// the others ask that one if the DELETE leaves its bars standing.
+// A plain DELETE bars follow-ups in every group before it erases. One group decides whether it does erase,
+// and the others ask that one if the DELETE leaves its bars standing.
 
 #include "protocol/actor.h"
 

@@ -69,7 +69,15 @@ struct Cancel {
 // Ends and erases a stream, or with `all` every stream of the owner in that id's group. Answered by
 // EraseAnswer once a majority has saved that, or by Refused.
 struct Erase {
-  enum class Step : uint8_t { kErase, kFindFollowUps, kBarFollowUps, kBarAgain, kEraseFollowUps, kTakeTicket, kLiftBar };
+  enum class Step : uint8_t {
+    kErase,
+    kFindFollowUps,
+    kBarFollowUps,
+    kBarAgain,
+    kEraseFollowUps,
+    kTakeTicket,
+    kLiftBar
+  };
 
   static constexpr MessageKind kKind = 0x0409;
   ReaderId reader = 0;

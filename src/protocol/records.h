@@ -180,12 +180,12 @@ struct DiskReports {
 struct RecordQuestion {
   StreamId id;
   uint32_t number = 0;
-  bool for_client = false;    // who may be told that there is no such stream
-  Micros sent_wall = kNever;  // of the request that would be saved
-  OwnerId owner = 0;          // likewise
-  Micros created_wall = 0;    // its date, which the answer may make later
-  bool erased = false;        // the receiver answers only once its disk has an erasure of the record
-  bool may_be_older = false;  // so the receiver says that it lacks it only if it cannot have forgotten it
+  bool for_client = false;     // who may be told that there is no such stream
+  Micros sent_wall = kNever;   // of the request that would be saved
+  OwnerId owner = 0;           // likewise
+  Micros created_wall = 0;     // its date, which the answer may make later
+  bool erased = false;         // the receiver answers only once its disk has an erasure of the record
+  bool may_be_older = false;   // so the receiver says that it lacks it only if it cannot have forgotten it
   bool rests_on_time = false;  // in an answer: that erasure would not count if the sender's time fell back
 };
 

@@ -215,8 +215,8 @@ class Replica : public Actor {
   Result<std::optional<DeleteTicket>> ticket_for(OwnerId owner, const StreamId& id, GroupId home);
   // Valid until on_restarted(). Null until the disk has been read.
   Bars* bars();
-  // Lists the owner's records that have one of these sources. With a ticket, no other is acknowledged until its
-  // bar is lifted.
+  // Lists the owner's records that have one of these sources. With a ticket, no other is acknowledged until
+  // its bar is lifted.
   void find_follow_ups(FollowUpQuery query, FollowUpsDone done);
   // Erases those, and any that is still on its way. There must be a source, and any that is here goes too.
   void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);

@@ -6,8 +6,6 @@ from math import inf
 from .history import History
 from .reading import Reading
 
-HELD_UP_S = 3  # a DELETE that takes longer can get a race wrong, as docs/guarantees.md says
-
 
 def _parent(post: Reading) -> str | None:
     body = post.exchange.body
@@ -43,10 +41,6 @@ def _confirmed(deletes: list[Reading]) -> float:
     return min((r.exchange.answered for r in deletes if r.exchange.status == 200), default=inf)
 
 
-def _held_up(deletes: list[Reading]) -> bool:
-    return deletes[-1].exchange.closed - deletes[0].exchange.sent > HELD_UP_S
-
-
 def _erased_text_stays_gone(family: Family):
     for r in family.reads:
         done = _confirmed(family.covering(r.stream, family.turns[r.stream]))
@@ -65,7 +59,7 @@ def _nothing_else_goes(history: History, family: Family):
         causes = [
             d
             for d in family.covering(r.stream, post)
-            if d.exchange.sent < r.exchange.closed and (d.exchange.status != 409 or _held_up([d]))
+            if d.exchange.sent < r.exchange.closed and d.exchange.status != 409
         ]
         if not causes and not history.may_have_expired(post.exchange.sent, r.exchange.closed):
             yield f"{r}: gone, though no DELETE has erased it"
@@ -82,8 +76,7 @@ def _follow_ups_are_named(history: History, family: Family):
             yield f"{last}: refused with {e.reply}"
         elif e.status == 200 and "?" not in e.path:
             for r in made:
-                if r.exchange.answered < deletes[0].exchange.sent or not _held_up(deletes):
-                    yield f"{last}: succeeded despite the follow-up {r}"
+                yield f"{last}: succeeded despite the follow-up {r}"
         elif e.status == 409 and last.error:
             named = {id.removeprefix("resp_") for id in last.error["follow_ups"]}
             if missed := {r.stream for r in made if r.exchange.answered < e.sent} - named:

@@ -251,7 +251,8 @@ void SimApiLane::handle(ApiCall call, const std::shared_ptr<Socket>& socket) {
                          [socket, reader = call.readers[0]](const auto& in_the_way) {
                            if (in_the_way)
                              socket->pass_on(EraseAnswer{.reader = reader, .follow_ups = *in_the_way});
-                           socket->end();
+                           const bool not_found = !in_the_way && in_the_way.error().status == 404;
+                           socket->end(not_found ? Refusal::kNotFound : Refusal::kUnavailable);
                          });
   }
   if (call.route == Route::kRead) {

@@ -412,6 +412,7 @@ void Clients::on_message(const Envelope& envelope) {
     if (heard(late.reader) != nullptr) on_refused({late.reader, Refusal::kUnavailable, "too late"});
   });
   envelope.handle<Refused>([&](const Refused& refused) {
+    if (refused.why == Refusal::kNotFound) on_deleted({refused.reader});
     if (heard(refused.reader) != nullptr) on_refused(refused);
   });
 }

@@ -82,6 +82,8 @@ class Clients final : public ApiClient {
     std::vector<StreamId> sources;
     uint32_t follow_ups_left = 0;
     Micros follow_ups_erased_at = kNever;
+    uint32_t erasures_ordered = 0;  // less the DELETEs that got 409
+    bool follow_ups_may_go = false;
     // By an attempt's `created`: the shortest that it can have been saved with.
     std::map<int64_t, Micros> retentions;
     Micros key_taken_until =
@@ -204,6 +206,7 @@ class Clients final : public ApiClient {
   void note_life(User& user, const Request& shown);
   void end_first_life(User& user);
   bool may_return(const User& user) const;
+  bool is_older_than_a_hidden_rollback(const User& user) const;
   Micros longest_silence() const;
 
   SimCluster& cluster_;

@@ -39,6 +39,7 @@ void Clients::send_erase(User& user, bool all, uint32_t tries_left) {
   for (auto& [id, other] : users_) {
     if (all ? other.owner != user.owner : id != user.id) continue;
     history_.erasures.emplace(id, cluster_.network.now());
+    ++other.erasures_ordered;
     if (other.acknowledged) owed.push_back(&other);
   }
   cluster_.note("reader {}: erase {} at {}", last_reader_, all ? "all" : user.id.to_string(),
@@ -84,9 +85,9 @@ void Clients::on_erased(ReaderId reader) {
   maybe_drill(3);
 }
 
-// A rollback that no peer within reach can notice may hide an erasure, as it may a cancel.
+// A rollback that no peer within reach can notice may hide an earlier erasure, as it may a cancel.
 bool Clients::must_be_erased(const User& user) const {
-  return user.erased_at != kNever && std::ranges::none_of(cluster_.coordinators, &SimNode::damaged_unseen_at);
+  return user.erased_at != kNever && !is_older_than_a_hidden_rollback(user);
 }
 
 void Clients::demand_erased_bytes_gone() {

@@ -116,8 +116,14 @@ void Clients::end_first_life(User& user) {
 
 // The only disk that held a request may have been given up, or a disk may have forgotten an ending unnoticed.
 bool Clients::may_return(const User& user) const {
-  return user.may_be_forgotten || user.waited_for_a_lost_disk ||
-         std::ranges::any_of(cluster_.coordinators, &SimNode::damaged_unseen_at);
+  return user.may_be_forgotten || user.waited_for_a_lost_disk || is_older_than_a_hidden_rollback(user);
+}
+
+// A follow-up goes by the erasure of any of its sources.
+bool Clients::is_older_than_a_hidden_rollback(const User& user) const {
+  const Micros began = user.sources.empty() ? user.began : users_.at(user.sources.back()).began;
+  return std::ranges::any_of(cluster_.coordinators,
+                             [began](const SimNode* node) { return node->damaged_unseen_at >= began; });
 }
 
 }  // namespace moehub

@@ -19,9 +19,10 @@ void Clients::maybe_follow_up(User& parent) {
     user.sources = parent.sources;
     user.sources.insert(user.sources.begin(), parent.id);
     for (const StreamId& source : user.sources) {
-      if (history_.erasures.contains(source)) history_.erasures.emplace(user.id, cluster_.network.now());
+      user.erasures_ordered += users_.at(source).follow_ups_may_go;
       user.erased_at = std::min(user.erased_at, users_.at(source).follow_ups_erased_at);
     }
+    if (user.erasures_ordered > 0) history_.erasures.emplace(user.id, cluster_.network.now());
     join_conversation(user);
     connect({.user = &user, .tries_left = dice_.between(0, 3)});
   });
@@ -55,10 +56,14 @@ void Clients::send_delete(User& user) {
   Deleting& deleting = deleting_[++last_reader_] = {&user, choice};
   if (user.acknowledged) erasing_[last_reader_].push_back(&user);
   history_.erasures.emplace(user.id, cluster_.network.now());
-  for (const User* follow_up : follow_ups_of(user)) {
-    // Any other must be there for the audit.
-    if (choice == FollowUps::kErase || !follow_up->acknowledged)
+  ++user.erasures_ordered;
+  user.follow_ups_may_go |= choice == FollowUps::kErase;
+  for (User* follow_up : follow_ups_of(user)) {
+    // Any other must stay once it is acknowledged, however late that is.
+    if (choice == FollowUps::kErase) {
       history_.erasures.emplace(follow_up->id, cluster_.network.now());
+      ++follow_up->erasures_ordered;
+    }
     if (must_be_erased(*follow_up)) deleting.gone_before.insert(follow_up->id);
   }
   cluster_.note("reader {}: delete {}, with choice {} for its follow-ups", last_reader_, user.id.to_string(),
@@ -78,6 +83,8 @@ void Clients::on_deleted(const EraseAnswer& answer) {
     if (deleting.gone_before.contains(id) && must_be_erased(users_.at(id)))
       cluster_.violation(fmt::format("erased: follow-up {} stood in a DELETE's way", id.to_string()));
   }
+  if (!answer.follow_ups.empty() && --deleting.user->erasures_ordered == 0)
+    history_.erasures.erase(deleting.user->id);
   if (!answer.follow_ups.empty() || deleting.choice == FollowUps::kKeep) return;
   const Micros now = cluster_.network.now();
   deleting.user->follow_ups_erased_at = std::min(deleting.user->follow_ups_erased_at, now);

@@ -35,7 +35,7 @@ class Eraser {
     StreamId listed_to;
     bool listed = false;
     uint64_t session = 0;  // in which it did
-    size_t stored = 0;  // of the job's erasures
+    size_t stored = 0;     // of the job's erasures
     Micros ask_at = 0;
   };
   struct Job {

@@ -37,7 +37,9 @@ void ErasureDrafter::list_stream(const AskErasable& ask, Erasable& listed) {
 void ErasureDrafter::promise_denial(const AskErasable& ask, Erasable& listed) {
   Pledges& pledges = table_.pledges();
   listed.trusted &= !table_.holds(ask.id) && group_.time().is_known();
-  if (listed.trusted) listed.cut_off_wall = pledges.promise_denial(ask.id, ask.owner, ask.latest_date_wall, outlasting_every_copy(0));
+  if (listed.trusted)
+    listed.cut_off_wall =
+        pledges.promise_denial(ask.id, ask.owner, ask.latest_date_wall, outlasting_every_copy(0));
   listed.latest_date_wall = pledges.latest_date_of(ask.id);
 }
 

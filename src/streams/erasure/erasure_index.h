@@ -17,7 +17,8 @@ inline bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
   const bool gains = gains_key || other.lapses_wall > known.lapses_wall || other.cause < known.cause ||
                      other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
-                     other.had_ended > known.had_ended || other.with_follow_ups > known.with_follow_ups || other.of_unknown_id > known.of_unknown_id;
+                     other.had_ended > known.had_ended || other.with_follow_ups > known.with_follow_ups ||
+                     other.of_unknown_id > known.of_unknown_id;
   known.lapses_wall = std::max(known.lapses_wall, other.lapses_wall);
   known.cause = std::min(known.cause, other.cause);
   known.before_wall = std::max(known.before_wall, other.before_wall);

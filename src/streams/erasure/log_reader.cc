@@ -55,8 +55,9 @@ class LogReader {
     };
     // It may be an element of an array that has a line for each.
     const std::string values = "[" + line.substr(start, line.find_last_not_of(", \r") + 1 - start) + "]";
-    return nlohmann::json::parse(values, take_strings, /*allow_exceptions=*/false).is_discarded() ? Entries{line}
-                                                                                               : entries;
+    return nlohmann::json::parse(values, take_strings, /*allow_exceptions=*/false).is_discarded()
+               ? Entries{line}
+               : entries;
   }
 
   // Only the first message counts, and only all of it, since messages quote what users have sent.
@@ -102,10 +103,10 @@ class LogReader {
 
   const std::regex head_{
       R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} \S{1,256} (?:trace|debug|info|warning|error|critical): )"};
-  const std::regex start_{R"((?:(?:erased|cancelled|saved) stream|ledger row)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
+  const std::regex start_{
+      R"((?:(?:erased|cancelled|saved) stream|ledger row)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
   // Of the line, or of a collector's quoted field.
-  const std::string end_ =
-      R"((?:\s{0,64}$|(?:\\r)?(?:\\n)?"(?:\s{0,64}(?:[,}]|$)|\s{1,64}[\w.-]{1,256}=)))";
+  const std::string end_ = R"((?:\s{0,64}$|(?:\\r)?(?:\\n)?"(?:\s{0,64}(?:[,}]|$)|\s{1,64}[\w.-]{1,256}=)))";
   const std::regex only_end_{end_};
   const std::regex erased_{
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
@@ -128,10 +129,10 @@ Result<Logged> read_logs(std::istream& log) {
     // UTF-16 has these between its letters, and so can a log after a power cut.
     std::erase(line, '\0');
     if (reader.take_line(line)) continue;
-    return fail(
-        fmt::format("line {} of the logs seems to tell of an erasure, a cancel or a key, but cannot be read; give "
-                    "it as the coordinator wrote it, with its date, or take it out",
-                    number));
+    return fail(fmt::format(
+        "line {} of the logs seems to tell of an erasure, a cancel or a key, but cannot be read; give "
+        "it as the coordinator wrote it, with its date, or take it out",
+        number));
   }
   if (log.bad()) return fail(fmt::format("the logs cannot be read after line {}", number));
   return std::move(reader.logged());

@@ -8,8 +8,9 @@ namespace moehub {
 
 using Cause = Erasure::Cause;
 
-Pledges::Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures, const StreamIndex& streams,
-                 const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options)
+Pledges::Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures,
+                 const StreamIndex& streams, const ExpiryTime& time, const Clock& clock,
+                 const ReplicaOptions& options)
     : group_(group),
       committer_(committer),
       erasures_(erasures),

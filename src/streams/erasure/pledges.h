@@ -14,8 +14,9 @@ namespace moehub {
 // erasure that is under way: how they are dated, and which are kept out.
 class Pledges {
  public:
-  Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures, const StreamIndex& streams,
-          const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options);
+  Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures,
+          const StreamIndex& streams, const ExpiryTime& time, const Clock& clock,
+          const ReplicaOptions& options);
 
   // Call when the group's time first becomes known.
   void on_time_known();
@@ -36,8 +37,8 @@ class Pledges {
   bool still_keeps_out(const Erasure& denial) const;
   // Copies from before this are kept out.
   Micros denied_before(const StreamId& id, OwnerId owner) const;
-  // Call on a copy that is about to be taken. If a denial may have been stored somewhere, this seals the copy,
-  // so that it is acknowledged only by a vote that outranks the denial.
+  // Call on a copy that is about to be taken. If a denial may have been stored somewhere, this seals the
+  // copy, so that it is acknowledged only by a vote that outranks the denial.
   void seal_if_pledged(RecordCopy& copy) const;
   // For one that a start has read.
   void load(const SavedPledge& pledge);

@@ -1,6 +1,6 @@
-// The two verdicts race up a ladder, sparing on the odd rungs and erasing on the even ones. A caller saves its
-// rung and then reads the other side's. If that has not reached the rung below, the caller has won: whoever
-// saves that one later will read this one, and change sides.
+// The two verdicts race up a ladder, sparing on the odd rungs and erasing on the even ones. A caller saves
+// its rung and then reads the other side's. If that has not reached the rung below, the caller has won:
+// whoever saves that one later will read this one, and change sides.
 
 #include "streams/erasure/verdicts.h"
 

@@ -231,7 +231,8 @@ void RecordTable::erase_if_covered(const StreamId& id, const EndedEntry& held) {
   Record* record = find(id);
   if (!erasure) {
     const Erasure* denial = erasures_.find({id, held.owner, 0, Cause::kDenied});
-    if (denial == nullptr || record == nullptr || !is_denied(record->origin, record->progress, denial->before_wall))
+    if (denial == nullptr || record == nullptr ||
+        !is_denied(record->origin, record->progress, denial->before_wall))
       return;
     MOEHUB_PROBE("records.denied_copy_found");
     return drop(id);

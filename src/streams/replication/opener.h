@@ -49,13 +49,13 @@ class Opener {
     Micros retry_at = 0;
     std::optional<Creation> creation;
     bool for_client = false;
-    bool sent = false;             // the request has left this call
-    bool prolonged = false;        // for a vote between attempts
-    MemberSet lacking = 0;         // the peers that hold no copy
-    MemberSet surely_lacking = 0;  // those of them that cannot have forgotten one
-    MemberSet erasing = 0;         // those of them that have saved an erasure of it
+    bool sent = false;               // the request has left this call
+    bool prolonged = false;          // for a vote between attempts
+    MemberSet lacking = 0;           // the peers that hold no copy
+    MemberSet surely_lacking = 0;    // those of them that cannot have forgotten one
+    MemberSet erasing = 0;           // those of them that have saved an erasure of it
     MemberSet erasing_for_good = 0;  // those of them whose erasure counts whatever the time
-    MemberSet keeping = 0;         // the peers that have no erasure of it
+    MemberSet keeping = 0;           // the peers that have no erasure of it
   };
 
   void watch(const StreamId& id, std::optional<Creation> creation, bool for_client);

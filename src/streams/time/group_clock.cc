@@ -28,7 +28,7 @@ GroupClock::GroupClock(Seat size, Micros max_skew, const Clock& clock)
       latest_(own_offset()),
       own_(latest_),
       own_set_at_(updated_at_),
- own_times_set_(clock.times_set()) {
+      own_times_set_(clock.times_set()) {
   update(0);
 }
 

@@ -77,7 +77,8 @@ TEST(ErasureLog, IsReadWholeHoweverLongOrEscapedItsLinesAre) {
     SCOPED_TRACE(form++);
     std::istringstream log(text);
     const Logged read = read_logs(log).value();
-    for (const size_t count : {read.erasures.size(), read.cancels.size(), read.lengths.size(), read.rows.size()})
+    for (const size_t count :
+         {read.erasures.size(), read.cancels.size(), read.lengths.size(), read.rows.size()})
       EXPECT_EQ(count, 1);
   }
 }

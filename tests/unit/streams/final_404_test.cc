@@ -101,7 +101,8 @@ TEST_P(HalfADenial, TakesNoRequestThatIsAcknowledgedLater) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, HalfADenial,
-                         testing::Combine(testing::Bool(), testing::Bool(), testing::Values(0, 10 * kSecond)));
+                         testing::Combine(testing::Bool(), testing::Bool(),
+                                          testing::Values(0, 10 * kSecond)));
 
 TEST_F(Final404, APledgeGoesWithItsDenial) {
   c_.crash();

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 #include <boost/algorithm/hex.hpp>
 
-#include "protocol/ledger.h"
 #include "protocol/deletion.h"
+#include "protocol/ledger.h"
 #include "streams/store/disk_format.h"
 
 namespace moehub {

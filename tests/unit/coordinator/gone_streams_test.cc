@@ -1,0 +1,102 @@
+// A reader or a DELETE that is held up or cut off, while its stream expires or gets a follow-up.
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "unit/coordinator/simulated_coordinator.h"
+
+namespace moehub {
+namespace {
+
+using Step = Erase::Step;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Coordinators 1 to 3 are group 0, and 4 to 6 are group 1.
+struct GoneStreams : testing::Test {
+  static constexpr StreamId kFollowUp = StreamId{1, 3}.in_group(1);
+
+  GoneStreams() {
+    GroupTable table{.groups = {{.group = 0, .age = 0, .coordinators = {{1}, {2}, {3}}},
+                                {.group = 1, .age = 0, .coordinators = {{4}, {5}, {6}}}}};
+    for (const NodeId first : {1, 4}) {
+      StreamOptions options{.members = {first, first + 1, first + 2}};
+      options.settings.hub_lanes = 1;
+      options.settings.deadline = 20 * kSecond;
+      options.settings.retention = 100 * kSecond;
+      options.settings.stall_timeout = 200 * kSecond;
+      for (const NodeId node : options.members)
+        all.emplace_back(network, node, options).service.set_workers(table, Coverage::kWhole);
+      ++table.home;
+    }
+    network.run_for(2 * kSecond);
+    at(1).submit(1);
+    network.run_for(kSecond);
+  }
+
+  SimulatedCoordinator& at(NodeId node) { return all[node - 1]; }
+
+  DeleteTicket bar_everywhere() {
+    at(2).ask(Erase{.reader = 1, .id = kStream, .owner = kOwner, .step = Step::kTakeTicket});
+    network.run_for(kSecond / 10);
+    const DeleteTicket ticket = at(2).mail.all<EraseAnswer>().at(0).ticket.value();
+    for (const NodeId node : {2, 5})
+      at(node).ask(
+          Erase{.owner = kOwner, .step = Step::kBarFollowUps, .sources = {kStream}, .ticket = ticket});
+    network.run_for(kSecond / 10);
+    return ticket;
+  }
+
+  void erase(const DeleteTicket& ticket) {
+    at(3).ask(Erase{.reader = 1, .id = kStream, .owner = kOwner, .ticket = ticket});
+    network.run_for(10 * kSecond);
+  }
+
+  void follow_up() {
+    Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner};
+    request.sources = {kStream};
+    at(4).ask(Submit{1, kFollowUp, request});
+    network.run_for(kSecond);
+  }
+};
+
+TEST_F(GoneStreams, ACoordinatorThatIsAloneDoesNotTellItsReaderOfAnExpiry) {
+  network.crash(2);
+  network.crash(3);
+  ASSERT_TRUE(network.run_until([&] { return !at(1).service.replica().holds(kStream); }, 150 * kSecond));
+  ASSERT_THAT(at(1).refusals(), IsEmpty());
+  network.run_for(5 * kSecond);
+  EXPECT_THAT(at(1).refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
+TEST_F(GoneStreams, ADeleteThatIsHeldUpUntilAFollowUpIsAcknowledgedErasesNothing) {
+  const DeleteTicket ticket = bar_everywhere();
+  network.run_for(8 * kSecond);
+  follow_up();
+  ASSERT_EQ(at(4).mail.count<Opened>(), 1);
+  erase(ticket);
+  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
+  EXPECT_TRUE(at(3).service.replica().holds(kStream));
+  EXPECT_TRUE(at(4).service.replica().holds(kFollowUp));
+}
+
+TEST_F(GoneStreams, ADeleteThatStopsAfterItsErasureIsFinishedInEveryGroup) {
+  erase(bar_everywhere());
+  follow_up();
+  EXPECT_EQ(at(4).mail.count<Opened>(), 0);
+  EXPECT_THAT(at(4).refusals(), ElementsAre(Refusal::kNotFound));
+}
+
+TEST_F(GoneStreams, AGroupThatCannotLearnTheVerdictAcknowledgesNoFollowUp) {
+  const DeleteTicket ticket = bar_everywhere();
+  for (const NodeId near : {1, 2, 3}) {
+    for (const NodeId far : {4, 5, 6}) network.cut(near, far);
+  }
+  erase(ticket);
+  follow_up();
+  EXPECT_EQ(at(4).mail.count<Opened>(), 0);
+}
+
+}  // namespace
+}  // namespace moehub
