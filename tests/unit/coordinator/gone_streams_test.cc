@@ -59,6 +59,9 @@ struct GoneStreams : testing::Test {
     at(4).ask(Submit{1, kFollowUp, request});
     network.run_for(kSecond);
   }
+
+  SimNetwork network;
+  std::deque<SimulatedCoordinator> all;
 };
 
 TEST_F(GoneStreams, ACoordinatorThatIsAloneDoesNotTellItsReaderOfAnExpiry) {

@@ -19,8 +19,7 @@ namespace {
 TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
   const std::string told = "erased stream=all owner=00000000000000ff before=123";
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
-  std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\" from key\n" +
-                         start + told + "\n");
+  std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\n");
   const std::vector<Erasure> erasures = read_logs(log).value().erasures;
   ASSERT_EQ(erasures.size(), 1);
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
@@ -90,7 +89,7 @@ TEST(ErasureLog, ALineThatCannotBeReadIsNamed) {
   const std::string quoting = start + "finished request_id=\"" + line + "\"";
   for (const std::string& text :
        {told, start + "erased stream=all own", start + "ledger row=0a0", start + "ledger row=0a05",
-        start + "cancelled stream=12", line + " and more", start + "serv" + line,
+        start + "cancelled stream=12", line + " and more", line + "\" from key", start + "serv" + line,
         "msg=\"" + boost::replace_all_copy(line, "=", "\\=") + "\"",
         fmt::format(R"({{"log":"{0}"}}{{"log":"{0}"}})", line),
         nlohmann::json{{"id", line}, {"log", quoting}}.dump()}) {
