@@ -15,6 +15,8 @@ from typing import Any
 import openai
 
 PATIENCE_S = 300
+# A stream that gets no further fails within this time, so a longer try was being computed or waiting its turn.
+LONGEST_FAILURE_S = 30
 # Longer than the 10 s between keep-alive comments, so that only a dead or frozen coordinator reaches it.
 SILENCE_S = 15
 
@@ -22,7 +24,8 @@ SILENCE_S = 15
 def may_pass(error: openai.APIError) -> bool:
     """Whether another try, or another coordinator, could do better."""
     if isinstance(error, openai.APIStatusError):
-        return error.status_code in (429, 502, 503, 504)
+        # A proxy's 504 may pass, but a stream's deadline is its saved ending.
+        return error.status_code in (429, 502, 503, 504) and error.code != "deadline_exceeded"
     if isinstance(error, openai.APIConnectionError):
         return True
     return isinstance(error.body, dict) and bool(error.body.get("resumable"))
@@ -50,7 +53,8 @@ def answer(urls: list[str], api_key: str, **request: Any) -> Iterator[str]:
     ]
     # With this header, asking again joins the same stream, even if the first reply was lost.
     headers = {"Idempotency-Key": new_key()}
-    response_id, last_event, progress_at = None, -1, time.monotonic()
+    response_id, last_event, failed_s = None, -1, 0.0
+    tried_at = time.monotonic()
     for client in itertools.cycle(clients):
         try:
             if response_id is None:
@@ -60,7 +64,7 @@ def answer(urls: list[str], api_key: str, **request: Any) -> Iterator[str]:
             else:
                 events = client.responses.retrieve(response_id, stream=True, starting_after=last_event)
             for event in read(events):
-                last_event, progress_at = event.sequence_number, time.monotonic()
+                last_event, failed_s = event.sequence_number, 0.0
                 if event.type == "response.created":
                     response_id = event.response.id
                 elif event.type == "response.output_text.delta":
@@ -68,7 +72,9 @@ def answer(urls: list[str], api_key: str, **request: Any) -> Iterator[str]:
                 elif event.type in ("response.completed", "response.incomplete"):
                     return
         except openai.APIError as error:
-            if not may_pass(error) or time.monotonic() - progress_at > PATIENCE_S:
+            failed_s += min(time.monotonic() - tried_at, LONGEST_FAILURE_S)
+            tried_at = time.monotonic()
+            if not may_pass(error) or failed_s > PATIENCE_S:
                 raise
         if client is clients[-1]:
             time.sleep(0.2)
