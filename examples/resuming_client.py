@@ -15,7 +15,7 @@ from typing import Any
 import openai
 
 PATIENCE_S = 300
-# A stream that gets no further fails within this time, so a longer try was being computed or waiting its turn.
+# A stream that gets no further fails within this time, so a longer try was getting on.
 LONGEST_FAILURE_S = 30
 # Longer than the 10 s between keep-alive comments, so that only a dead or frozen coordinator reaches it.
 SILENCE_S = 15

@@ -9,8 +9,7 @@
 
 namespace moehub {
 
-Catalogue::Catalogue(std::vector<Entry> entries, std::string oldest_name)
-    : entries_(std::move(entries)), oldest_name_(std::move(oldest_name)) {
+Catalogue::Catalogue(std::vector<Entry> entries) : entries_(std::move(entries)) {
   for (const Entry& entry : entries_) {
     for (const std::string& name : entry.names) names_.push_back({name, entry.model.get()});
   }
@@ -21,8 +20,7 @@ Catalogue::Catalogue(std::vector<Entry> entries, std::string oldest_name)
 
 std::shared_ptr<const Catalogue> Catalogue::of_one(ModelFolder folder) {
   const auto model = std::make_shared<ServedModel>(ServedModel{std::move(folder)});
-  return std::make_shared<Catalogue>(std::vector<Entry>{{model, {model->made_with.name}}},
-                                     model->made_with.name);
+  return std::make_shared<Catalogue>(std::vector<Entry>{{model, {model->made_with.name}}});
 }
 
 const Catalogue::Name* Catalogue::find(std::string_view name) const {

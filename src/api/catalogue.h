@@ -41,7 +41,7 @@ class Catalogue {
   };
 
   // The first entry is the default model, and must have a name.
-  Catalogue(std::vector<Entry> entries, std::string oldest_name);
+  explicit Catalogue(std::vector<Entry> entries);
   static std::shared_ptr<const Catalogue> of_one(ModelFolder folder);
 
   const std::vector<Entry>& entries() const { return entries_; }
@@ -51,14 +51,11 @@ class Catalogue {
   const Name* find(std::string_view name) const;
   // Its own model, or else the most alike with its vocabulary. Null if none is known to have that.
   std::shared_ptr<const ServedModel> able_to_word(const Request& saved) const;
-  // Of the lowest group's model, which is the one that a release with only one would have served.
-  const std::string& oldest_name() const { return oldest_name_; }
   // Equal only where every name leads to the same model.
   uint32_t digest() const { return digest_; }
 
  private:
   std::vector<Entry> entries_;
-  std::string oldest_name_;
   std::vector<Name> names_;
   uint32_t digest_ = 0;
 };

@@ -90,8 +90,7 @@ Result<std::shared_ptr<const Catalogue>> ModelShelf::catalogue_for(ClusterConfig
     if (!config.is_standby(group) && !config.workers(group).empty())
       running_models_[group] = config.model_of(group);
   }
-  return std::make_shared<const Catalogue>(std::move(entries),
-                                           own.at(config.model_of(config.groups().front())));
+  return std::make_shared<const Catalogue>(std::move(entries));
 }
 
 }  // namespace moehub

@@ -31,18 +31,18 @@ json differences_in_0_6(const json& body, Shape shape) {
 
 // Empty if it understood the same.
 std::optional<json> as_0_7_read(const json& body, Shape shape) {
-  if (shape == Shape::kCompletion) return std::nullopt;
   std::optional<json> earlier;
   if (shape == Shape::kResponse && body.value("truncation", json()) == "auto" && !limits_answer(body))
     earlier = body;
   const auto copy = [&]() -> json& { return earlier ? *earlier : earlier.emplace(body); };
-  for (const char* field : {"controls", "reasoning_effort", "reasoning"}) {
+  for (const char* field : {"controls", "reasoning_effort", "reasoning", "text", "add_generation_prompt",
+                            "continue_final_message"}) {
     if (find_field(body, field) != nullptr) copy().erase(field);
   }
   const char* list = shape == Shape::kChat ? "messages" : "input";
   const json* messages = find_field(body, list);
   for (size_t i = 0; messages != nullptr && messages->is_array() && i < messages->size(); ++i) {
-    for (const char* detail : {"name", "reasoning_content", "reasoning", "thinking"}) {
+    for (const char* detail : {"name", "reasoning_content", "reasoning", "thinking", "tool_calls"}) {
       if (find_field((*messages)[i], detail) != nullptr) copy()[list][i].erase(detail);
     }
   }

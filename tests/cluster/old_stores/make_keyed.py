@@ -57,6 +57,9 @@ REQUESTS = [
     ),
     (CHAT, TALK | {"tools": [TOOL], "tool_choice": "required"}),
     (CHAT, TALK | {"service_tier": "flex", "priority": 3}),
+    (RESPONSES, INPUT | {"add_generation_prompt": False}),
+    (COMPLETIONS, TEXT | {"text": {"format": {"type": "json_schema", "schema": SCHEMA}}}),
+    (CHAT, TALK | {"text": {"format": {"type": "json_schema", "schema": SCHEMA}}}),
 ]
 
 

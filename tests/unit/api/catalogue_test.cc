@@ -29,7 +29,7 @@ class CatalogueTest : public ServerFixture {
   }
 
   void offer(std::vector<Catalogue::Entry> entries) {
-    front_->set_models(std::make_shared<Catalogue>(std::move(entries), "tiny"));
+    front_->set_models(std::make_shared<Catalogue>(std::move(entries)));
   }
   void retire_tiny() { offer({{bytes_, {"bytes", "tiny"}}, {tiny_, {}, /*takes_requests=*/false}}); }
 

@@ -28,9 +28,8 @@ class ModelShelfTest : public testing::Test {
   ModelShelf shelf_{""};
 };
 
-TEST_F(ModelShelfTest, TheOldestModelIsTheLowestGroupsWhateverTheTopLevelSays) {
+TEST_F(ModelShelfTest, TheTopLevelModelIsTheDefaultWhateverTheLowestGroupHas) {
   EXPECT_EQ(catalogue()->names().front().text, "fernhollow");
-  EXPECT_EQ(catalogue()->oldest_name(), "tiny");
 }
 
 TEST_F(ModelShelfTest, AGroupInServiceKeepsItsModelThroughAnEdit) {
