@@ -1,27 +1,32 @@
 #include "admin/batch_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <set>
 
 #include <fmt/ranges.h>
 #include <xxhash.h>
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/edit_lock.h"
 #include "base/files.h"
 #include "base/json_text.h"
+#include "text/jinja/conversions.h"
 
 namespace moehub {
 namespace {
 
 namespace fs = std::filesystem;
-// The order of a schema's or a tool's fields decides the answer.
-using Json = nlohmann::ordered_json;
+using nlohmann::json;
 
 constexpr std::array kUrls{"/v1/completions", "/v1/chat/completions", "/v1/responses"};
 constexpr std::string_view kLineStart = R"({"id":"batch_req_)";
+constexpr std::array kIgnoredFields{"stream", "stream_options", "background", "service_tier"};
+// Up to 0.12.0, a line's `id` said nothing of its request.
+constexpr size_t kUnmarkedIdBytes = 42;
 
 // `handle` gets each line that is not blank, and whether a line feed follows it.
 Result<> for_each_line(const fs::path& path, const auto& handle) {
@@ -35,20 +40,49 @@ Result<> for_each_line(const fs::path& path, const auto& handle) {
   return file.eof() ? Result<>() : fail_to("read", path);
 }
 
-Result<Json> parse_line(std::string_view line) {
-  return parse_json_line(line).map([&](const auto&) { return Json::parse(line); });
+// As the server reads it, with its long integers and the order of its fields: both can decide the answer.
+std::string body_to_send(const jinja::Value& body, bool is_unstored) {
+  jinja::Fields fields = body.as<jinja::Dictionary>()->fields;
+  std::erase_if(fields, [&](const auto& field) {
+    return std::ranges::count(kIgnoredFields, field.first) > 0 || (is_unstored && field.first == "store");
+  });
+  fields.emplace_back("service_tier", "flex");
+  return jinja::to_json(fields, {.after_item = ",", .after_key = ":"});
 }
 
-Result<BatchRequest> request_in(Json line) {
+Result<BatchRequest> request_in(std::string_view text) {
+  Result<json> parsed = parse_json_line(text);
+  if (!parsed) return tl::unexpected(parsed.error());
+  json& line = *parsed;
   if (!line["custom_id"].is_string()) return fail("needs a `custom_id` that is a string");
   if (!line["method"].is_null() && line["method"] != "POST") return fail("has a `method` other than POST");
   if (std::ranges::none_of(kUrls, [&](const char* url) { return line["url"] == url; }))
     return fail(fmt::format("needs a `url` that is one of {}", fmt::join(kUrls, ", ")));
-  Json body = std::move(line["body"]);
-  if (!body.is_object()) return fail("needs a `body` that is an object");
-  for (const char* field : {"stream", "stream_options", "background"}) body.erase(field);
-  body["service_tier"] = "flex";
-  return BatchRequest{line["custom_id"], line["url"], body.dump()};
+  const jinja::Value body = jinja::from_json(text).field("body");
+  if (!body.is<jinja::Dictionary>()) return fail("needs a `body` that is an object");
+  const bool is_unstored = line["body"]["store"] == false;
+  return BatchRequest{line["custom_id"], line["url"], body_to_send(body, is_unstored), is_unstored};
+}
+
+// Ends a line's `id`.
+std::string mark_of(const BatchRequest& request) {
+  const std::string sent = request.url + request.body;
+  return fmt::format("_{:016x}", XXH3_64bits(sent.data(), sent.size()));
+}
+
+// JSON stays as it came, but for whatever some reader takes for the end of a line.
+std::string in_one_line(std::string text) {
+  for (const auto& [line_break, stand_in] : {std::pair{"\n", " "},
+                                             {"\r", " "},
+                                             {"\xC2\x85", "\\u0085"},
+                                             {"\xE2\x80\xA8", "\\u2028"},
+                                             {"\xE2\x80\xA9", "\\u2029"}})
+    boost::replace_all(text, line_break, stand_in);
+  return text + '\n';
+}
+
+std::string as_json_string(std::string_view text) {
+  return json(text).dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 // A power loss can leave zeros.
@@ -68,38 +102,52 @@ Result<std::vector<BatchRequest>> read_batch(const fs::path& path) {
     requests.push_back(std::move(request));
     return {};
   };
-  return for_each_line(path, [&](std::string_view line,
-                                 bool) { return parse_line(line).and_then(request_in).and_then(add); })
+  return for_each_line(path, [&](std::string_view line, bool) { return request_in(line).and_then(add); })
       .map([&] { return std::move(requests); });
 }
 
-Result<BatchOutput> BatchOutput::open(const fs::path& path) {
+Result<BatchOutput> BatchOutput::open(const fs::path& path, const std::vector<BatchRequest>& requests) {
   Result<Descriptor> lock = lock_for_editing(path, IfMissing::kCreate);
   if (!lock) return tl::unexpected(lock.error());
   if (!fs::is_regular_file(path)) return fail(path.string() + " is not a regular file");
   BatchOutput output;
   output.path_ = fs::canonical(path);
   output.lock_ = std::move(*lock);
+  std::map<std::string, std::string> marks;
+  for (const BatchRequest& request : requests) marks[request.custom_id] = mark_of(request);
   size_t cut_bytes = 0;
-  const Result<> read = for_each_line(path, [&](std::string_view text, bool is_whole) -> Result<> {
-    if (!is_whole && is_cut_short(text)) {
+  bool lacks_line_feed = false;
+  const Result<> read = for_each_line(path, [&](std::string_view text, bool has_line_feed) -> Result<> {
+    // The parser would take a NUL for the end of the text.
+    const std::string_view before_zeros = has_line_feed ? text : text.substr(0, text.find('\0'));
+    json line = json::parse(before_zeros, nullptr, false);
+    if (!has_line_feed && line.is_discarded() && is_cut_short(text)) {
       cut_bytes = text.size();
       return {};
     }
-    Json line = Json::parse(text, nullptr, false);
-    if (!line.is_object()) line = Json::object();
-    const Json status = line["response"].is_object() ? line["response"]["status_code"] : Json();
-    if (!is_whole || !line["custom_id"].is_string() || !status.is_number_unsigned())
+    if (!line.is_object()) line = json::object();
+    const json status = line["response"].is_object() ? line["response"]["status_code"] : json();
+    if (!line["custom_id"].is_string() || !status.is_number_unsigned())
       return fail("is not an answer that `moehub batch` wrote; name another file with --out");
+    const std::string id = line["id"].is_string() ? line["id"].get<std::string>() : "";
+    if (id.size() > kUnmarkedIdBytes && !id.ends_with(marks[line["custom_id"]])) {
+      return fail(fmt::format(
+          "answers another request than the input's {}; delete that line, or name another file with --out",
+          line["custom_id"].dump()));
+    }
+    cut_bytes = text.size() - before_zeros.size();
+    lacks_line_feed = !has_line_feed;
     output.statuses_[line["custom_id"]] = status;
     return {};
   });
   if (!read) return tl::unexpected(read.error());
+  std::ifstream spent(output.spent_path());
+  for (std::string id; spent >> id;) spent >> output.spent_[id];
   output.file_ = Descriptor(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (!output.file_ ||
-      ftruncate(output.file_.get(), static_cast<off_t>(fs::file_size(path) - cut_bytes)) != 0)
+  output.bytes_ = fs::file_size(path) - cut_bytes;
+  if (!output.file_ || ftruncate(output.file_.get(), static_cast<off_t>(output.bytes_)) != 0)
     return fail_to("write", path);
-  return output;
+  return output.append(lacks_line_feed ? "\n" : "").map([&] { return std::move(output); });
 }
 
 std::string BatchOutput::id_of(const BatchRequest& request) const {
@@ -115,25 +163,50 @@ unsigned BatchOutput::status_of(const BatchRequest& request) const {
 
 Result<> BatchOutput::add(const BatchRequest& request, unsigned status, std::string_view stream_id,
                           std::string_view body) {
-  const Json line{{"id", id_of(request)},
-                  {"custom_id", request.custom_id},
-                  {"response",
-                   {{"status_code", status},
-                    {"request_id", stream_id},
-                    {"body", Json::accept(body) ? Json::parse(body) : Json(body)}}},
-                  {"error", nullptr}};
-  const std::string text = line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
-  for (std::string_view rest = text; !rest.empty();) {
-    const ssize_t written = write(file_.get(), rest.data(), rest.size());
+  const std::string line = fmt::format(
+      R"({{"id":"{}{}","custom_id":{},"response":{{"status_code":{},"request_id":{},"body":{}}},"error":null}})",
+      id_of(request), mark_of(request), as_json_string(request.custom_id), status, as_json_string(stream_id),
+      json::accept(body) ? std::string(body) : as_json_string(body));
+  return append(in_one_line(line)).map([&] { statuses_[request.custom_id] = status; });
+}
+
+Result<> BatchOutput::append(std::string_view text) {
+  if (Result<> unchanged = check_unchanged(); !unchanged) return unchanged;
+  while (!text.empty()) {
+    const ssize_t written = write(file_.get(), text.data(), text.size());
     if (written < 0) return fail_to("write", path_);
-    rest.remove_prefix(written);
+    text.remove_prefix(written);
+    bytes_ += written;
   }
-  statuses_[request.custom_id] = status;
   return {};
 }
 
+// An editor saves what it read some time ago, so even a small edit can drop the lines that came since.
+Result<> BatchOutput::check_unchanged() const {
+  struct stat held{};
+  struct stat named{};
+  if (fstat(file_.get(), &held) == 0 && stat(path_.c_str(), &named) == 0 && held.st_ino == named.st_ino &&
+      std::cmp_equal(named.st_size, bytes_))
+    return {};
+  return fail(fmt::format(
+      "another program has changed {}, which may now lack answers\nThe same command goes on from here",
+      path_.string()));
+}
+
 Result<> BatchOutput::sync() const {
-  return fdatasync(file_.get()) == 0 ? Result<>() : fail_to("write", path_);
+  return fdatasync(file_.get()) == 0 ? check_unchanged() : fail_to("write", path_);
+}
+
+uint32_t BatchOutput::spent_streams(const BatchRequest& request) const {
+  const auto found = spent_.find(id_of(request));
+  return found == spent_.end() ? 0 : found->second;
+}
+
+// If a crash loses this, the request only gets its old error once more.
+Result<> BatchOutput::note_spent(const BatchRequest& request, uint32_t streams) const {
+  std::ofstream file(spent_path(), std::ios::app);
+  file << fmt::format("{} {}\n", id_of(request), streams) << std::flush;
+  return file ? Result<>() : fail_to("write", spent_path());
 }
 
 }  // namespace moehub

@@ -15,7 +15,8 @@ namespace moehub {
 struct BatchRequest {
   std::string custom_id;
   std::string url;
-  std::string body;  // flex, and not streamed
+  std::string body;          // flex, stored and not streamed
+  bool is_unstored = false;  // its stream is to be erased once its answer is safe
 };
 
 // A mistake in any line fails it, with the line's number.
@@ -24,22 +25,36 @@ Result<std::vector<BatchRequest>> read_batch(const std::filesystem::path& path);
 // A line for each request that is done, and so also the record of where the batch has got to.
 class BatchOutput {
  public:
-  // Waits while another process has it. Drops a last line that a crash has cut short.
-  static Result<BatchOutput> open(const std::filesystem::path& path);
+  // Waits while another process has it. Drops a last line that a crash has cut short. Fails if a line answers
+  // another request than the one that now has its `custom_id`.
+  static Result<BatchOutput> open(const std::filesystem::path& path,
+                                  const std::vector<BatchRequest>& requests);
 
   // The same in every run with this file.
   std::string id_of(const BatchRequest& request) const;
   // 0 if it has no line yet.
   unsigned status_of(const BatchRequest& request) const;
+  // These two fail once another program has changed the file.
   Result<> add(const BatchRequest& request, unsigned status, std::string_view stream_id,
                std::string_view body);
   Result<> sync() const;
 
+  // How many of a request's streams have ended in a line with an error. A file beside this one keeps that, so
+  // that the request gets a new stream once its line is deleted.
+  uint32_t spent_streams(const BatchRequest& request) const;
+  Result<> note_spent(const BatchRequest& request, uint32_t streams) const;
+
  private:
+  Result<> append(std::string_view text);
+  Result<> check_unchanged() const;
+  std::filesystem::path spent_path() const { return path_.string() + ".spent"; }
+
   std::filesystem::path path_;
   Descriptor lock_;
   Descriptor file_;
+  uint64_t bytes_ = 0;
   std::map<std::string, unsigned> statuses_;
+  std::map<std::string, uint32_t> spent_;  // by id_of(), before this run
 };
 
 }  // namespace moehub

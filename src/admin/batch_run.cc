@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <deque>
+#include <ranges>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -18,6 +21,8 @@ constexpr Micros kRetryPause = kSecond;
 // A connection may be dead unnoticed, and a new one joins the same stream.
 constexpr Micros kLongestSilence = 1800 * kSecond;
 constexpr uint32_t kMostStreamsOfARequest = 10;
+// As long as the cluster keeps such a stream. Until then a line that an edit has dropped can be had again.
+constexpr Micros kUnstoredLife = 60 * kSecond;
 
 enum class Next : uint8_t { kRecord, kAskAgain, kBeginAnotherStream, kStop };
 
@@ -45,6 +50,7 @@ class BatchRun {
     for (size_t client = 0; client < std::min<size_t>(options_.streams, requests_.size() - done_); ++client)
       loop_.spawn(be_client(client));
     loop_.spawn(watch());
+    loop_.spawn(erase_unstored());
     loop_.run();
     stop_unless(output_.sync());
     show_progress("\n");
@@ -64,31 +70,81 @@ class BatchRun {
 
   // Every attempt at a stream has the same Idempotency-Key, in this run or a later one.
   asio::awaitable<void> ask(const BatchRequest& request, ClientConnection& connection, size_t door) {
-    for (uint32_t stream = 1; outcome_; ++door) {
+    const uint32_t spent = output_.spent_streams(request);
+    for (uint32_t stream = spent + 1; outcome_; ++door) {
       const std::string key = fmt::format("{}-{}", output_.id_of(request), stream);
-      const ClientRequest call{
-          loop_.choose_endpoint(door, door), true, request.url, request.body, loop_.target().key(), key,
-          run_time() + kLongestSilence};
+      const ClientRequest call{loop_.choose_endpoint(door, door),
+                               ClientMethod::kPost,
+                               request.url,
+                               request.body,
+                               loop_.target().key(),
+                               key,
+                               run_time() + kLongestSilence};
       const bool answered = co_await connection.fetch(call);
       if (!outcome_) break;
       const Next next = answered ? next_after(connection.status(), connection.body()) : Next::kAskAgain;
-      if (next == Next::kBeginAnotherStream && stream++ < kMostStreamsOfARequest) continue;
-      if (next == Next::kRecord || next == Next::kBeginAnotherStream) co_return record(request, connection);
-      problem_ = fmt::format(
-          "{}: {:.200}", loop_.target().endpoints[call.endpoint].url,
-          answered ? fmt::format("{} {}", connection.status(), connection.body()) : connection.problem());
-      if (next == Next::kStop || run_time() - recorded_at_ > options_.patience_s * kSecond)
-        co_return stop_unless(fail(problem_ + "\nThe same command goes on from here"));
-      co_await loop_.sleep(kRetryPause);
+      if (next == Next::kBeginAnotherStream && stream < spent + kMostStreamsOfARequest) {
+        ++stream;
+      } else if (next == Next::kRecord || next == Next::kBeginAnotherStream) {
+        co_return record(request, stream, connection);
+      } else {
+        co_await pause_or_stop(next, call, connection, answered);
+      }
     }
   }
 
-  void record(const BatchRequest& request, ClientConnection& connection) {
-    stop_unless(
-        output_.add(request, connection.status(), connection.header("X-Stream-Id"), connection.body()));
+  asio::awaitable<void> pause_or_stop(Next next, const ClientRequest& call, ClientConnection& connection,
+                                      bool answered) {
+    problem_ = fmt::format(
+        "{}: {:.200}", loop_.target().endpoints[call.endpoint].url,
+        answered ? fmt::format("{} {}", connection.status(), connection.body()) : connection.problem());
+    if (next == Next::kStop || run_time() - recorded_at_ > options_.patience_s * kSecond)
+      co_return stop_unless(fail(problem_ + "\nThe same command goes on from here"));
+    co_await loop_.sleep(kRetryPause);
+  }
+
+  void record(const BatchRequest& request, uint32_t stream, ClientConnection& connection) {
+    const std::string_view ids = connection.header("X-Stream-Id");
+    stop_unless(output_.add(request, connection.status(), ids, connection.body()));
+    if (!outcome_) return;
+    // A request that is refused for its body has had no stream.
+    if (connection.status() != 200 && connection.status() != 400)
+      stop_unless(output_.note_spent(request, stream));
+    if (request.is_unstored) {
+      for (const auto id : ids | std::views::split(','))
+        to_erase_.emplace_back(run_time(), std::string(id.begin(), id.end()));
+    }
     count(output_.status_of(request));
     recorded_at_ = run_time();
     problem_.clear();
+  }
+
+  // These were sent as stored ones, or they would expire while a batch is stopped, and be charged again.
+  asio::awaitable<void> erase_unstored() {
+    ClientConnection connection(loop_);
+    for (size_t door = 0; outcome_ && (done_ < requests_.size() || !to_erase_.empty());) {
+      if (to_erase_.empty() ||
+          (done_ < requests_.size() && run_time() < to_erase_.front().first + kUnstoredLife)) {
+        co_await loop_.sleep(kLookPeriod);
+        continue;
+      }
+      stop_unless(output_.sync());
+      if (!outcome_) break;
+      const ClientRequest call{
+          .endpoint = loop_.choose_endpoint(door, door),
+          .method = ClientMethod::kDelete,
+          .path = fmt::format("/v1/streams/{}?follow_ups=keep", to_erase_.front().second),
+          .key = loop_.target().key(),
+          .deadline = run_time() + kUnstoredLife};
+      const bool answered = co_await connection.fetch(call);
+      const Next next = answered ? next_after(connection.status(), connection.body()) : Next::kAskAgain;
+      if (next == Next::kRecord || next == Next::kBeginAnotherStream) {
+        to_erase_.pop_front();
+      } else if (outcome_) {
+        ++door;
+        co_await pause_or_stop(next, call, connection, answered);
+      }
+    }
   }
 
   void count(unsigned status) {
@@ -126,6 +182,7 @@ class BatchRun {
   size_t next_ = 0;
   size_t done_ = 0;
   size_t refused_ = 0;
+  std::deque<std::pair<Micros, std::string>> to_erase_;  // streams, with when their lines were written
   Micros recorded_at_ = run_time();
   std::string problem_;  // since progress was last shown
   Result<> outcome_;
@@ -136,7 +193,7 @@ class BatchRun {
 Result<> run_batch(const Target& target, const BatchOptions& options) {
   raise_descriptor_limit();
   return read_batch(options.input).and_then([&](std::vector<BatchRequest> requests) {
-    return BatchOutput::open(options.output).and_then([&](BatchOutput output) {
+    return BatchOutput::open(options.output, requests).and_then([&](BatchOutput output) {
       return BatchRun(target, options, std::move(requests), std::move(output)).run();
     });
   });

@@ -29,12 +29,14 @@ void rethrow(const std::exception_ptr& exception) {
 }
 
 std::string serialize(const ClientRequest& request, const ApiEndpoint& endpoint) {
-  std::string text = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", request.post ? "POST" : "GET",
-                                 request.path, endpoint.url.substr(endpoint.url.rfind('/') + 1));
+  constexpr std::array kMethods{"GET", "POST", "DELETE"};
+  std::string text =
+      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", kMethods.at(static_cast<size_t>(request.method)),
+                  request.path, endpoint.url.substr(endpoint.url.rfind('/') + 1));
   if (!request.key.empty()) text += fmt::format("Authorization: Bearer {}\r\n", request.key);
   if (!request.idempotency_key.empty())
     text += fmt::format("Idempotency-Key: {}\r\n", request.idempotency_key);
-  if (request.post) {
+  if (request.method == ClientMethod::kPost) {
     text += fmt::format("Content-Type: application/json\r\nContent-Length: {}\r\n", request.body.size());
   }
   return text.append("\r\n").append(request.body);

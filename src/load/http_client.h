@@ -70,7 +70,7 @@ class ClientLoop {
 
 struct ClientRequest {
   size_t endpoint = 0;
-  bool post = false;
+  ClientMethod method = ClientMethod::kGet;
   std::string path;
   std::string_view body;
   std::string_view key;

@@ -117,7 +117,7 @@ asio::awaitable<void> StreamClient::exchange(Transcript& transcript, Verb verb) 
       .key = loop_.target().key(job.key),
       .deadline = std::min(progress_at_ + options_.patience, record.started + options_.silence_limit)};
   if (verb == Verb::kSubmit) {
-    request.post = true;
+    request.method = ClientMethod::kPost;
     request.path = "/v1/completions";
     request.body = job.body;
     request.idempotency_key = job.idempotency_key;
@@ -251,7 +251,7 @@ void StreamClient::take_token(Transcript& transcript, Exchange& record, uint32_t
 asio::awaitable<void> StreamClient::cancel(Transcript& transcript) {
   Exchange record{.verb = Verb::kCancel, .stream = transcript.stream, .started = run_time()};
   const ClientRequest request{.endpoint = loop_.choose_endpoint(random_(), random_()),
-                              .post = true,
+                              .method = ClientMethod::kPost,
                               .path = fmt::format("/v1/streams/{}/cancel", record.stream->to_string()),
                               .key = loop_.target().key(transcript.job.key),
                               .deadline = record.started + kCancelTimeout};

@@ -56,7 +56,7 @@ Result<nlohmann::json> fetch_json(const Target& target, size_t endpoint, std::st
   Result<nlohmann::json> result;
   ClientLoop loop(target);
   const ClientRequest request{.endpoint = endpoint,
-                              .post = method == ClientMethod::kPost,
+                              .method = method,
                               .path = std::string(path),
                               .body = body,
                               .key = target.key(),

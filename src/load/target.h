@@ -36,7 +36,7 @@ struct Target {
   }
 };
 
-enum class ClientMethod : uint8_t { kGet, kPost };
+enum class ClientMethod : uint8_t { kGet, kPost, kDelete };
 
 // A blocking request; anything but a 200 with a JSON body is an error.
 Result<nlohmann::json> fetch_json(const Target& target, size_t endpoint, std::string_view path,

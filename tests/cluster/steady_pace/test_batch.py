@@ -1,6 +1,7 @@
 """`moehub batch` answers each request once, whatever is restarted."""
 
 import json
+import random
 
 import pytest
 from harness import MOEHUB, completion, moehub, wait_until
@@ -101,3 +102,108 @@ def test_a_wrong_key_uses_up_no_request(start_cluster, tmp_path):
     assert "invalid_api_key" in moehub(*argv, "--api-key", "wrong", check=False).stderr
     moehub(*argv)
     assert responses_in(tmp_path / "out")["a"]["status_code"] == 200
+
+
+class Batch:
+    def __init__(self, cluster, folder, bodies):
+        self.given, self.out = folder / "in.jsonl", folder / "out.jsonl"
+        self.arguments = [str(it) for it in ("batch", self.given, "--out", self.out, "--dir", cluster.dir)]
+        self.write(bodies)
+
+    def write(self, bodies):
+        self.given.write_text("\n".join(line(str(number), body) for number, body in enumerate(bodies)))
+
+    def run(self, check=True):
+        return moehub(*self.arguments, check=check)
+
+    def texts(self):
+        responses = responses_in(self.out)
+        return [responses[str(number)]["body"]["choices"][0]["text"] for number in range(len(responses))]
+
+
+@pytest.mark.parametrize("ending", [b"", b"\0\0\0"])
+def test_a_whole_last_answer_without_a_line_feed_is_kept(shared_cluster, tmp_path, ending):
+    batch = Batch(shared_cluster, tmp_path, [completion(1), completion(2)])
+    batch.run()
+    kept = batch.out.read_bytes().split(b"\n")[1]
+    stream = json.loads(kept)["response"]["request_id"]
+    assert shared_cluster.coordinators[0].request("DELETE", f"/v1/streams/{stream}").status == 200
+    batch.out.write_bytes(kept + ending)
+    batch.run()
+    assert batch.out.read_bytes().startswith(kept + b"\n") and len(batch.texts()) == 2
+
+
+def test_no_edit_of_the_output_loses_changes_or_repeats_an_answer(start_cluster, tmp_path):
+    cluster, dice = start_cluster(rtt_ms=4), random.Random(1)
+    bodies = [completion(seed) for seed in range(200)]
+    batch = Batch(cluster, tmp_path, bodies)
+
+    def lines():
+        return batch.out.read_bytes().split(b"\n")[:-1] if batch.out.exists() else []
+
+    for how in ("rename", "overwrite", "remove", "rename", "kill"):
+        enough = len(lines()) + 4
+        running = cluster.spawn([str(MOEHUB), *batch.arguments, "--streams", "1"], "batch")
+        wait_until(lambda enough=enough: len(lines()) >= enough)
+        kept = [json.dumps(json.loads(text)) for text in dice.sample(lines(), enough - 1)]
+        edited = dice.choice(["\n", "\r\n"]).join(kept) + dice.choice(["", "\n"])
+        if how == "kill":
+            running.kill()
+        elif how == "remove":
+            batch.out.unlink()
+        else:
+            saved = tmp_path / "saved" if how == "rename" else batch.out
+            saved.write_text(edited)
+            saved.replace(batch.out)
+        assert running.wait(120) != 0
+    batch.run()
+    assert batch.texts() == [answer["text"] for answer in cluster.reference(bodies)]
+    assert json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["total"]["requests"] == 200
+
+
+def test_an_answer_to_another_body_is_not_passed_off(shared_cluster, tmp_path):
+    batch = Batch(shared_cluster, tmp_path, [completion(1), completion(2)])
+    batch.run()
+    batch.write([completion(1), completion(3)])
+    refused = batch.run(check=False)
+    assert refused.returncode == 1 and 'answers another request than the input\'s "1"' in refused.stderr
+
+
+def test_long_integers_and_rare_line_breaks_stay_as_they_are(shared_cluster, tmp_path):
+    values = [89441000301234567891, "a\u2028b\x85c"]
+    formats = [
+        {"type": "json_schema", "json_schema": {"name": "a", "schema": {"const": it}}} for it in values
+    ]
+    batch = Batch(
+        shared_cluster, tmp_path, [{"prompt": "a", "max_tokens": 50, "response_format": it} for it in formats]
+    )
+    batch.run()
+    assert [json.loads(text) for text in batch.texts()] == values
+    assert len(batch.out.read_text().splitlines()) == 2
+
+
+def test_an_unstored_stream_is_kept_until_its_line_is_written(shared_cluster, tmp_path):
+    batch = Batch(shared_cluster, tmp_path, [completion(1, store=False, n=2)])
+    with batch.given.open("a") as file:
+        file.write("\n" + line("1", {"input": "a", "max_output_tokens": 16, "store": False}, "/v1/responses"))
+    batch.run()
+    responses = responses_in(batch.out)
+    assert responses["1"]["body"]["store"] is True
+    streams = [stream for it in responses.values() for stream in it["request_id"].split(",")]
+    assert [shared_cluster.coordinators[0].resume(stream).status for stream in streams] == [404] * 3
+
+
+def test_a_cancelled_request_gets_a_new_stream_once_its_line_is_deleted(start_cluster, tmp_path):
+    cluster = start_cluster(rtt_ms=4)
+    batch = Batch(cluster, tmp_path, [completion(1)])
+    batch.run()
+    first_key = {"Idempotency-Key": json.loads(batch.out.read_text())["id"][:42] + "-1"}
+    body, node = completion(2, max_tokens=1000), cluster.coordinators[0]
+    assert (
+        node.cancel(node.stream(body | {"service_tier": "flex"}, headers=first_key).stream_id).status == 200
+    )
+    batch.write([body])
+    for status in (409, 200):
+        batch.out.write_text("")
+        batch.run(check=False)
+        assert responses_in(batch.out)["0"]["status_code"] == status
