@@ -55,7 +55,7 @@ void Proposer::step(bool resend) {
     plan_ = 0;
     targets_.clear();
     improved_.clear();
-    part_missing_since_ = kNever;
+    part_missing_since_ = calm_since_ = kNever;
     claims_when_content_ = claims_made_;
     return claim_for_the_proposer();
   }
@@ -82,6 +82,7 @@ void Proposer::step(bool resend) {
   if (wanted < 0 && settled) dismiss_a_spare();
 
   time_the_outage();
+  time_the_calm(settled);
   std::vector<WorkerSeat> seats = current_seats();
   const std::vector<WorkerSeat> aside = set_aside(seats, -spares_wanted());
   improve(seats, settled && !renumber_);
@@ -139,7 +140,7 @@ size_t Proposer::own_copies_required() const {
 }
 
 size_t Proposer::keepers_needed(const Member& member) const {
-  if (is_last_resort_) return 1;
+  if (is_last_resort_ || member.id == giving_up_second_copies_) return 1;
   return member.config.spare ? std::min<size_t>(2, own_copies_required()) : 2;
 }
 
@@ -167,6 +168,14 @@ void Proposer::time_the_outage() {
   part_missing_since_ = view_.missing_parts().empty() ? kNever : std::min(part_missing_since_, now);
   const bool is_long = part_missing_since_ < now - view_.config().settings.restore_after - load_patience_;
   if (std::exchange(is_last_resort_, is_long) != is_long) improved_.clear();
+}
+
+void Proposer::time_the_calm(bool settled) {
+  calm_since_ = settled ? std::min(calm_since_, clock_.now()) : kNever;
+  const auto target = targets_.find(giving_up_second_copies_.value_or(0));
+  if (target == targets_.end() ||
+      std::ranges::includes(target->second.parts, view_.find(target->first)->report.worker.loaded))
+    giving_up_second_copies_.reset();
 }
 
 std::vector<WorkerSeat> Proposer::current_seats() {
@@ -256,7 +265,11 @@ void Proposer::improve(std::vector<WorkerSeat>& seats, bool settled) {
   } else if (now >= next_rebalance_) {
     next_rebalance_ = now + settings.rebalance_interval;
     const Loads loads = measured ? Loads::kMeasured : Loads::kEstimated;
-    if (move_copy_to_hottest(needs, seats, loads)) MOEHUB_PROBE("membership.hot_part_copied");
+    // One part depends on one machine for two loads, so that another does not for good.
+    if (calm_since_ < now - settings.restore_after - load_patience_ && !giving_up_second_copies_)
+      giving_up_second_copies_ = move_copies_apart(needs, seats);
+    if (seats == before && move_copy_to_hottest(needs, seats, loads))
+      MOEHUB_PROBE("membership.hot_part_copied");
   }
   improved_ = settled && seats == before ? seats : std::vector<WorkerSeat>();
 }

@@ -42,6 +42,7 @@ class Proposer {
   size_t others_that(const Member& member, Keeps keeps) const;
 
   void time_the_outage();
+  void time_the_calm(bool settled);
   std::vector<WorkerSeat> current_seats();
   // Takes out the seats that the group must learn to do without.
   std::vector<WorkerSeat> set_aside(std::vector<WorkerSeat>& seats, int surplus_spares) const;
@@ -64,6 +65,8 @@ class Proposer {
   bool renumber_ = false;
   Micros part_missing_since_ = kNever;
   bool is_last_resort_ = false;
+  Micros calm_since_ = kNever;
+  std::optional<NodeId> giving_up_second_copies_;
   std::map<NodeId, Assignment> targets_;  // `plan` is the number last sent, or 0
   std::vector<WorkerSeat> improved_;      // the last result of improve(), if it was free to move parts
   std::vector<double> measured_loads_;

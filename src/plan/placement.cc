@@ -19,6 +19,7 @@ constexpr double kEstimatedMargin = 1.05;
 // A few milliseconds, on a lane that also saves tokens.
 constexpr size_t kMostSearchSteps = 200'000;
 constexpr size_t kMostSeatsToClear = 16;
+constexpr size_t kMostRoundsToSettle = 4;
 
 enum class Prefer : uint8_t { kLeastBusy, kMostRoom };
 
@@ -47,6 +48,14 @@ class Board {
 
   uint32_t copies(PartId part) const { return holders_[part].domains.size(); }
   uint32_t required(PartId part) const { return std::min<uint32_t>(needs_[part].min_copies, domain_count_); }
+  bool is_huddled(PartId part) const {
+    return copies(part) == 1 && std::min(holders_[part].count, required(part)) > 1;
+  }
+  // Whether `part` would stay on a machine that `huddled` is not on, if `seat` gave it up.
+  bool stays_apart_from(PartId huddled, size_t seat, PartId part) const {
+    return copies_without(seat, part) >
+           holders_[part].domains.count(holders_[huddled].domains.begin()->first);
+  }
   bool is_thin(PartId part) const { return holders_[part].count < kComfortableCopies; }
   bool is_plentiful(PartId part) const { return holders_[part].count > kComfortableCopies; }
   // Copies outside a shard's team do not count, or a worker that joins late would be given nothing.
@@ -328,6 +337,16 @@ bool search_for_required_copies(const std::vector<PartNeed>& needs, std::vector<
   return true;
 }
 
+uint32_t missing_once_settled(const std::vector<PartNeed>& needs, std::vector<WorkerSeat> seats) {
+  std::vector<uint32_t> missing;
+  std::vector<WorkerSeat> before;
+  for (size_t round = 0; round < kMostRoundsToSettle && std::exchange(before, seats) != seats; ++round) {
+    missing = place_required_copies(needs, seats, Moves::kOneEach);
+    place_extra_copies(needs, seats);
+  }
+  return std::reduce(missing.begin(), missing.end());
+}
+
 }  // namespace
 
 WorkerSeat seat_for(const NodeConfig& worker, uint32_t total_experts) {
@@ -387,6 +406,28 @@ void retry_barred_parts(const std::vector<PartNeed>& needs, std::vector<WorkerSe
     }
     seats[seat].parts = unbarred[seat].parts;
   }
+}
+
+std::optional<NodeId> move_copies_apart(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
+  std::vector<WorkerSeat> tried = seats;
+  std::optional<Board> board(std::in_place, needs, tried);
+  size_t tries = 0;
+  for (PartId part = 0; part < needs.size(); ++part) {
+    for (size_t seat = 0; seat < seats.size() && board->is_huddled(part) && tries < kMostSeatsToClear;
+         ++seat) {
+      const auto give_up = [&](PartId other, std::optional<size_t>&) {
+        return board->stays_apart_from(part, seat, other);
+      };
+      if (!board->adds_a_domain(seat, part) || !board->swap_in(seat, part, give_up)) continue;
+      if (missing_once_settled(needs, tried) < missing_once_settled(needs, seats)) {
+        seats = tried;
+        return seats[seat].node;
+      }
+      ++tries;
+      board.emplace(needs, tried = seats);
+    }
+  }
+  return std::nullopt;
 }
 
 bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats, Loads loads) {

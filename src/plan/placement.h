@@ -65,6 +65,10 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSe
 // trying them.
 void retry_barred_parts(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);
 
+// For a part whose copies are all on one machine, where no other move helps. One worker takes it in place of
+// other parts' second copies, if ordinary moves then restore those. Returns that worker.
+std::optional<NodeId> move_copies_apart(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);
+
 enum class Loads : uint8_t { kEstimated, kMeasured };
 
 // Turns one extra copy of a cool part into a copy of the hottest, if the cool one stays cooler than the hot

@@ -287,6 +287,28 @@ TEST(Recovery, APartWithNoCopyTakesAnothersSecondUntilItsHoldersReturn) {
   EXPECT_THAT(group.copies(), Each(2));
 }
 
+TEST(Recovery, WorkersThatReturnOneByOneLeaveNoPartInOneRack) {
+  uint32_t drops = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    ClusterConfig config = cluster_with_room(6, 3, 1);
+    for (size_t i = 0; i < config.nodes.size(); ++i) config.nodes[i].machine = "rack" + std::to_string(i % 3);
+    SimulatedGroup group(config, seed);
+    group.copies_left_by_a_drop = 1;
+    for (const char* name : {"c0", "c1", "c2"}) group.start(name);
+    std::vector<std::string> names = worker_names(group);
+    std::ranges::shuffle(names, group.network.random());
+    for (const std::string& name : names) {
+      group.start(name);
+      group.network.run_for(2 * kSecond);
+    }
+    group.network.run_for(60 * kSecond);
+    EXPECT_EQ(group.status()["coverage"]["min_copies"], 2);
+    drops += group.drops;
+  }
+  EXPECT_GT(drops, 0);
+}
+
 TEST(Recovery, NoLastCopyMakesWayAsAFullGroupLosesItsWorkers) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);

@@ -107,7 +107,49 @@ TEST(TightGroups, ALargeOneThatOnlyJustFitsShouldBePlaced) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::max(missing), 0), "missing");
 }
 
-// Expected to fail: the only repair leaves another part with one copy while a worker loads.
+// Makes the proposer's moves until there are none, and returns the most copies that any part then lacks.
+uint32_t settle(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats, bool is_calm) {
+  for (int step = 0; step < 100; ++step) {
+    const std::vector<WorkerSeat> before = seats;
+    const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kOneEach);
+    place_extra_copies(needs, seats);
+    if (seats == before && !(is_calm && move_copies_apart(needs, seats))) return std::ranges::max(missing);
+    for (PartId part = 0; part < needs.size(); ++part) {
+      int held = 0;
+      int kept = 0;
+      for (size_t i = 0; i < seats.size(); ++i) {
+        held += holds(before[i].parts, part);
+        kept += holds(before[i].parts, part) && holds(seats[i].parts, part);
+      }
+      EXPECT_GE(kept, std::min(held, 1));
+    }
+  }
+  ADD_FAILURE() << "the moves do not end";
+  return 1;
+}
+
+TEST(TightGroups, NoRackEndsUpWithBothCopiesAsWorkersReturnOneByOne) {
+  std::mt19937 random(4);
+  int huddled = 0;
+  int left = 0;
+  for (int round = 0; round < 3000; ++round) {
+    const std::vector<PartNeed> needs(3 + random() % 8, PartNeed{1, 0, 1, 1.0, 2, 100});
+    std::vector<WorkerSeat> seats;
+    for (uint64_t room = 2 * needs.size(); room > 0; room -= seats.back().memory) {
+      const auto node = static_cast<NodeId>(seats.size() + 1);
+      seats.push_back(
+          {node, static_cast<uint32_t>(random() % 3), std::min<uint64_t>(room, 1 + random() % 4), 100});
+      settle(needs, seats, /*is_calm=*/false);
+    }
+    std::vector<WorkerSeat> afresh = seats;
+    if (std::ranges::max(place_required_copies(needs, afresh, Moves::kAny)) > 0) continue;
+    huddled += settle(needs, seats, /*is_calm=*/false) > 0;
+    left += settle(needs, seats, /*is_calm=*/true) > 0;
+  }
+  EXPECT_GT(huddled, 30);
+  EXPECT_EQ(left, 0) << "of " << huddled;
+}
+
 TEST(TightGroups, CopiesInOneRackShouldMoveApart) {
   const std::vector<PartNeed> needs(4, PartNeed{1, 0, 1, 1.0, 2, 100});
   std::vector<WorkerSeat> seats{{1, 1, 3, 9, 100, {0, 1, 2}},
@@ -116,9 +158,7 @@ TEST(TightGroups, CopiesInOneRackShouldMoveApart) {
                                 {4, 1, 1, 9, 100, {2}}};
   std::vector<WorkerSeat> afresh = seats;
   ASSERT_EQ(std::ranges::max(place_required_copies(needs, afresh, Moves::kAny)), 0);
-  std::vector<uint32_t> missing;
-  for (int round = 0; round < 5; ++round) missing = place_required_copies(needs, seats, Moves::kOneEach);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::max(missing), 0), "missing");
+  EXPECT_EQ(settle(needs, seats, /*is_calm=*/true), 0);
 }
 
 TEST(TightGroups, MovesComeToAnEndAsWorkersStartOneByOne) {
