@@ -5,15 +5,21 @@ import shutil
 
 import pytest
 from harness import completion, moehub, wait_until
+from stock_users import Users
 
 from availability.test_changing_the_model import follow_the_procedure
 from availability.test_changing_while_serving import (
+    ADD,
+    REMOVE_COORDINATORS,
     REMOVE_WORKERS,
     SWITCH,
     Operator,
+    fingerprint_at,
+    references,
+    usage_total,
 )
 
-SHORT_LIVES = ["deadline_s=8", "retention_s=2", "max_clock_skew_s=2"]
+SHORT_LIVES = ["deadline_s=20", "retention_s=2", "max_clock_skew_s=2"]
 
 
 def synth(folder, seed, preset="tiny"):
@@ -50,6 +56,39 @@ def namesakes(start_cluster, tmp_path):
     cluster = start_cluster("--keys", model=[base, tuned], coordinators=1)
     cluster.wait_calm()
     return cluster, base, tuned
+
+
+def test_three_changes_with_a_full_line_and_a_kill_in_each_step(start_cluster, tmp_path):
+    cluster = start_cluster("--gateway", "--keys", rtt_ms=2, set=SHORT_LIVES)
+    operator = Operator(cluster, tmp_path, cluster.model, "--set layout=spans")
+    ana = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ana", "--max-streams", 1).stdout.strip()
+    wait_until(lambda: cluster.gateway.get("/v1/models", key=ana).status == 200, "the key to work")
+    models, asked_for = [cluster.model], []
+
+    def step(block, victim):
+        cluster.node(victim).restart()
+        operator.run(block + block)
+        if cluster.node(victim).expected_alive:
+            operator.run(f"moehub wait {victim}")
+
+    with Users(cluster, count=16, max_tokens=12, key=ana) as users:
+        for old, new in enumerate((1, 2, 3)):
+            models.append(synth(tmp_path / f"model{new}", 90 + new))
+            operator.start_new_group(models[new])
+            step(ADD, f"w{5 * new - 1}")
+            before = fingerprint_at(cluster.gateway, "tiny")
+            step(SWITCH.replace("0 --to 1", f"{old} --to {new}"), f"c{3 * old}")
+            wait_until(lambda before=before: fingerprint_at(cluster.gateway, "tiny") != before, "the switch")
+            step(REMOVE_WORKERS.replace("remove 0", f"remove {old}"), f"c{3 * new}")
+            step(REMOVE_COORDINATORS.replace("remove 0", f"remove {old}"), f"c{3 * old + 1}")
+            asked_for.append(users.next_answers())
+
+    for model, answers in zip(models[1:], asked_for, strict=True):
+        assert [answer.tokens for answer in answers] == references(cluster, answers, model)
+    every = [references(cluster, users.answers, model) for model in models]
+    for answer, *either in zip(users.answers, *every, strict=True):
+        assert answer.tokens in either
+    assert usage_total(cluster, operator) == (len(users.answers), 12 * len(users.answers))
 
 
 def test_a_group_counts_nothing_after_its_hand_over_until_a_switch_opens_it(namesakes):
