@@ -16,9 +16,14 @@ size_t most_bytes_for(uint8_t byte) {
 }  // namespace
 
 TokenSizes::TokenSizes(const Tokenizer& tokenizer) : tokenizer_(tokenizer), escaped_(tokenizer.size()) {
-  for (Token token = 0; token < tokenizer.size(); ++token) {
-    for (const uint8_t byte : tokenizer.bytes_of(token)) escaped_[token] += most_bytes_for(byte);
-  }
+  for (Token token = 0; token < tokenizer.size(); ++token)
+    escaped_[token] = of_string(tokenizer.bytes_of(token));
+}
+
+size_t TokenSizes::of_string(std::string_view text) {
+  size_t bytes = 0;
+  for (const uint8_t byte : text) bytes += most_bytes_for(byte);
+  return bytes;
 }
 
 size_t TokenSizes::of_text(std::span<const Token> tokens) const {

@@ -19,6 +19,7 @@ class TokenSizes {
 
   // As text and ids. All must be known.
   size_t of_text(std::span<const Token> tokens) const;
+  static size_t of_string(std::string_view text);
   // As one of the logprobs, whose ids may be anything.
   size_t of_score(Token token) const;
 

@@ -32,6 +32,23 @@ struct LogitBias {
   bool operator==(const LogitBias&) const = default;
 };
 
+// The control tokens that tell a message's header from its body, for a model that answers in several
+// messages.
+struct Framing {
+  enum class Role : uint8_t { kBeforeName, kBeforeType, kBeforeBody, kAfterBody };
+  struct Mark {
+    Token token = 0;
+    Role role = Role::kBeforeName;
+
+    bool operator==(const Mark&) const = default;
+  };
+
+  bool begins_in_body = false;
+  std::vector<Mark> marks;
+
+  bool operator==(const Framing&) const = default;
+};
+
 // What few requests ask for, in the same fixed point. docs/sampling.md defines each.
 struct Extras {
   int32_t presence_penalty = 0;
@@ -43,6 +60,7 @@ struct Extras {
   bool echo = false;                     // the prompt is shown, and scored too
   bool prompt_only = false;              // `max_tokens` was 0: one token is made, but not shown
   Bytes grammar;                         // what the answer must follow, if anything
+  std::optional<Framing> framing;        // if set, stop strings skip headers. It needs store format 6
 
   bool operator==(const Extras&) const = default;
 };

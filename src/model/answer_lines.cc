@@ -78,7 +78,7 @@ class RequestReader {
                              limits_);
         })
         .and_then([&](ChatPrompt prompt) {
-          return parse_generation(body, std::move(prompt.tokens), std::move(prompt.grammar), tokenizer_,
+          return parse_generation(body, std::move(prompt.tokens), std::move(prompt.rules), tokenizer_,
                                   limits_, {"messages"});
         });
   }

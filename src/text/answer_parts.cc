@@ -1,6 +1,7 @@
 #include "text/answer_parts.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "text/syntax/syntax_reader.h"
 
@@ -16,40 +17,56 @@ AnswerParts::~AnswerParts() = default;
 
 void AnswerParts::push(Token token, const TextPiece& piece) {
   const auto marker = std::ranges::find(format_.markers, token, &AnswerFormat::Marker::token);
-  if (marker != format_.markers.end())
-    markers_.push_back({bytes_read_ + piece.text.size() + piece.held_bytes, marker->name});
-  const bool was_reasoning = reader_->is_in_reasoning();
+  const std::string_view name = marker != format_.markers.end() ? marker->name : std::string_view();
+  const size_t bytes = text_read_ + piece.text.size() + piece.held_bytes + piece.cut_bytes - text_made_;
+  const size_t begin = std::exchange(offset_, offset_ + bytes + name.size());
+  list_.add_token({begin, offset_ + (piece.ends_within_character ? 1 : 0)});
+  waiting_.push_back({text_made_ += bytes, name});
   read(piece.text);
-  if (was_reasoning || reader_->is_in_reasoning()) ++reasoning_tokens_;
-  if (piece.finish != Finish::kNone) reader_->end();
-  list_.count_token();
+  if (piece.finish == Finish::kNone) return;
+  end();
+  if (bytes == 0) list_.add_silent_ending(begin);
 }
 
 void AnswerParts::cut_short(std::string_view held) {
   read(held);
+  end();
+}
+
+void AnswerParts::end() {
+  if (reader_->is_in_reasoning()) reasoning_tokens_ += waiting_.size();
+  waiting_.clear();
   reader_->end();
 }
 
 void AnswerParts::read(std::string_view text) {
-  for (; !markers_.empty() && markers_.front().offset <= bytes_read_ + text.size(); markers_.pop_front()) {
-    const size_t before = markers_.front().offset - std::min(markers_.front().offset, bytes_read_);
-    reader_->take_text(text.substr(0, before));
-    reader_->take_control(markers_.front().name);
-    text.remove_prefix(before);
-    bytes_read_ += before;
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    WaitingToken& token = waiting_.front();
+    const std::string_view own = text.substr(0, token.text_end - text_read_);
+    token.has_reasoning |= reader_->is_in_reasoning();
+    reader_->take_text(own);
+    text.remove_prefix(own.size());
+    text_read_ += own.size();
+    if (text_read_ < token.text_end) return;
+    if (!token.marker.empty()) reader_->take_control(token.marker);
+    if (token.has_reasoning || reader_->is_in_reasoning()) ++reasoning_tokens_;
   }
-  reader_->take_text(text);
-  bytes_read_ += text.size();
 }
 
 std::vector<AnswerParts::Growth> AnswerParts::take_growth() {
   std::vector<Growth> growth;
-  if (parts_taken_ > 0 && parts()[parts_taken_ - 1].text.size() > bytes_taken_)
-    growth.push_back(
-        {parts_taken_ - 1, false, std::string_view(parts()[parts_taken_ - 1].text).substr(bytes_taken_)});
+  if (parts_taken_ > 0) {
+    const AnswerPart& last = parts()[parts_taken_ - 1];
+    if (last.text.size() > bytes_taken_ || last.tokens.size() > tokens_taken_)
+      growth.push_back({parts_taken_ - 1, false, std::string_view(last.text).substr(bytes_taken_),
+                        std::span(last.tokens).subspan(tokens_taken_)});
+  }
   for (; parts_taken_ < parts().size(); ++parts_taken_)
-    growth.push_back({parts_taken_, true, parts()[parts_taken_].text});
-  if (parts_taken_ > 0) bytes_taken_ = parts().back().text.size();
+    growth.push_back({parts_taken_, true, parts()[parts_taken_].text, parts()[parts_taken_].tokens});
+  if (parts_taken_ > 0) {
+    bytes_taken_ = parts().back().text.size();
+    tokens_taken_ = parts().back().tokens.size();
+  }
   return growth;
 }
 

@@ -23,7 +23,9 @@ class AnswerParts {
   struct Growth {
     size_t part = 0;
     bool is_new = false;
-    std::string_view text;  // valid until the next token
+    // These are valid until the next token.
+    std::string_view text;
+    std::span<const uint32_t> tokens;
   };
 
   explicit AnswerParts(AnswerFormat format);
@@ -43,22 +45,28 @@ class AnswerParts {
   bool asks_for_tools() const;
 
  private:
-  // A control token waits for the text before it, which AnswerText may hold as the start of a stop string.
-  struct WaitingMarker {
-    size_t offset = 0;
-    std::string_view name;
+  // A token waits for its text and that before it, which AnswerText may hold as the start of a stop string.
+  struct WaitingToken {
+    size_t text_end = 0;
+    std::string_view marker;
+    bool has_reasoning = false;
   };
 
   void read(std::string_view text);
+  void end();
 
   const AnswerFormat format_;
   PartList list_;
   std::unique_ptr<SyntaxReader> reader_;
-  std::deque<WaitingMarker> markers_;
-  size_t bytes_read_ = 0;
+  std::deque<WaitingToken> waiting_;
+  size_t text_made_ = 0;
+  size_t text_read_ = 0;
+  size_t offset_ = 0;  // as PartList counts, after the last token
   uint32_t reasoning_tokens_ = 0;
   size_t parts_taken_ = 0;
-  size_t bytes_taken_ = 0;  // of the last of those
+  // Of the last of those.
+  size_t bytes_taken_ = 0;
+  size_t tokens_taken_ = 0;
 };
 
 // From the start. `has_ended` is true unless more tokens may come.

@@ -26,7 +26,8 @@ AnswerText::AnswerText(const Tokenizer* tokenizer, const TokenLimits& limits, co
     : tokenizer_(tokenizer),
       limits_(limits),
       ignore_eos_(generation.ignore_eos),
-      tokens_left_(generation.max_tokens) {
+      tokens_left_(generation.max_tokens),
+      headers_(generation) {
   for (const std::string& stop : generation.stop) {
     if (tokenizer != nullptr && !stop.empty()) stops_.emplace_back(stop);
   }
@@ -40,15 +41,21 @@ TextPiece AnswerText::push(Token token) {
   if (finish != Finish::kStop) partial_character_ += tokenizer_->bytes_of(token);
   std::string characters;
   partial_character_.erase(0, append_valid_utf8(partial_character_, finish == Finish::kNone, characters));
-  if (hold_until_stop(characters)) {
+  if (const size_t uncut = held_.size() + characters.size(); hold_until_stop(characters)) {
     partial_character_.clear();
-    return {flush(), Finish::kStop};
+    const size_t cut_bytes = uncut - held_.size();
+    return {.text = flush(), .finish = Finish::kStop, .cut_bytes = cut_bytes};
   }
   if (finish != Finish::kNone) return {flush(), finish};
 
-  uint32_t undecided = 0;
-  for (const StopMatcher& stop : stops_) undecided = std::max(undecided, stop.matched);
+  const bool begins_afresh = headers_.take_token(token);
+  size_t undecided = headers_.undecided();
+  for (StopMatcher& stop : stops_) {
+    if (begins_afresh) stop.matched = 0;
+    undecided = std::max<size_t>(undecided, stop.matched);
+  }
   TextPiece piece{held_.substr(0, held_.size() - undecided), Finish::kNone, undecided};
+  piece.ends_within_character = !partial_character_.empty();
   held_.erase(0, piece.text.size());
   return piece;
 }
@@ -72,8 +79,10 @@ bool AnswerText::hold_until_stop(std::string_view text) {
   size_t cut = std::string::npos;
   for (const char byte : text) {
     held_ += byte;
-    for (StopMatcher& stop : stops_) {
-      if (stop.advance(byte)) cut = std::min(cut, held_.size() - stop.text.size());
+    for (size_t at = held_.size() - headers_.take_byte(byte); at < held_.size(); ++at) {
+      for (StopMatcher& stop : stops_) {
+        if (stop.advance(held_[at])) cut = std::min(cut, at + 1 - stop.text.size());
+      }
     }
   }
   if (cut == std::string::npos) return false;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/request.h"
+#include "text/message_headers.h"
 #include "text/token_limits.h"
 #include "text/tokenizer.h"
 
@@ -15,6 +16,8 @@ struct TextPiece {
   // kNone, kStop or kLength. The token that ends an answer belongs to it.
   Finish finish = Finish::kNone;
   size_t held_bytes = 0;  // after `text`, as the possible start of a stop string
+  size_t cut_bytes = 0;   // after `text`, from the stop string on
+  bool ends_within_character = false;
 };
 
 // Turns an answer's tokens into text as they come, and says when the answer is over. The pieces depend on the
@@ -55,6 +58,7 @@ class AnswerText {
   bool ignore_eos_;
   uint32_t tokens_left_;
   std::vector<StopMatcher> stops_;
+  HeaderSkipper headers_;
   std::string partial_character_;
   std::string held_;
 };

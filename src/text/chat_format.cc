@@ -63,6 +63,14 @@ const AnswerFormat::TextParameter* AnswerFormat::find_text_parameter(std::string
   return last;
 }
 
+const AnswerFormat::TypedParameter* AnswerFormat::find_typed_parameter(std::string_view tool,
+                                                                       std::string_view name) const {
+  const auto last = std::find_if(
+      typed_parameters.rbegin(), typed_parameters.rend(),
+      [&](const TypedParameter& each) { return each.tool == tool && (!each.name || each.name == name); });
+  return last != typed_parameters.rend() ? &*last : nullptr;
+}
+
 std::vector<AnswerFormat::Marker> markers_of(CallSyntax calls, bool has_think_tags,
                                              const Tokenizer& tokenizer) {
   std::vector<std::string_view> names = marker_names(calls);

@@ -4,6 +4,7 @@
 // model.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -53,6 +54,12 @@ struct AnswerFormat {
     std::string name;
     bool may_be_null = false;
   };
+  // Any other parameter. With no name, it stands for all that the tool's schema does not name.
+  struct TypedParameter {
+    std::string tool;
+    std::optional<std::string> name;
+    uint8_t types = 0;  // as json_schema::Types
+  };
 
   CallSyntax calls = CallSyntax::kNone;
   bool has_think_tags = false;
@@ -61,9 +68,13 @@ struct AnswerFormat {
   std::vector<Marker> markers;  // the control tokens that are part of the syntax
   std::vector<TextParameter> text_parameters;
   bool text_is_json = false;  // so a tag inside it opens no call
+  // What does not fit a call's syntax is passed on too. Streams of 0.12.0 and earlier are read as they were.
+  bool keeps_strays = false;
+  std::vector<TypedParameter> typed_parameters;
 
   // Null if it is not one.
   const TextParameter* find_text_parameter(std::string_view tool, std::string_view name) const;
+  const TypedParameter* find_typed_parameter(std::string_view tool, std::string_view name) const;
 };
 
 std::vector<AnswerFormat::Marker> markers_of(CallSyntax calls, bool has_think_tags,

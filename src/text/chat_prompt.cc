@@ -9,6 +9,8 @@
 #include "text/chat_template.h"
 #include "text/jinja/conversions.h"
 #include "text/jinja/strings.h"
+#include "text/message_headers.h"
+#include "text/parameter_types.h"
 #include "text/reasoning_effort.h"
 #include "text/response_format.h"
 #include "text/template_messages.h"
@@ -247,13 +249,14 @@ std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& aske
                                              const Tokenizer& tokenizer) {
   AnswerFormat format{.has_think_tags = asked.format.has_think_tags,
                       .shows_one_call = !asked.demands.allows_several_calls,
-                      .text_is_json = asked.demands.text.has_value()};
+                      .text_is_json = asked.demands.text.has_value(),
+                      .keeps_strays = true};
   // With no tools on offer, what looks like a call is text. Harmony's markers are no text.
   if (!asked.tools.empty() || asked.format.calls == CallSyntax::kHarmony) format.calls = asked.format.calls;
   if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};
   format.markers = markers_of(format.calls, format.has_think_tags, tokenizer);
   format.start = start_of_answer(chat, asked.ending, pieces, format);
-  if (format.calls == CallSyntax::kPairs) format.text_parameters = text_parameters_of(asked.tools);
+  if (format.calls == CallSyntax::kPairs) add_parameter_types(asked.tools, asked.demands, format);
   return format;
 }
 
@@ -272,7 +275,8 @@ Parsed<ChatPrompt> encode_chat(const Chat& chat, const json& body, const Tokeniz
       .and_then(
           [&] { return answer_grammar(asked->demands, format.value_or(AnswerFormat()), tokenizer, limits); })
       .map([&](Bytes grammar) {
-        return ChatPrompt{std::move(*tokens), rendered->tells_date, std::move(format), std::move(grammar),
+        AnswerRules rules{std::move(grammar), format ? framing_of(*format) : std::nullopt};
+        return ChatPrompt{std::move(*tokens), rendered->tells_date, std::move(format), std::move(rules),
                           asked->ending == Ending::kTurnGoesOn};
       });
 }

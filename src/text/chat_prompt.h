@@ -23,7 +23,7 @@ struct ChatPrompt {
   std::vector<Token> tokens;
   bool tells_date = false;
   std::optional<AnswerFormat> format;  // empty if the answer is only text
-  Bytes grammar;                       // empty if the answer is free
+  AnswerRules rules;
   bool last_turn_goes_on = false;
 };
 

@@ -98,16 +98,22 @@ void Logprobs::append_top_object(std::span<const uint32_t> entry, std::string& o
 }
 
 void Logprobs::append_list(uint32_t first, uint32_t end, std::string& out) const {
-  append_each(first, end, out, [&](uint32_t index) {
-    const std::span<const uint32_t> entry = entry_at(layout_.prompt_length() + index);
-    append_fields(entry.back(), entry[0], out);
-    out += R"(,"top_logprobs":)";
-    append_each(1, entry.size() / 2, out, [&](size_t rank) {
-      append_fields(entry[2 * rank - 1], entry[2 * rank], out);
-      out += '}';
-    });
+  append_each(first, end, out, [&](uint32_t index) { append_listed(index, out); });
+}
+
+void Logprobs::append_list(std::span<const uint32_t> indexes, std::string& out) const {
+  append_each(0, indexes.size(), out, [&](uint32_t i) { append_listed(indexes[i], out); });
+}
+
+void Logprobs::append_listed(uint32_t index, std::string& out) const {
+  const std::span<const uint32_t> entry = entry_of(index);
+  append_fields(entry.back(), entry[0], out);
+  out += R"(,"top_logprobs":)";
+  append_each(1, entry.size() / 2, out, [&](size_t rank) {
+    append_fields(entry[2 * rank - 1], entry[2 * rank], out);
     out += '}';
   });
+  out += '}';
 }
 
 // Leaves the object open.

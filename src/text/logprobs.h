@@ -27,8 +27,14 @@ class Logprobs {
   void append_object(uint32_t first, uint32_t end, std::string& out) const;
   // The list of a chat or a response.
   void append_list(uint32_t first, uint32_t end, std::string& out) const;
+  void append_list(std::span<const uint32_t> indexes, std::string& out) const;
+  // For that token of the answer. Every other word is a token.
+  std::span<const uint32_t> entry_of(uint32_t index) const {
+    return entry_at(layout_.prompt_length() + index);
+  }
 
  private:
+  void append_listed(uint32_t index, std::string& out) const;
   std::span<const uint32_t> entry_at(uint32_t position) const;
   Token token_at(uint32_t position) const;
   // Words come from other machines, so an id may be anything.

@@ -11,6 +11,7 @@ namespace moehub {
 namespace {
 
 constexpr int64_t kOne = Sampling::kOne;
+constexpr size_t kMostMarks = 64;
 
 bool is_within(int64_t value, int64_t least, int64_t most) { return least <= value && value <= most; }
 
@@ -29,6 +30,7 @@ bool is_in_range(const Extras& extras, const TokenLimits& limits) {
          extras.biases.size() <= kMaxLogitBiases && std::ranges::all_of(extras.biases, is_usable) &&
          std::ranges::adjacent_find(extras.biases, std::greater_equal(), &LogitBias::token) ==
              extras.biases.end() &&
+         (!extras.framing || extras.framing->marks.size() <= kMostMarks) &&
          extras.top_logprobs.value_or(0) <= std::min(kMaxTopLogprobs, limits.vocabulary);
 }
 

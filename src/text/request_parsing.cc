@@ -208,7 +208,7 @@ Parsed<> refuse_outdated_text(std::string_view text, std::span<const Token> ids,
   return refuse_outdated_ids(ids, newest->encode(text), field, *newest);
 }
 
-Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt, Bytes grammar,
+Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt, AnswerRules rules,
                                           const Tokenizer& tokenizer, const TokenLimits& limits,
                                           FieldNames names) {
   names.max_tokens = name_of_limit(body, names.max_tokens);
@@ -225,11 +225,12 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
   if (!ignore_eos) return tl::unexpected(ignore_eos.error());
   auto stop = parse_stop(body);
   if (!stop) return tl::unexpected(stop.error());
-  if (!grammar.empty() && (*ignore_eos || !stop->empty())) {
+  if (!rules.grammar.empty() && (*ignore_eos || !stop->empty())) {
     return refuse_field(*ignore_eos ? "ignore_eos" : "stop", "unsupported_parameter",
                         "cannot be used with a JSON format, a strict tool or a forced call");
   }
-  extras.grammar = std::move(grammar);
+  extras.grammar = std::move(rules.grammar);
+  if (!stop->empty()) extras.framing = std::move(rules.framing);
   Generation generation{std::move(prompt), settings->sampling, *max_tokens, *ignore_eos, {},
                         std::move(*stop)};
   if (extras != Extras{}) generation.extras = std::move(extras);
@@ -249,7 +250,7 @@ Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tok
         return answer_grammar({.text = std::move(text)}, {}, tokenizer, limits);
       })
       .and_then([&](Bytes grammar) {
-        return parse_generation(body, std::move(*prompt), std::move(grammar), tokenizer, limits,
+        return parse_generation(body, std::move(*prompt), {std::move(grammar)}, tokenizer, limits,
                                 {.has_echo = true});
       });
 }

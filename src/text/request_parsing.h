@@ -53,10 +53,16 @@ struct FieldNames {
   bool has_echo = false;
 };
 
+// What a prompt's template and schemas say about its answer.
+struct AnswerRules {
+  Bytes grammar;  // empty if the answer is free
+  std::optional<Framing> framing;
+};
+
 // What every API shares: the answer's length, the sampling settings, logprobs, stop and ignore_eos; the
-// refusal of best_of and the like; the context limit. `grammar` is empty if the answer is free.
+// refusal of best_of and the like; the context limit.
 Parsed<ParsedGeneration> parse_generation(const nlohmann::json& body, std::vector<Token> prompt,
-                                          Bytes grammar, const Tokenizer& tokenizer,
+                                          AnswerRules rules, const Tokenizer& tokenizer,
                                           const TokenLimits& limits, FieldNames names = {});
 
 // A /v1/completions body. `model`, `stream` and other fields that leave the answer alone are the caller's.

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "text/grammar/schema_part.h"
 #include "text/jinja/conversions.h"
 
 namespace moehub {
@@ -105,25 +104,6 @@ std::vector<Value> items_of(const Value& value) {
   return value.is<jinja::List>() ? value.as<jinja::List>()->items : std::vector<Value>();
 }
 
-void add_text_parameters(Sketch& work, const Value& function,
-                         std::vector<AnswerFormat::TextParameter>& parameters) {
-  using json_schema::Schema;
-  using json_schema::unless_malformed;
-  const Schema root{function.field("parameters")};
-  // Pydantic puts a model that refers to itself behind a reference.
-  const Schema object = root.at("$ref").is_given() && !root.at("properties").is_given()
-                            ? unless_malformed([&] { return resolve(work, root, root.at("$ref")); })
-                            : root;
-  const Value properties = object.value.field("properties");
-  if (!properties.is<Dictionary>()) return;
-  for (const auto& [name, schema] : properties.as<Dictionary>()->fields) {
-    const unsigned types =
-        unless_malformed([&, &part = schema] { return possible_types(work, root, {part}); });
-    if ((types & ~unsigned{json_schema::kNull}) == json_schema::kString)
-      parameters.push_back({function.field("name").text(), name, (types & json_schema::kNull) != 0});
-  }
-}
-
 }  // namespace
 
 Parsed<Tools> parse_tools(const json& body, const Value& ordered, CallSyntax syntax) {
@@ -145,13 +125,6 @@ Parsed<Tools> parse_tools(const json& body, const Value& ordered, CallSyntax syn
         return choice != nullptr ? apply_choice(*choice, tools.demands) : Parsed<>();
       })
       .map([&] { return std::move(tools); });
-}
-
-std::vector<AnswerFormat::TextParameter> text_parameters_of(const std::vector<Value>& tools) {
-  std::vector<AnswerFormat::TextParameter> parameters;
-  Sketch work;
-  for (const Value& tool : tools) add_text_parameters(work, tool.field("function"), parameters);
-  return parameters;
 }
 
 }  // namespace moehub

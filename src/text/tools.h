@@ -18,6 +18,4 @@ struct Tools {
 // `tools`, `tool_choice` and `parallel_tool_calls`, in either API's form. `ordered` is in_order(body).
 Parsed<Tools> parse_tools(const nlohmann::json& body, const jinja::Value& ordered, CallSyntax syntax);
 
-std::vector<AnswerFormat::TextParameter> text_parameters_of(const std::vector<jinja::Value>& tools);
-
 }  // namespace moehub

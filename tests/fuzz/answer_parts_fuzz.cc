@@ -21,10 +21,12 @@ void check_answer(uint8_t choice, std::string_view answer) {
                            "<|end|>", "<|call|>", "</think>"})
     format.markers.push_back({static_cast<Token>(0xf8 + format.markers.size()), name});
   format.text_parameters = {{"f", "a"}, {"f", "b", true}};
+  format.keeps_strays = (choice & 64) == 0;
+  format.typed_parameters = {{"f", "c", choice}};
   AnswerParts parts(format);
   std::vector<std::string> streamed;
   const auto take_growth = [&] {
-    for (const auto& [part, is_new, text] : parts.take_growth()) {
+    for (const auto& [part, is_new, text, tokens] : parts.take_growth()) {
       MOEHUB_CHECK(part == streamed.size() - !is_new && valid_utf8(text) == text);
       (is_new ? streamed.emplace_back() : streamed.back()) += text;
     }

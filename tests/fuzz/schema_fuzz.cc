@@ -10,7 +10,7 @@
 #include "text/answer_parts.h"
 #include "text/grammar/answer_grammar.h"
 #include "text/jinja/conversions.h"
-#include "text/tools.h"
+#include "text/parameter_types.h"
 #include "text/utf8.h"
 
 namespace moehub {
@@ -38,11 +38,10 @@ std::vector<Token> random_answer(const Demands& demands, const AnswerFormat& for
 void check_as_pairs(const jinja::Value& schema, const Tokenizer& tokenizer, std::mt19937& dice) {
   const jinja::Value tool = jinja::Fields{{"function", jinja::Fields{{"name", "f"}, {"parameters", schema}}}};
   // Token 0 has no text.
-  const AnswerFormat format{.calls = CallSyntax::kPairs,
-                            .markers = {{0, "</arg_value>"}},
-                            .text_parameters = text_parameters_of({tool})};
-  const std::vector<Token> answer =
-      random_answer({.tools = {{"f", {"tools", schema}}}, .needs_call = true}, format, tokenizer, dice);
+  AnswerFormat format{.calls = CallSyntax::kPairs, .markers = {{0, "</arg_value>"}}};
+  const Demands demands{.tools = {{"f", {"tools", schema}}}, .needs_call = true};
+  add_parameter_types({tool}, demands, format);
+  const std::vector<Token> answer = random_answer(demands, format, tokenizer, dice);
   if (answer.empty()) return;
   const AnswerText text(&tokenizer, {.eos_token = tokenizer.eos_token()}, {.max_tokens = kLongest});
   const auto read = read_parts(format, text, answer, true);

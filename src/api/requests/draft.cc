@@ -79,20 +79,22 @@ Draft::Draft(Opened opened, Presentation presentation, MadeWith made_with, const
       is_response_(presentation.shape == Shape::kResponse),
       saved_at_opening_(AnswerLayout(request_.generation).answer_tokens_in(opened.saved_tokens)),
       ended_at_opening_(opened.ended),
+      logprobs_(AnswerLayout(request_.generation).has_scores()
+                    ? std::make_unique<Logprobs>(model_->tokenizer, request_.generation)
+                    : nullptr),
+      subject_{id_,
+               request_,
+               made_with_.name,
+               std::move(presentation),
+               reading.cursor,
+               model_->tokenizer,
+               model_->token_sizes,
+               logprobs_.get()},
+      wording_(is_response_ ? word_as_response(subject_) : word_as_completion(subject_)),
       text_(&model_->tokenizer, made_with_.end_tokens(), request_.generation) {
   const Generation& generation = request_.generation;
-  if (presentation.token_ids) prompt_bytes_ = generation.prompt.size() * TokenSizes::kIdBytes;
+  if (subject_.presentation.token_ids) prompt_bytes_ = generation.prompt.size() * TokenSizes::kIdBytes;
   if (echoes(generation)) prompt_bytes_ = model_->token_sizes.of_text(generation.prompt);
-  if (AnswerLayout(generation).has_scores())
-    logprobs_ = std::make_unique<Logprobs>(model_->tokenizer, generation);
-  const Subject subject{id_,
-                        request_,
-                        made_with_.name,
-                        std::move(presentation),
-                        reading.cursor,
-                        model_->tokenizer,
-                        logprobs_.get()};
-  wording_ = is_response_ ? word_as_response(subject) : word_as_completion(subject);
   tokens_.reserve(generation.max_tokens);
 }
 
@@ -155,10 +157,16 @@ size_t Draft::bytes_of_closing() const {
 void Draft::append_tokens(size_t end, std::string& out) {
   const size_t turn_end = std::min<size_t>(end, worded_ + kTokensPerTurn);
   for (size_t skipped = 0; worded_ < turn_end && skipped + out.size() < kBytesPerTurn; ++worded_) {
-    const TextPiece piece = text_.push(tokens_[worded_]);
+    if (!next_) {
+      next_ = {text_.push(tokens_[worded_])};
+      next_->bytes = wording_->take_token(tokens_[worded_], next_->piece);
+      if (next_->bytes > kLargePieceBytes && worded_ >= cursor_) return;
+    }
+    const TextPiece piece = std::move(next_->piece);
+    next_.reset();
     if (worded_ < cursor_) {
       skipped += piece.text.size();
-      wording_->pass_token(worded_, tokens_[worded_], piece);
+      wording_->pass_token(worded_);
       if (logprobs_) logprobs_->count_characters(worded_ + 1);
       continue;
     }
@@ -170,7 +178,7 @@ void Draft::append_tokens(size_t end, std::string& out) {
 std::optional<ApiError> Draft::append_ending(std::string& out) {
   std::optional<ApiError> error = is_complete(finish_) ? cursor_past(tokens_.size()) : error_of(finish_, id_);
   // In an event of its own, a client that resumed just after it would get it twice.
-  if (error && !is_complete(finish_)) error->held_text = text_.held();
+  if (error && !is_complete(finish_)) error->held_text = held_text_of(subject_, tokens_, text_.held());
   error ? wording_->append_error(*error, answer(), out)
         : wording_->append_closing(answer(), finish_worded_, out);
   return error;

@@ -10,6 +10,9 @@
 
 namespace moehub {
 
+// More than this first waits for room, and is then worded off the lane.
+constexpr size_t kLargePieceBytes = 64 << 10;
+
 // An opened stream as far as one reader has it, and the words for it. It knows nothing of the client's
 // connection, so it can be worded on any one thread.
 class Draft {
@@ -41,12 +44,14 @@ class Draft {
   size_t bytes_of_whole() const;
   size_t bytes_of_opening() const;
   size_t bytes_of_echo() const;
+  size_t bytes_of_next_token() const { return next_ ? next_->bytes : 0; }
   size_t bytes_of_closing() const;
 
   std::string whole() const { return wording_->whole(answer()); }
   std::string text_for_follow_up() const { return answer(Held::kLeftOut).text; }
   void append_opening(std::string& out) { wording_->append_opening(out); }
-  // Words one turn's worth of the tokens before `end`.
+  // Words one turn's worth of the tokens before `end`. It stops before one whose events are large, as when it
+  // closes a long item; the next turn then begins with bytes_of_next_token().
   void append_tokens(size_t end, std::string& out);
   // For a stream that has its ending. Returns the error that it has worded, if any.
   std::optional<ApiError> append_ending(std::string& out);
@@ -57,6 +62,10 @@ class Draft {
 
  private:
   enum class Held : uint8_t { kShownAtTheEnd, kLeftOut };
+  struct NextToken {
+    TextPiece piece;
+    size_t bytes = 0;
+  };
 
   bool add_words(const Delivered& delivered);
   bool add_tokens(uint32_t first_index, std::span<const Token> tokens, Finish finish);
@@ -72,13 +81,15 @@ class Draft {
   const bool is_response_;
   const uint32_t saved_at_opening_;
   const bool ended_at_opening_;
-  std::unique_ptr<Logprobs> logprobs_;
-  std::unique_ptr<Wording> wording_;
+  const std::unique_ptr<Logprobs> logprobs_;
+  const Subject subject_;
+  const std::unique_ptr<Wording> wording_;
   AnswerText text_;
 
   std::vector<Token> tokens_;
   Finish finish_ = Finish::kNone;
   uint32_t worded_ = 0;
+  std::optional<NextToken> next_;  // which the wording has taken
   bool finish_worded_ = false;
   // The scores' bytes include those of the prompt's.
   size_t prompt_bytes_ = 0;

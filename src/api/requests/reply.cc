@@ -14,7 +14,6 @@ namespace {
 
 using Form = Reading::Form;
 
-constexpr size_t kLargePieceBytes = 64 << 10;
 // A token's event, which is not worth counting. Larger pieces add up, since a request can have 100 readers.
 constexpr size_t kUncountedBytes = 1 << 10;
 constexpr Micros kAskForRoomInterval = 50 * kMillisecond;
@@ -223,7 +222,7 @@ Reply::Progress Reply::advance_events(Micros now, std::string& scratch) {
     if (const auto error = draft_->cursor_past(longest)) return refuse_request(*error);
   }
   due_ = {tokens - (has_last() ? 0 : pacer_.release(now)), has_last()};
-  size_t bytes = begins ? draft_->bytes_of_opening() : 0;
+  size_t bytes = begins ? draft_->bytes_of_opening() : draft_->bytes_of_next_token();
   if (draft_->worded() == 0 && due_.tokens > 0) bytes += draft_->bytes_of_echo();
   // The head goes alone if the text must wait for room or for its turn. Here an erasure still reaches it.
   if (begins && !draft_->is_response() && (reading_.is_one_of_several || bytes > kLargePieceBytes)) {

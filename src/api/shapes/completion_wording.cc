@@ -28,10 +28,14 @@ class CompletionWording final : public Wording {
     }
   }
 
-  void pass_token(uint32_t /*index*/, Token token, const TextPiece& piece) override {
+  size_t take_token(Token token, const TextPiece& piece) override {
+    if (parts_) parts_->push(token, piece);
+    return 0;
+  }
+
+  void pass_token(uint32_t /*index*/) override {
     if (!parts_) return;
-    parts_->push(token, piece);
-    for (const auto& [part, is_new, text] : parts_->take_growth())
+    for (const auto& [part, is_new, text, tokens] : parts_->take_growth())
       calls_ += is_new && parts_->parts()[part].kind == Kind::kCall;
   }
 
@@ -45,7 +49,6 @@ class CompletionWording final : public Wording {
     out += R"("choices":[{"index":0,)";
     if (chat_) out += index == 0 ? R"("delta":{"role":"assistant")" : R"("delta":{)";
     if (parts_) {
-      parts_->push(token, piece);
       append_growth(*parts_, &calls_, out);
     } else {
       out += !chat_ ? R"("text":)" : index == 0 ? R"(,"content":)" : R"("content":)";
@@ -84,15 +87,8 @@ class CompletionWording final : public Wording {
     out += kDoneEvent;
   }
 
-  void append_error(const ApiError& error, const AnswerSoFar& answer, std::string& out) const override {
-    ApiError shown = error;
-    if (parts_ && !error.resumable && answer.finish != Finish::kNone && !is_complete(answer.finish)) {
-      const auto parts = parts_of(subject_, {answer.tokens});
-      parts->take_growth();
-      parts->cut_short(std::exchange(shown.held_text, {}));
-      for (const AnswerParts::Growth& growth : parts->take_growth()) shown.held_text += growth.text;
-    }
-    out += fmt::format("data: {}\n\n", json_text({{"error", shown.to_json()}}));
+  void append_error(const ApiError& error, const AnswerSoFar& /*answer*/, std::string& out) const override {
+    out += fmt::format("data: {}\n\n", json_text({{"error", error.to_json()}}));
   }
 
   std::string whole(const AnswerSoFar& answer) const override {
@@ -145,7 +141,7 @@ class CompletionWording final : public Wording {
     std::string content;
     std::string reasoning;
     nlohmann::json calls = nlohmann::json::array();
-    for (const auto& [index, is_new, text] : parts.take_growth()) {
+    for (const auto& [index, is_new, text, tokens] : parts.take_growth()) {
       const AnswerPart& part = parts.parts()[index];
       if (part.kind != Kind::kCall) {
         (part.kind == Kind::kText ? content : reasoning) += text;
@@ -219,7 +215,7 @@ class CompletionWording final : public Wording {
     out += '}';
   }
 
-  const Subject subject_;
+  const Subject& subject_;
   const bool chat_;
   const std::string chunk_start_;
   const std::unique_ptr<AnswerParts> parts_;  // null for plain text

@@ -18,7 +18,7 @@ using nlohmann::json;
 constexpr size_t kMostBytesAfterTruncation = kMaxRequestBytes / 2;
 
 Parsed<ParsedBody> parse_rest(const json& body, ChatPrompt prompt, const Served& served, FieldNames names) {
-  return parse_generation(body, std::move(prompt.tokens), std::move(prompt.grammar), served.tokenizer,
+  return parse_generation(body, std::move(prompt.tokens), std::move(prompt.rules), served.tokenizer,
                           served.limits, names)
       .map([&](ParsedGeneration parsed) {
         return ParsedBody{std::move(parsed),

@@ -10,6 +10,8 @@ namespace moehub {
 namespace {
 
 constexpr uint8_t kPresentationVersion = 1;
+// The same form, which 0.12.0 and earlier do not take.
+constexpr uint8_t kGuardedVersion = 2;
 
 struct PlainTurn {
   std::string role;
@@ -69,7 +71,8 @@ std::optional<Saved> decode_saved(const std::string& text) {
   ByteView rest(reinterpret_cast<const uint8_t*>(text.data()), text.size());
   Saved saved;
   const Head& head = saved.head;
-  if (!wire::decode_prefix(rest, saved.head) || head.version != kPresentationVersion ||
+  if (!wire::decode_prefix(rest, saved.head) ||
+      (head.version != kPresentationVersion && head.version != kGuardedVersion) ||
       head.shape > Shape::kResponse)
     return std::nullopt;
   if (!rest.empty() && !wire::decode_prefix(rest, saved.made_with.emplace())) return std::nullopt;
@@ -116,6 +119,8 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
     turns.push_back({std::move(role), std::move(content), std::move(tail.details[turns.size()])});
   return presentation;
 }
+
+void keep_from_earlier_releases(std::string& saved) { saved.at(0) = kGuardedVersion; }
 
 std::optional<MadeWith> made_with_in(const std::string& saved) {
   std::optional<Saved> read = decode_saved(saved);

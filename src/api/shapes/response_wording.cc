@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <numeric>
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include "api/shapes/items.h"
@@ -19,6 +21,8 @@ using Kind = AnswerPart::Kind;
 // its token N is always event N + kPlainOpeningEvents. Any other answer's items open as they appear.
 constexpr uint32_t kPlainOpeningEvents = 4;
 constexpr uint32_t kOpeningEvents = 2;
+// Each has all of its text and scores.
+constexpr size_t kClosingEventsOfAnItem = 3;
 
 const char* status_of(Finish finish) {
   switch (finish) {
@@ -67,8 +71,29 @@ class ResponseWording final : public Wording {
     if (!parts_) open_item(0, {}, events);
   }
 
+  size_t take_token(Token token, const TextPiece& piece) override {
+    if (!parts_) return 0;
+    parts_->push(token, piece);
+    if (subject_.presentation.token_ids) unsent_ids_.push_back(token);
+    growths_ = parts_->take_growth();
+    // Once an item is open, each token has at least one delta.
+    if (growths_.empty() && !parts_->parts().empty()) growths_.push_back({parts_->parts().size() - 1});
+    if (growths_.empty() && piece.finish != Finish::kNone) {
+      empty_message_ = empty_message(events_before_.size() - 1, token);
+      growths_.push_back({.is_new = true, .tokens = empty_message_.tokens});
+    }
+    size_t bytes = 0;
+    for (const auto& [part, is_new, text, tokens] : growths_) {
+      bytes += bytes_of(text, tokens);
+      if (is_new && part > 0)
+        bytes += kClosingEventsOfAnItem *
+                 bytes_of(parts_->parts()[part - 1].text, parts_->parts()[part - 1].tokens);
+    }
+    return bytes;
+  }
+
   void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) override {
-    if (parts_) return take_token(index, token, piece, &out);
+    if (parts_) return append_growths(index, &out);
     if (prompt_only_ || index + kPlainOpeningEvents < subject_.cursor.event) return;
     out += delta_start_;
     append_number(index + kPlainOpeningEvents, out);
@@ -80,14 +105,14 @@ class ResponseWording final : public Wording {
       out += ']';
     }
     out += R"(,"logprobs":)";
-    append_logprobs(index, index + 1, out);
+    subject_.logprobs != nullptr ? subject_.logprobs->append_list(index, index + 1, out) : void(out += "[]");
     out += R"(,"delta":)";
     append_json_string(piece.text, out);
     out += "}\n\n";
   }
 
-  void pass_token(uint32_t index, Token token, const TextPiece& piece) override {
-    if (parts_) take_token(index, token, piece, nullptr);
+  void pass_token(uint32_t index) override {
+    if (parts_) append_growths(index, nullptr);
   }
 
   void append_closing(const AnswerSoFar& made, bool /*finish_sent*/, std::string& out) const override {
@@ -133,10 +158,27 @@ class ResponseWording final : public Wording {
     std::string* out = nullptr;  // null if it has them all
   };
 
-  // All of a plain answer. Any other that ends with no part gets an empty one, with its last token.
+  // An answer that ends with no part gets this, with its last token.
+  AnswerPart empty_message(uint32_t index, Token token) const {
+    return subject_.tokenizer.bytes_of(token).empty() ? AnswerPart{.tokens = {index}} : AnswerPart();
+  }
+
   AnswerPart only_message(const AnswerSoFar& answer) const {
-    if (!parts_) return {.text = answer.text};
-    return {.first_token = static_cast<uint32_t>(std::max<size_t>(answer.tokens.size(), 1) - 1)};
+    if (parts_ && !answer.tokens.empty())
+      return empty_message(answer.tokens.size() - 1, answer.tokens.back());
+    AnswerPart all{.text = answer.text, .tokens = std::vector<uint32_t>(answer.tokens.size())};
+    std::iota(all.tokens.begin(), all.tokens.end(), 0);
+    return all;
+  }
+
+  size_t bytes_of(std::string_view text, std::span<const uint32_t> tokens) const {
+    size_t bytes = TokenSizes::of_string(text);
+    if (subject_.logprobs == nullptr) return bytes;
+    for (const uint32_t index : tokens) {
+      const std::span<const uint32_t> entry = subject_.logprobs->entry_of(index);
+      for (size_t i = 1; i < entry.size(); i += 2) bytes += subject_.sizes.of_score(entry[i]);
+    }
+    return bytes;
   }
 
   uint32_t events_before(size_t token) const {
@@ -144,31 +186,26 @@ class ResponseWording final : public Wording {
     return events_before_[std::min(token, events_before_.size() - 1)];
   }
 
-  // Once an item is open, each token has at least one delta. The last has its index.
-  void take_token(uint32_t index, Token token, const TextPiece& piece, std::string* out) {
-    parts_->push(token, piece);
-    if (subject_.presentation.token_ids) unsent_ids_.push_back(token);
-    const AnswerPart empty_message;
-    const bool has_parts = !parts_->parts().empty();
-    const Output output{has_parts ? parts_->parts() : std::span(&empty_message, 1), index + 1};
-    std::vector<AnswerParts::Growth> growths = parts_->take_growth();
-    if (growths.empty() && (has_parts || piece.finish != Finish::kNone))
-      growths.push_back({output.parts.size() - 1, !has_parts});
+  // The token's last delta has its index.
+  void append_growths(uint32_t index, std::string* out) {
+    const Output output{
+        !parts_->parts().empty() ? parts_->parts() : std::span<const AnswerPart>(&empty_message_, 1),
+        index + 1};
     Events events{events_before_.back(), out};
-    for (const AnswerParts::Growth& growth : growths) {
+    for (const AnswerParts::Growth& growth : growths_) {
       const AnswerPart& part = output.parts[growth.part];
       if (growth.is_new && growth.part > 0) close_item(growth.part - 1, output, events);
       if (growth.is_new) open_item(growth.part, {.kind = part.kind, .tool = part.tool}, events);
-      const bool is_last = &growth == &growths.back();
+      const bool is_last = &growth == &growths_.back();
       append_event(fmt::format("{}.delta", events_of(part.kind)), events, [&] {
         json delta = in_item(growth.part, part.kind, {{"delta", growth.text}});
-        if (part.kind == Kind::kText) delta["logprobs"] = logprobs(index, index + is_last);
+        if (part.kind == Kind::kText) delta["logprobs"] = logprobs(growth.tokens);
         if (is_last) delta["token_index"] = index;
         if (is_last && subject_.presentation.token_ids) delta["token_ids"] = unsent_ids_;
         return delta;
       });
     }
-    if (!growths.empty()) unsent_ids_.clear();
+    if (!growths_.empty()) unsent_ids_.clear();
     events_before_.push_back(events.next);
   }
 
@@ -209,16 +246,11 @@ class ResponseWording final : public Wording {
     return prompt_only_ && !made.tokens.empty() ? kNothing : made;
   }
 
-  void append_logprobs(uint32_t first, uint32_t end, std::string& out) const {
-    if (subject_.logprobs != nullptr) return subject_.logprobs->append_list(first, end, out);
-    out += "[]";
-  }
-
   // As JSON values they would take ten times as long, so this stands in for them until the JSON is text. No
   // request or answer can have its own stream's id.
-  json logprobs(uint32_t first, uint32_t end) const {
-    if (subject_.logprobs == nullptr || first == end) return json::array();
-    return fmt::format("{} {} {}", id_, first, end);
+  json logprobs(std::span<const uint32_t> tokens) const {
+    if (subject_.logprobs == nullptr || tokens.empty()) return json::array();
+    return fmt::format("{} {}", id_, fmt::join(tokens, " "));
   }
 
   std::string with_logprobs(const json& object) const {
@@ -229,10 +261,10 @@ class ResponseWording final : public Wording {
     size_t copied = 0;
     for (size_t at = text.find(mark); at != std::string::npos; at = text.find(mark, copied)) {
       char* rest = text.data() + at + mark.size();
-      const auto first = std::strtoul(rest, &rest, 10);
-      const auto end = std::strtoul(rest, &rest, 10);
+      std::vector<uint32_t> tokens{static_cast<uint32_t>(std::strtoul(rest, &rest, 10))};
+      while (*rest == ' ') tokens.push_back(std::strtoul(rest + 1, &rest, 10));
       filled.append(text, copied, at - copied).append(R"("logprobs":)");
-      append_logprobs(first, end, filled);
+      subject_.logprobs->append_list(tokens, filled);
       copied = rest + 1 - text.data();
     }
     return filled.append(text, copied);
@@ -270,10 +302,7 @@ class ResponseWording final : public Wording {
         part.kind == Kind::kCall ? part.is_whole_call : !is_last || output.finish == Finish::kStop;
     const bool may_grow = is_last && output.finish == Finish::kNone;
     json made = item(index, part, is_whole ? "completed" : may_grow ? "in_progress" : "incomplete");
-    if (part.kind == Kind::kText) {
-      made["content"][0]["logprobs"] =
-          logprobs(part.first_token, is_last ? output.tokens : output.parts[index + 1].first_token);
-    }
+    if (part.kind == Kind::kText) made["content"][0]["logprobs"] = logprobs(part.tokens);
     return made;
   }
 
@@ -333,14 +362,16 @@ class ResponseWording final : public Wording {
     return object;
   }
 
-  const Subject subject_;
+  const Subject& subject_;
   const bool prompt_only_;
   const std::string id_;
   const std::string delta_start_;
-  // These three are not for a plain answer.
+  // The rest are not for a plain answer.
   const std::unique_ptr<AnswerParts> parts_;
   std::vector<uint32_t> events_before_{kOpeningEvents};  // each token so far, and the next
   std::vector<Token> unsent_ids_;
+  std::vector<AnswerParts::Growth> growths_;  // by the last token
+  AnswerPart empty_message_;
 };
 
 }  // namespace

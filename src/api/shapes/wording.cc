@@ -15,6 +15,16 @@ std::unique_ptr<AnswerParts> parts_of(const Subject& subject, const AnswerSoFar&
                     answer.finish != Finish::kNone);
 }
 
+std::string held_text_of(const Subject& subject, std::span<const Token> tokens, const std::string& held) {
+  const auto parts = parts_of(subject, {tokens});
+  if (!parts) return held;
+  parts->take_growth();
+  parts->cut_short(held);
+  std::string text;
+  for (const AnswerParts::Growth& growth : parts->take_growth()) text += growth.text;
+  return text;
+}
+
 void append_number(uint64_t number, std::string& out) {
   const fmt::format_int digits(number);
   out.append(digits.data(), digits.size());

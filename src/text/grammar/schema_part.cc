@@ -104,8 +104,10 @@ unsigned possible_types(Sketch& sketch, const Schema& root, const Schema& schema
     unsigned of_some = 0;
     for (const Schema& option : schema.at(keyword).items()) {
       sketch.spend(16 + option.place.size() / 16);
-      of_some |= keyword == "enum" ? unsigned{type_of(option.value)}
-                                   : possible_types(sketch, root, option, depth + 1);
+      const unsigned of_option = keyword == "enum" ? unsigned{type_of(option.value)}
+                                                   : possible_types(sketch, root, option, depth + 1);
+      of_some |= of_option;
+      if (keyword == "allOf") types &= of_option;
     }
     types &= of_some;
   }

@@ -27,7 +27,7 @@ class CallReader {
 };
 
 // {"name": N, "arguments": {...}}, in either order.
-std::unique_ptr<CallReader> read_json_call(PartList& list);
+std::unique_ptr<CallReader> read_json_call(const AnswerFormat& format, PartList& list);
 // N<arg_key>K</arg_key><arg_value>V</arg_value>...</tool_call>, whose arguments become JSON.
 std::unique_ptr<CallReader> read_paired_call(const AnswerFormat& format, PartList& list);
 
@@ -45,6 +45,7 @@ class TagFinder {
     return false;
   }
   bool is_empty() const { return held_.empty(); }
+  size_t size() const { return held_.size(); }
   std::string release() { return std::exchange(held_, {}); }
 
  private:

@@ -16,22 +16,27 @@ using Kind = AnswerPart::Kind;
 class HarmonyReader final : public SyntaxReader {
  public:
   HarmonyReader(const AnswerFormat& format, PartList& list)
-      : list_(list), in_body_(format.start != AnswerFormat::Start::kFresh) {}
+      : list_(list),
+        hides_cut_type_(format.keeps_strays),
+        in_body_(format.start != AnswerFormat::Start::kFresh) {}
 
   void take_text(std::string_view text) override {
+    offset_ += text.size();
     if (!in_body_) {
       stretch_ += text;
     } else if (kind_ == Kind::kCall) {
       list_.add_arguments(text);
     } else {
-      list_.add(kind_, text);
+      list_.add(kind_, text, offset_);
     }
   }
 
   void take_control(std::string_view name) override {
-    const bool ends_message = name == "<|end|>" || name == "<|call|>" || name == "<|return|>";
+    using enum Framing::Role;
+    const Framing::Role role = role_in_harmony(name);
+    const bool ends_message = role == kAfterBody;
     if (in_body_) {
-      if (name == "<|message|>" || name == "<|constrain|>") return;
+      if (role == kBeforeBody || role == kBeforeType) return;
       if (kind_ == Kind::kCall && ends_message) list_.complete_call();
       in_body_ = false;
       kind_ = Kind::kText;
@@ -39,10 +44,11 @@ class HarmonyReader final : public SyntaxReader {
       end();
     } else {
       read_stretch();
-      if (name == "<|message|>") begin_body();
+      if (role == kBeforeBody) begin_body();
     }
     follows_marker_ = !ends_message;
     follows_channel_ = name == "<|channel|>";
+    offset_ += name.size();
   }
 
   // A header that has no body is what the model had to say, but for a role or a channel's name.
@@ -51,7 +57,10 @@ class HarmonyReader final : public SyntaxReader {
     std::string_view rest = stretch_;
     if (follows_marker_) rest.remove_prefix(std::min(rest.find_first_of(kBlanks), rest.size()));
     rest.remove_prefix(std::min(rest.find_first_not_of(kBlanks), rest.size()));
-    if (!rest.starts_with("to=") && !std::string_view("to=").starts_with(rest)) list_.add(Kind::kText, rest);
+    const bool is_of_a_call =
+        rest.starts_with(kBeforeRecipient) || kBeforeRecipient.starts_with(rest) ||
+        (hides_cut_type_ && !recipient_.empty() && std::string_view("json").starts_with(rest));
+    if (!is_of_a_call) list_.add(Kind::kText, rest, offset_);
     stretch_.clear();
     recipient_.clear();
     kind_ = Kind::kText;
@@ -65,7 +74,8 @@ class HarmonyReader final : public SyntaxReader {
     std::vector<std::string> words;
     boost::split(words, std::exchange(stretch_, {}), boost::is_any_of(kBlanks));
     for (const std::string& word : words) {
-      if (word.starts_with("to=") && word != "to=assistant") recipient_ = word.substr(3);
+      if (word.starts_with(kBeforeRecipient) && word != "to=assistant")
+        recipient_ = word.substr(kBeforeRecipient.size());
       if (word == "analysis" && follows_channel_) kind_ = Kind::kReasoning;
     }
   }
@@ -80,7 +90,9 @@ class HarmonyReader final : public SyntaxReader {
   }
 
   PartList& list_;
+  const bool hides_cut_type_;
   bool in_body_;
+  size_t offset_ = 0;
   Kind kind_ = Kind::kText;
   std::string recipient_;
   std::string stretch_;  // of a header, since its last marker
@@ -89,6 +101,12 @@ class HarmonyReader final : public SyntaxReader {
 };
 
 }  // namespace
+
+Framing::Role role_in_harmony(std::string_view marker) {
+  using enum Framing::Role;
+  if (marker == "<|end|>" || marker == "<|call|>" || marker == "<|return|>") return kAfterBody;
+  return marker == "<|message|>" ? kBeforeBody : marker == "<|constrain|>" ? kBeforeType : kBeforeName;
+}
 
 std::unique_ptr<SyntaxReader> read_harmony(const AnswerFormat& format, PartList& list) {
   return std::make_unique<HarmonyReader>(format, list);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json_text.h"
+#include "text/grammar/schema_part.h"
 #include "text/syntax/call_reader.h"
 
 namespace moehub {
@@ -21,6 +22,32 @@ std::string json_string_of(std::string_view text) {
 // The JSON library would skip a byte order mark, and take a NUL for the end.
 bool is_json(std::string_view text) {
   return !text.starts_with("\ufeff") && text.find('\0') == text.npos && nlohmann::json::accept(text);
+}
+
+json_schema::Types type_of_json(std::string_view json) {
+  using enum json_schema::Types;
+  switch (json[json.find_first_not_of(kBlanks)]) {
+    case '"':
+      return kString;
+    case '[':
+      return kArray;
+    case '{':
+      return kObject;
+    case 'n':
+      return kNull;
+    case 't':
+    case 'f':
+      return kBoolean;
+    default:
+      return json.find_first_of(".eE") == json.npos ? kWhole : kFractional;
+  }
+}
+
+// Or else it is a string, which the model writes with no quotes.
+bool stands_as_json(std::string_view value, unsigned allowed) {
+  using enum json_schema::Types;
+  return is_json(value) && (allowed == kAny || (allowed & kString) == 0 ||
+                            (allowed & ~unsigned{kString} & type_of_json(value)) != 0);
 }
 
 class PairedCallReader final : public CallReader {
@@ -62,6 +89,7 @@ class PairedCallReader final : public CallReader {
   Step end_name() {
     tool_ = boost::trim_copy(std::exchange(text_, {}));
     if (tool_.empty() || tool_.find_first_of(kBlanks) != std::string::npos) return Step::kBroken;
+    if (format_.keeps_strays && tool_.find("<tool_call>") != std::string::npos) return Step::kBroken;
     list_.begin_call(tool_);
     list_.add_arguments("{");
     return after_tag();
@@ -69,11 +97,16 @@ class PairedCallReader final : public CallReader {
 
   Step end_key() {
     place_ = Place::kJsonOrText;
+    if (tags_.release() == kEndOfCall) {
+      if (format_.keeps_strays) list_.add_arguments("<arg_key>" + text_);
+      return Step::kEnded;
+    }
     const std::string key = text_.substr(0, text_.find("</arg_key>"));
     text_.clear();
-    if (tags_.release() == kEndOfCall) return Step::kEnded;
     if (const auto* parameter = format_.find_text_parameter(tool_, key))
       place_ = parameter->may_be_null ? Place::kTextOrNull : Place::kText;
+    const auto* typed = format_.find_typed_parameter(tool_, key);
+    allowed_types_ = typed != nullptr ? typed->types : uint8_t{json_schema::kAny};
     list_.add_arguments((keys_++ > 0 ? ", " : "") + json_string_of(key) +
                         (place_ == Place::kText ? ": \"" : ": "));
     return Step::kMore;
@@ -84,7 +117,8 @@ class PairedCallReader final : public CallReader {
       pass_text_on();
       list_.add_arguments("\"");
     } else {
-      const bool stands = place_ == Place::kTextOrNull ? text_ == "null" : is_json(text_);
+      const bool stands =
+          place_ == Place::kTextOrNull ? text_ == "null" : stands_as_json(text_, allowed_types_);
       list_.add_arguments(stands ? text_ : json_string_of(text_));
       text_.clear();
     }
@@ -111,6 +145,7 @@ class PairedCallReader final : public CallReader {
   std::string text_;  // since the last tag, unless it has been passed on
   std::string tool_;
   size_t keys_ = 0;
+  uint8_t allowed_types_ = json_schema::kAny;  // for the last key
 };
 
 }  // namespace

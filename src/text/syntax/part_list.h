@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,44 +15,42 @@ struct AnswerPart {
   std::string text;  // a call's arguments
   std::string tool;
   bool is_whole_call = false;
-  uint32_t first_token = 0;  // the one with which it appeared
+  // Only for text: the indexes of the tokens that wrote it, and of those with no bytes within it or at its
+  // end.
+  std::vector<uint32_t> tokens;
 
   bool operator==(const AnswerPart&) const = default;
 };
 
-// Where a SyntaxReader puts what it has found.
+// Where a SyntaxReader puts what it has found. An offset counts all that the reader is given: text, and the
+// names of markers.
 class PartList {
  public:
+  struct Extent {
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
   explicit PartList(bool keeps_one_call) : keeps_one_call_(keeps_one_call) {}
 
-  void count_token() { ++tokens_; }
-  // Text or reasoning, to the last part if that is of this kind.
-  void add(AnswerPart::Kind kind, std::string_view text) {
-    if (text.empty()) return;
-    if (parts_.empty() || parts_.back().kind != kind)
-      parts_.push_back({.kind = kind, .first_token = tokens_});
-    parts_.back().text += text;
-  }
-  void begin_call(std::string_view tool) {
-    hides_call_ = keeps_one_call_ && calls_++ > 0;
-    if (!hides_call_)
-      parts_.push_back({.kind = AnswerPart::Kind::kCall, .tool = std::string(tool), .first_token = tokens_});
-  }
-  void add_arguments(std::string_view text) {
-    if (!hides_call_) parts_.back().text += text;
-  }
-  void complete_call() {
-    if (hides_call_) return;
-    if (parts_.back().text.empty()) parts_.back().text = "{}";
-    parts_.back().is_whole_call = true;
-  }
+  // For each token, before any of its bytes are read.
+  void add_token(Extent extent) { extents_.push_back(extent); }
+  // Text or reasoning that was read up to the offset `end`, to the last part if that is of this kind.
+  void add(AnswerPart::Kind kind, std::string_view text, size_t end);
+  // The answer's last token has no text, and is at `offset`.
+  void add_silent_ending(size_t offset);
+  void begin_call(std::string_view tool);
+  void add_arguments(std::string_view text);
+  void complete_call();
 
   const std::vector<AnswerPart>& parts() const { return parts_; }
 
  private:
   const bool keeps_one_call_;
   std::vector<AnswerPart> parts_;
-  uint32_t tokens_ = 0;
+  std::deque<Extent> extents_;  // of the tokens whose bytes may still be added
+  uint32_t first_extent_ = 0;
+  size_t text_end_ = 0;
   uint32_t calls_ = 0;
   bool hides_call_ = false;
 };

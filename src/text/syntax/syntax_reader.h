@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 
+#include "base/request.h"
 #include "text/chat_format.h"
 #include "text/syntax/part_list.h"
 
@@ -26,5 +27,8 @@ class SyntaxReader {
 // Both arguments must outlive the reader.
 std::unique_ptr<SyntaxReader> read_tags(const AnswerFormat& format, PartList& list);
 std::unique_ptr<SyntaxReader> read_harmony(const AnswerFormat& format, PartList& list);
+
+Framing::Role role_in_harmony(std::string_view marker);
+constexpr std::string_view kBeforeRecipient = "to=";
 
 }  // namespace moehub

@@ -19,18 +19,21 @@ class TagReader final : public SyntaxReader {
   }
 
   void take_text(std::string_view text) override {
-    for (const char byte : text) take(byte);
+    for (const char byte : text) {
+      ++offset_;
+      take(byte);
+    }
   }
   void take_control(std::string_view name) override { take_text(name); }
 
   void end() override {
-    if (call_) {
+    while (call_) {
       call_->end();
-      give_up_call();
+      leave_call("");
     }
     const std::string held = tags_.release();
-    if (place_ != Place::kAfterCall) say(held);
-    list_.add(kind(), std::exchange(line_breaks_, {}));
+    if (place_ != Place::kAfterCall) say(held, offset_);
+    list_.add(kind(), std::exchange(line_breaks_, {}), offset_);
   }
 
   bool is_in_reasoning() const override { return place_ == Place::kReasoning; }
@@ -51,7 +54,7 @@ class TagReader final : public SyntaxReader {
         return;
       case Place::kText:
         in_json_ |= format_.text_is_json && tags_.is_empty() && !is_blank && byte != '<';
-        if (format_.calls == CallSyntax::kNone || in_json_) return say({&byte, 1});
+        if (format_.calls == CallSyntax::kNone || in_json_) return say({&byte, 1}, offset_);
         if (find_tag(byte, {"<tool_call>", "<|tool_call|>"})) begin_call(tags_.release());
         return;
       case Place::kBeforeList:
@@ -63,7 +66,8 @@ class TagReader final : public SyntaxReader {
         return take_in_call(byte);
       case Place::kAfterCall:
         if (tags_.is_empty() && (is_blank || byte == ']' || byte == '}')) return;
-        if (tags_.is_empty() && byte == ',' && format_.calls == CallSyntax::kList) return begin_call("");
+        if (tags_.is_empty() && byte == ',' && format_.calls == CallSyntax::kList)
+          return begin_call(format_.keeps_strays ? "," : "");
         return take_if_tag(byte, "</tool_call>", Place::kAfterCall);
     }
   }
@@ -71,15 +75,16 @@ class TagReader final : public SyntaxReader {
   bool find_tag(char byte, std::initializer_list<std::string_view> tags) {
     std::string passed;
     const bool found = tags_.take(byte, tags, passed);
-    say(passed);
+    say(passed, offset_ - tags_.size());
     return found;
   }
 
   // Line breaks beside a tag belong to the tag.
-  void say(std::string_view text) {
-    for (const char byte : text) {
+  void say(std::string_view text, size_t end) {
+    for (size_t offset = end - text.size(); const char byte : text) {
+      ++offset;
       if (byte != '\n') {
-        list_.add(kind(), std::exchange(line_breaks_, {}) + byte);
+        list_.add(kind(), std::exchange(line_breaks_, {}) + byte, offset);
         drops_line_breaks_ = false;
       } else if (!drops_line_breaks_) {
         line_breaks_ += byte;
@@ -100,12 +105,14 @@ class TagReader final : public SyntaxReader {
     if (tags_.take(byte, {tag}, other)) return move_past_tag(after_tag);
     if (other.empty()) return;
     place_ = Place::kText;
-    take_text(other + tags_.release());
+    read_again(other + tags_.release());
   }
 
   void begin_call(const std::string& opening) {
     unread_ = std::exchange(line_breaks_, {}) + opening;
-    call_ = format_.calls == CallSyntax::kPairs ? read_paired_call(format_, list_) : read_json_call(list_);
+    opening_bytes_ = unread_.size();
+    call_ = format_.calls == CallSyntax::kPairs ? read_paired_call(format_, list_)
+                                                : read_json_call(format_, list_);
     place_ = format_.calls == CallSyntax::kList ? Place::kBeforeList : Place::kCall;
   }
 
@@ -115,27 +122,42 @@ class TagReader final : public SyntaxReader {
       if (!call_->has_appeared()) unread_ += byte;
       return;
     }
-    give_up_call();
-    if (step == CallReader::Step::kBroken) take(byte);
+    leave_call(step == CallReader::Step::kBroken ? std::string{byte} : "");
   }
 
-  // What never became a call is text after all.
-  void give_up_call() {
+  // What never became a call is text after all. `rest` was read after it.
+  void leave_call(std::string rest) {
     const bool has_appeared = std::exchange(call_, nullptr)->has_appeared();
     place_ = has_appeared ? Place::kAfterCall : Place::kText;
-    if (has_appeared) drops_line_breaks_ = true;
-    if (!has_appeared) say(unread_);
+    if (has_appeared) {
+      drops_line_breaks_ = true;
+    } else {
+      // What was taken for a name may have the tag of a real call.
+      const bool looks_again = format_.keeps_strays && format_.calls == CallSyntax::kPairs;
+      const std::string text =
+          unread_.substr(0, looks_again ? unread_.find('<', opening_bytes_) : std::string::npos);
+      rest.insert(0, unread_, text.size());
+      say(text, offset_ - rest.size());
+    }
+    read_again(rest);
+  }
+
+  void read_again(const std::string& text) {
+    offset_ -= text.size();
+    take_text(text);
   }
 
   const AnswerFormat& format_;
   PartList& list_;
   Place place_ = Place::kText;
+  size_t offset_ = 0;
   TagFinder tags_;
   std::string line_breaks_;
   bool drops_line_breaks_ = false;
   bool in_json_ = false;
   std::unique_ptr<CallReader> call_;
-  std::string unread_;  // the call's text, until it has appeared
+  std::string unread_;        // the call's text, until it has appeared
+  size_t opening_bytes_ = 0;  // of that
 };
 
 }  // namespace

@@ -239,6 +239,20 @@ TEST_F(ToolCallsTest, ACancelShowsWhatWasHeldBack) {
   EXPECT_EQ(client->events().back()["error"]["held_text"], "<tool");
 }
 
+TEST_F(ToolCallsTest, AFollowUpLeavesOutWhatACancelLeftHeldBack) {
+  const std::vector<Token> tokens = tokenizer_->encode("So <tool");
+  const ClientPtr client = ask("responses", {{"stop", "ol!"}});
+  submit_ = accept();
+  finish_with(submit_.reader, tokens, Finish::kCancelled);
+  const json item{{"id", client->json()["output"][0]["id"]}};
+  for (const json& fields :
+       {json{{"previous_response_id", client->json()["id"]}}, json{{"input", json::array({item})}}}) {
+    ask("responses", fields);
+    replay(submit_, tokens, Finish::kCancelled);
+    EXPECT_THAT(last_prompt(), testing::HasSubstr("assistant:So ;"));
+  }
+}
+
 TEST_F(ToolCallsTest, RefusesWhatItCannotEnforce) {
   const std::pair<const char*, const char*> cases[] = {
       {R"({"tool_choice": "required", "tools": []})", "tool_choice"},

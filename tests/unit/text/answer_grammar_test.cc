@@ -9,7 +9,7 @@
 #include "support/grammar_walk.h"
 #include "text/answer_parts.h"
 #include "text/jinja/conversions.h"
-#include "text/tools.h"
+#include "text/parameter_types.h"
 
 namespace moehub {
 namespace {
@@ -116,7 +116,9 @@ TEST(TextParameters, AReferenceThatCannotBeFollowedHidesNoType) {
       "a": {"type": "string", "$ref": "other.json"},
       "b": {"anyOf": [{"type": "string", "$ref": "#/gone"}, {"type": "null"}]},
       "c": {"$ref": "other.json"}}, "$ref": "base.json"}}})");
-  EXPECT_THAT(text_parameters_of({tool}),
+  AnswerFormat format;
+  add_parameter_types({tool}, {}, format);
+  EXPECT_THAT(format.text_parameters,
               testing::ElementsAre(testing::FieldsAre("f", "a", false), testing::FieldsAre("f", "b", true)));
 }
 

@@ -21,6 +21,7 @@ AnswerFormat format_of(CallSyntax calls, Start start = Start::kFresh) {
                            "<|end|>", "<|call|>", "<|return|>"})
     format.markers.push_back({static_cast<Token>(format.markers.size()), name});
   format.text_parameters = {{"note", "text"}, {"note", "title", true}};
+  format.keeps_strays = true;
   return format;
 }
 
@@ -31,7 +32,7 @@ Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t
   std::vector<std::string> streamed;
   const auto push = [&](Token token, const TextPiece& piece) {
     parts.push(token, piece);
-    for (const auto& [part, is_new, text] : parts.take_growth()) {
+    for (const auto& [part, is_new, text, tokens] : parts.take_growth()) {
       EXPECT_EQ(part, streamed.size() - !is_new);
       EXPECT_EQ(valid_utf8(text), text);
       (is_new ? streamed.emplace_back() : streamed.back()) += text;
@@ -121,6 +122,63 @@ TEST(AnswerParts, FindsListedCalls) {
   EXPECT_EQ(read(one, "<tool_call>" + list), Parts{both[0]});
 }
 
+TEST(AnswerParts, KeepsWhatDoesNotFitACallButReadsEarlierStreamsAsBefore) {
+  using enum CallSyntax;
+  const std::string tag = "<tool_call>";
+  const std::tuple<CallSyntax, std::string, Parts, Parts> cases[] = {
+      {kTagged, tag + R"({"name": "f", "a": 1})", {R"(cut f , "a": 1)"}, {"call f {}"}},
+      {kTagged, tag + R"({"id": 1, "name": "f"})", {R"(cut f ,"id": 1)"}, {"call f {}"}},
+      {kTagged, tag + R"({"name": "f", "arguments": 1})", {R"(cut f , "arguments": 1)"}, {"call f {}"}},
+      {kTagged,
+       tag + R"({"name": "f", "arguments": {"a": 1}, "b": [2]})",
+       {R"(cut f {"a": 1}, "b": [2])"},
+       {R"(call f {"a": 1})"}},
+      {kTagged,
+       tag + R"({"name": "f", "arguments": {}, "arguments": [1]})",
+       {R"(cut f {}, "arguments": [1])"},
+       {"call f {}"}},
+      {kTagged, tag + R"({"arguments": {}, "arguments": [1], "name": "f"})", {"call f [1]"}, {"call f {}"}},
+      {kTagged, tag + R"({"name": "f", "args": {"a)", {R"(cut f , "args": {"a)"}, {"cut f "}},
+      {kTagged,
+       tag + R"({"type": "function", "name": "f", "arguments": null, "name": "f"})",
+       {"call f {}"},
+       {"call f {}"}},
+      {kTagged, tag + R"({"arguments": [1], "name": "f", "arguments": [1]})", {"call f [1]"}, {"call f [1]"}},
+      {kList, tag + R"([{"name": "f"}], and so)", {"call f {}", ", and so"}, {"call f {}", " and so"}},
+      {kPairs, tag + "f<arg_key>a</tool_call>", {"cut f {<arg_key>a"}, {"cut f {"}},
+      {kPairs,
+       tag + " so " + tag + "f</tool_call>",
+       {tag + " so ", "call f {}"},
+       {tag + " so " + tag + "f</tool_call>"}},
+      {kHarmony, " to=functions.f^<|channel|>commentary json", {}, {"json"}}};
+  for (const auto& [syntax, answer, parts, released] : cases) {
+    AnswerFormat format = format_of(syntax);
+    EXPECT_EQ(read(format, answer), parts) << answer;
+    format.keeps_strays = false;
+    EXPECT_EQ(read(format, answer), released) << answer;
+  }
+}
+
+TEST(AnswerParts, NoValueOfACallVanishes) {
+  const std::vector<std::string> members{R"("name": "f")",           R"("arguments": {})",
+                                         R"("arguments": {"a": #})", R"("arguments": "#")",
+                                         R"("parameters": [#])",     R"("arguments": #)",
+                                         R"("args": {"a": #})",      R"("type": "#")",
+                                         R"("name": "#")",           "#"};
+  std::mt19937 dice(3);
+  for (int round = 0; round < 1000; ++round) {
+    std::string answer = "<tool_call>";
+    const std::string digits = std::string("1234").substr(dice() % 4);
+    for (const char digit : digits) {
+      answer += (digit == digits[0] ? "{" : ", ") + members[dice() % members.size()];
+      std::ranges::replace(answer, '#', digit);
+    }
+    const std::string told = read(format_of(CallSyntax::kTagged), answer + "}").at(0);
+    for (const char digit : digits)
+      EXPECT_EQ(std::ranges::count(told, digit), std::ranges::count(answer, digit)) << answer;
+  }
+}
+
 TEST(AnswerParts, TypesPairedArgumentsByTheSchema) {
   const auto pair = [](const std::string& key, const std::string& value) {
     return "<arg_key>" + key + "</arg_key>\n<arg_value>" + value + "</arg_value>\n";
@@ -182,7 +240,7 @@ TEST(AnswerParts, AControlTokenKeepsItsPlaceAfterTextThatAStopStringHolds) {
   parts.push(kPlain, {"Hm", Finish::kLength});
   ASSERT_EQ(parts.parts().size(), 2);
   EXPECT_EQ(parts.parts()[0].text, "Yes.");
-  EXPECT_EQ(parts.parts()[1], (AnswerPart{Kind::kReasoning, "Hm", "", false, 5}));
+  EXPECT_EQ(parts.parts()[1], (AnswerPart{Kind::kReasoning, "Hm"}));
 }
 
 TEST(AnswerParts, AnyRunOfMarkersReadsAlikeHoweverItIsCut) {

@@ -102,5 +102,25 @@ TEST_F(AnswerTextTest, AgreesWithSearchingTheWholeText) {
   }
 }
 
+TEST_F(AnswerTextTest, AStopStringMatchesOnlyWhatIsSaidWithinOneMessage) {
+  using enum Framing::Role;
+  // Ids 0 and 1 have no text. In a script they are a bar and a colon.
+  const Extras extras{.framing = Framing{.marks = {{0, kBeforeName}, {1, kBeforeBody}}}};
+  const auto text_until = [&](const std::string& stop, std::string_view script) {
+    std::vector<Token> tokens;
+    for (const char letter : script)
+      tokens.push_back(letter == '|' ? 0 : letter == ':' ? 1 : encode({&letter, 1}).at(0));
+    Generation generation{.max_tokens = static_cast<uint32_t>(tokens.size()), .stop = {stop}};
+    generation.extras = extras;
+    std::string text;
+    for (const std::string& piece : pieces(generation, tokens)) text += piece;
+    return text;
+  };
+  EXPECT_EQ(text_until("ab", "|ab:a|ab:bab"), "abaabb");
+  EXPECT_EQ(text_until("t", " to=t|t t:at"), " to=tt ta");
+  EXPECT_EQ(text_until("t", "|t today"), "t ");
+  EXPECT_EQ(text_until("b", "no body"), "no ");
+}
+
 }  // namespace
 }  // namespace moehub

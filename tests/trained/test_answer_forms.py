@@ -1,0 +1,81 @@
+"""A client gets the call and the text that the model wrote."""
+
+import json
+
+import pytest
+from harness import Cluster, wait_until
+from scripted_models import ScriptedModel
+
+MESSAGES = [{"role": "user", "content": "Hi"}]
+TEXT = {"type": "string"}
+NAMED = {"properties": {"a": TEXT}}
+VALUES = ["3.10", "90210", "true", "null", "[]", "{}", '"b"']
+
+
+def serving(model):
+    return Cluster(model.path.parent, model=model.path, workers=2, coordinators=1)
+
+
+def choice_of(cluster, body):
+    return (
+        cluster.coordinators[0]
+        .post("/v1/chat/completions", {"messages": MESSAGES} | body)
+        .json()["choices"][0]
+    )
+
+
+def test_a_glm_value_is_a_string_unless_its_schema_allows_its_type(tmp_path):
+    # Each schema, and the values that it takes as JSON.
+    schemas = [
+        ({"properties": {"a": {"anyOf": [TEXT, {"type": "array"}]}}}, ["[]"]),
+        ({"properties": {"a": {"type": ["string", "boolean", "integer"]}}}, ["true", "90210"]),
+        ({"properties": {"a": {"allOf": [TEXT, {"minLength": 1}]}}}, []),
+        ({"properties": {"a": {}}, "additionalProperties": TEXT}, VALUES),
+        ({"properties": {"a": {"type": "integer"}}}, VALUES),
+        ({"additionalProperties": TEXT}, []),
+        ({"patternProperties": {"^a": TEXT}}, []),
+        ({"allOf": [{"$ref": "#/$defs/b"}, {"required": ["a"]}], "$defs": {"b": NAMED}}, []),
+        ({"anyOf": [NAMED, {"properties": {"b": {}}}, {"properties": {"a": {"type": "object"}}}]}, ["{}"]),
+        ({}, VALUES),
+    ]
+    opening, closing = "<tool_call>f\n<arg_key>a</arg_key>\n<arg_value>", "</arg_value>\n</tool_call>"
+    model = ScriptedModel(tmp_path, "glm4moe", [opening, closing, *VALUES])
+    with serving(model) as cluster:
+        for schema, as_json in schemas:
+            tools = [{"type": "function", "name": "f", "parameters": schema}]
+            for value in VALUES:
+                (call,) = choice_of(cluster, {"tools": tools} | model.says(opening, value, closing))[
+                    "message"
+                ]["tool_calls"]
+                expected = json.loads(value) if value in as_json else value
+                assert json.loads(call["function"]["arguments"]) == {"a": expected}, schema
+
+
+def test_a_call_is_not_whole_without_an_argument_that_the_model_wrote(tmp_path):
+    twice = '<tool_call>{"arguments": {}, "name": "f", "arguments": {"days": 30}}</tool_call>'
+    beside = '<tool_call>{"name": "f", "days": 30}</tool_call>'
+    model = ScriptedModel(tmp_path, "qwen3", [twice, beside])
+    with serving(model) as cluster:
+        for call in (twice, beside):
+            choice = choice_of(cluster, {"tools": [{"type": "function", "name": "f"}]} | model.says(call))
+            assert choice["finish_reason"] == "stop"
+            assert '"days": 30' in choice["message"]["tool_calls"][0]["function"]["arguments"]
+
+
+@pytest.fixture(scope="module")
+def harmony(tmp_path_factory):
+    model = ScriptedModel(tmp_path_factory.mktemp("harmony"), "gptoss", ["final", "It is final."])
+    with serving(model) as cluster:
+        node = cluster.coordinators[0]
+        probe = {"messages": MESSAGES, "stop": "final", "max_tokens": 1}
+        wait_until(lambda: node.post("/v1/chat/completions", probe).status != 503, "the newest store format")
+        yield cluster, model.says("<|channel|>", "final", "<|message|>", "It is final.")
+
+
+@pytest.mark.parametrize(("stop", "text"), [("final", "It is "), ("lIt", "It is final."), ("is", "It ")])
+def test_a_stop_string_skips_gpt_oss_headers(harmony, stop, text):
+    cluster, script = harmony
+    body = {"messages": MESSAGES, "stop": stop, "return_token_ids": True} | script
+    choice = choice_of(cluster, body)
+    assert choice["message"]["content"] == text
+    assert choice["token_ids"] == cluster.reference([body])[0]["token_ids"]
