@@ -15,7 +15,8 @@ ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order&
       streamed_(order.choices[0].streamed),
       keyed_(order.choices[0].idempotent),
       line_(readings.size()) {
-  const auto exchanges = merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt);
+  const auto exchanges =
+      merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt, saved_ids_);
   const auto whole = streamed_ ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
   // Unless it is flex, a streamed list begins or is refused within one stall timeout and the last attempt's
   // waits.
@@ -64,13 +65,14 @@ void ChoiceList::ask_again(std::optional<size_t> index) {
 void ChoiceList::on_opened(OpenRequest& choice) {
   const Reading& reading = choice.reading();
   // It reads again, for its slot's sake.
-  if (std::ranges::count(opened_, reading.id) > 0) return;
-  opened_.push_back(reading.id);
+  if (!opened_.emplace(index_of(choice), reading.id).second) return;
   ask_again(line_.on_opened());
   for (size_t i = 1; keyed_ && opened_.size() == 1 && i < choices_.size(); ++i) ask_again(i);
-  if (keyed_ || opened_.size() < choices_.size()) return;
-  for (const StreamId& id : opened_)
-    lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()});
+  if (opened_.size() < choices_.size()) return;
+  for (const auto& [index, id] : opened_) {
+    *saved_ids_ += (index == 0 ? "" : ",") + id.to_string();
+    if (!keyed_) lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()});
+  }
 }
 
 void ChoiceList::on_ended(OpenRequest& choice, Finish finish) {

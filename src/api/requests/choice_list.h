@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "api/requests/choice_line.h"
@@ -43,7 +44,8 @@ class ChoiceList {
   const bool keyed_;
   ChoiceLine line_;
   std::vector<OpenRequest*> choices_;  // null for one that has gone
-  std::vector<StreamId> opened_;
+  std::map<size_t, StreamId> opened_;  // by index
+  const std::shared_ptr<std::string> saved_ids_ = std::make_shared<std::string>();  // as in merge_choices()
 };
 
 }  // namespace moehub

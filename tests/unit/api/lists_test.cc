@@ -39,6 +39,18 @@ TEST_F(ApiLists, AChoiceThatIsBeingSavedWhenItsListIsRefusedIsTakenBackToo) {
   EXPECT_TRUE(last<Erase>().refused);
 }
 
+TEST_F(ApiLists, AnUnstreamedListThatFailsOnceItIsChargedTellsAllItsIds) {
+  for (const Refusal why : {Refusal::kStalled, Refusal::kUnavailable, Refusal::kWrongModel}) {
+    control_.clear();
+    const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}}, key_);
+    const std::vector<Submit> submits = control_.all<Submit>();
+    for (const Submit& one : {submits.at(1), submits.at(0)}) reply(Opened{one.reader, one.id, one.request});
+    reply(Refused{submits[1].reader, why});
+    EXPECT_EQ(client->header("X-Stream-Id"), submits[0].id.to_string() + "," + submits[1].id.to_string());
+    EXPECT_EQ(client->json()["error"]["resumable"], why != Refusal::kWrongModel);
+  }
+}
+
 TEST_F(ApiLists, AChoiceThatWaitedForItsTurnIsSentOnlyIfItsStreamIsStillKept) {
   const ClientPtr client = ask_for(2);
   const std::vector<Submit> submits = control_.all<Submit>();
