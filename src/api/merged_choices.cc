@@ -83,8 +83,12 @@ void append_role_apart(json& chunk, std::string& out) {
 
 class Merger {
  public:
-  Merger(std::shared_ptr<HttpExchange> client, size_t choices, size_t choices_per_prompt)
-      : client_(std::move(client)), choices_per_prompt_(choices_per_prompt), parts_(choices) {}
+  Merger(std::shared_ptr<HttpExchange> client, size_t choices, size_t choices_per_prompt,
+         std::shared_ptr<const std::string> saved_ids)
+      : client_(std::move(client)),
+        choices_per_prompt_(choices_per_prompt),
+        saved_ids_(std::move(saved_ids)),
+        parts_(choices) {}
 
   void respond(size_t index, const HttpResponse& response) {
     if (closed()) return;
@@ -157,13 +161,18 @@ class Merger {
     std::function<void()> on_change;
   };
 
-  // One choice's id would lead a client to a part of its answer, so it is told to ask again instead.
+  // One choice's id would lead a client to a part of its answer, so it gets them all, or is told to ask
+  // again.
   void refuse_all(HttpResponse refusal) {
     std::erase_if(refusal.headers, [](const auto& header) { return header.first == "X-Stream-Id"; });
-    json body = json::parse(refusal.body);
-    body["error"]["resumable"] = false;
-    if (body["error"]["code"] == "outcome_unknown") body["error"]["code"] = "unavailable";
-    refusal.body = body.dump();
+    if (!saved_ids_->empty()) {
+      refusal.headers.emplace_back("X-Stream-Id", *saved_ids_);
+    } else {
+      json body = json::parse(refusal.body);
+      body["error"]["resumable"] = false;
+      if (body["error"]["code"] == "outcome_unknown") body["error"]["code"] = "unavailable";
+      refusal.body = body.dump();
+    }
     client_->respond(refusal);
     end();
   }
@@ -252,6 +261,7 @@ class Merger {
 
   const std::shared_ptr<HttpExchange> client_;
   const size_t choices_per_prompt_;
+  const std::shared_ptr<const std::string> saved_ids_;
   std::vector<Part> parts_;
   size_t speaking_ = 0;  // the parts before this one have sent a chunk
   size_t complete_ = 0;
@@ -294,9 +304,11 @@ class ChoiceExchange final : public HttpExchange {
 }  // namespace
 
 std::vector<std::shared_ptr<HttpExchange>> merge_choices(std::shared_ptr<HttpExchange> client, size_t choices,
-                                                         size_t choices_per_prompt) {
+                                                         size_t choices_per_prompt,
+                                                         std::shared_ptr<const std::string> saved_ids) {
   HttpExchange& watched = *client;
-  const auto merger = std::make_shared<Merger>(std::move(client), choices, choices_per_prompt);
+  const auto merger =
+      std::make_shared<Merger>(std::move(client), choices, choices_per_prompt, std::move(saved_ids));
   watched.watch([weak = std::weak_ptr(merger)] {
     if (const auto alive = weak.lock()) alive->wake_parts();
   });

@@ -170,7 +170,6 @@ def test_continued_reasoning_is_one_item_in_a_follow_up(model, respond, prompt_o
 
 
 @with_think_tags
-@pytest.mark.xfail(reason="recalled turns are limited like a body, and all must be found", strict=False)
 def test_reasoning_that_is_sent_by_its_id_is_looked_up(node, model, respond, prompt_of):
     def by_id(response):
         reasoning, call = response["output"]
@@ -241,7 +240,6 @@ def test_truncation_gets_past_the_templates_limit_of_steps(node):
 
 @pytest.mark.parametrize("model", ["qwen3"], indirect=True)
 @pytest.mark.parametrize(("truncation", "turns"), [("disabled", 5), ("auto", 19)])
-@pytest.mark.xfail(reason="recalled turns are limited like a body, and all must be found", strict=False)
 def test_reasoning_that_the_template_drops_does_not_end_a_chain(respond, truncation, turns):
     previous = None
     for _ in range(turns):

@@ -80,6 +80,12 @@ TEST(StoredValues, Origin) {
       "12081300000000000000180120142a060867106818693001381540184819501a581b");
 }
 
+TEST(StoredValues, Framing) {
+  const Framing framing{.begins_in_body = true, .marks = {{.token = 5, .role = Framing::Role::kAfterBody}}};
+  expect_stored_as(Extras{.repetition_penalty = 1, .framing = framing},
+                   "08001000180120003800400052080801120408051003");
+}
+
 TEST(StoredValues, Progress) {
   expect_stored_as(RecordProgress{.tokens = {1, 2},
                                   .complete = Finish::kStop,
@@ -176,7 +182,8 @@ std::vector<size_t> field_counts() {
 TEST(StoredValues, EveryFieldHasACase) {
   using testing::ElementsAre;
   EXPECT_THAT((field_counts<Request, Generation, Sampling, Extras, LogitBias, Precedence>()),
-              ElementsAre(17, 6, 4, 9, 2, 2));
+              ElementsAre(17, 6, 4, 10, 2, 2));
+  EXPECT_THAT((field_counts<Framing, Framing::Mark>()), ElementsAre(2, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 10, 3, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
