@@ -176,8 +176,12 @@ bool Replica::is_erased(const StreamId& id) const {
 }
 
 Erased Replica::how_far_erased(const StreamId& id, OwnerId owner, Micros created_wall) const {
-  if (is_erased(id)) return parts_->table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kInMemory;
-  return holds(id) ? Erased::kNo : parts_->table.erasures().how_far_erased_unseen(id, owner, created_wall);
+  if (is_erased(id)) return parts_->table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kPerhaps;
+  const Erased unseen =
+      holds(id) ? Erased::kNo : parts_->table.erasures().how_far_erased_unseen(id, owner, created_wall);
+  const bool may_have_forgotten = parts_->group.disk() == DiskState::kBehind &&
+                                  created_wall < wall() - parts_->group.time().time_seen_to_pass();
+  return unseen == Erased::kNo && may_have_forgotten ? Erased::kPerhaps : unseen;
 }
 
 bool Replica::is_gone(const StreamId& id, OwnerId owner) const {

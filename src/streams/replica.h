@@ -83,7 +83,8 @@ enum class OpenFailure : uint8_t {
   kOutcomeUnknown,  // only from create(): the request may or may not be saved
 };
 
-enum class Erased : uint8_t { kNo, kInMemory, kOnDisk };
+// kPerhaps if the erasure is only in memory, or may have been lost from the disk.
+enum class Erased : uint8_t { kNo, kPerhaps, kOnDisk };
 
 struct EraseOutcome {
   bool saved = false;       // on a majority; otherwise any of it may or may not last

@@ -55,7 +55,7 @@ Erased HeldErasures::how_far_erased_unseen(const StreamId& id, OwnerId owner, Mi
     const Erasure* erasure = find(like);
     if (erasure == nullptr || !erasure->is_about(created_wall)) continue;
     if (is_on_disk(like)) return Erased::kOnDisk;
-    erased = Erased::kInMemory;
+    erased = Erased::kPerhaps;
   }
   return erased;
 }

@@ -15,6 +15,8 @@ constexpr Micros kStuckWrite = 5 * kSecond;
 constexpr Micros kClearingPeriod = 10 * kSecond;
 // More than a whole group has on its way to a majority, so only a member that lags turns any away.
 constexpr size_t kMostRequestBytes = 48 << 20;
+// Each commit clears at least this much, and as much more as ends a round in time.
+constexpr Micros kClearingTime = 5 * kSecond;
 constexpr size_t kSlotsClearedPerCommit = 32;
 constexpr size_t kFoldsForClearingPerCommit = 2;
 
@@ -126,12 +128,17 @@ void Committer::clear_log() {
     clear_at_ = clock_.now() + kClearingPeriod;
     return;
   }
-  const uint64_t last = std::min(clear_through_, oldest_slot_ + kSlotsClearedPerCommit - 1);
+  const Micros now = clock_.now();
+  const auto commits_left = static_cast<size_t>(
+      std::max<Micros>(1, (clear_at_ + kClearingTime - now) / std::max<Micros>(1, now - began_at_)));
+  const size_t slots = std::max(kSlotsClearedPerCommit, (clear_through_ + 1 - oldest_slot_) / commits_left);
+  const size_t most_folds = kFoldsForClearingPerCommit + logged_.size() / commits_left;
+  const uint64_t last = std::min(clear_through_, oldest_slot_ + slots - 1);
   for (size_t folds = 0; oldest_slot_ <= last;) {
     if (logged_.empty() || logged_.front().first > oldest_slot_) {
       MOEHUB_PROBE("records.log_slot_cleared");
       add({key_of_slot(oldest_slot_++)});
-    } else if (fold_first_logged() && ++folds == kFoldsForClearingPerCommit) {
+    } else if (fold_first_logged() && ++folds == most_folds) {
       return;
     }
   }
