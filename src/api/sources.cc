@@ -4,16 +4,26 @@
 
 #include <fmt/core.h>
 
+#include "api/shapes/presentation.h"
+
 namespace moehub {
 namespace {
 
 // Coordinators keep 16 bytes for each in memory, for as long as they keep the stream.
 constexpr size_t kUsualMostSources = 4096;
+// The first response, and what it referred to.
+constexpr size_t kOldestSourcesKept = 256;
+
+bool ends_with_the_user(const Request& request) {
+  const auto turns = Presentation::decode(request.presentation).value_or(Presentation()).turns;
+  return !turns || turns->empty() || turns->back().role == "user";
+}
 
 }  // namespace
 
 void Sources::add(const Mention& mention, const Request& earlier) {
   mentioned_.push_back(mention.stream);
+  oldest_wall_ = std::min(oldest_wall_, earlier.created_wall);
   if (mention.part == Mention::Part::kEverything) earlier_turns_ = earlier.sources;
   if (mention.part == Mention::Part::kTurn && behind_items_.size() <= kUsualMostSources)
     behind_items_.insert(earlier.sources.begin(), earlier.sources.end());
@@ -37,10 +47,16 @@ ApiResult<> Sources::give_to(Request& request) const {
   };
   std::ranges::for_each(mentioned_, take);
   std::ranges::for_each(behind_items_, take);
-  // Each response adds at least two turns, so truncation has left nothing of any that is further back.
-  const size_t most = std::max(kUsualMostSources, request.generation.prompt.size() / 2);
-  std::for_each_n(earlier_turns_.begin(), std::min(most, earlier_turns_.size()), take);
   std::ranges::for_each(behind_answers_, take);
+  // Each response adds at least two turns. Of those further back, truncation leaves only the first system
+  // messages and the last turn of the user's.
+  const size_t most = std::max(kUsualMostSources, request.generation.prompt.size() / 2);
+  const bool cuts = earlier_turns_.size() > most + kOldestSourcesKept && ends_with_the_user(request);
+  for (size_t index = 0; index < earlier_turns_.size(); ++index) {
+    if (!cuts || index < most || index >= earlier_turns_.size() - kOldestSourcesKept)
+      take(earlier_turns_[index]);
+  }
+  if (!mentioned_.empty()) request.created_wall = oldest_wall_;
   return {};
 }
 

@@ -21,6 +21,7 @@ class Sources {
   // An answer is no copy of these. But it is erased with them, and then so must a copy of it be.
   std::set<StreamId> behind_answers_;
   std::vector<StreamId> earlier_turns_;  // the sources of the previous response
+  Micros oldest_wall_ = kNever;          // of those mentioned
 };
 
 }  // namespace moehub

@@ -18,6 +18,8 @@ constexpr Micros kUsualRoomSearch = 100 * kMillisecond;
 // A request that has queued before keeps its turn and its timeout, but has this long to be given room. A flex
 // one keeps only its turn.
 constexpr Micros kShortestWait = kSecond;
+// A lane's dates can be this early, and a retry that follows a 404 must not pass for an attempt from before.
+constexpr Micros kDatingError = 250 * kMillisecond;
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
@@ -374,13 +376,18 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     stream.slot.hold(admissions_, !hosts_.is_away(stream.id));
     stream.has_reserved_room = true;
     request.cached_tokens = cached_tokens;
-    request.queued_for = std::max(request.queued_for, submit.queued_for) + clock_.now() - reader.came_at;
+    const Micros waited = std::max(request.queued_for, submit.queued_for);
+    // Its lane dates it anew each time that it sends it.
+    const Micros first_sent_wall =
+        submit.sent_wall ? *submit.sent_wall - std::max<Micros>(0, waited - kDatingError) : kNever;
+    const Micros copies_from_wall = request.created_wall == 0 ? kNever : request.created_wall;
+    request.queued_for = waited + clock_.now() - reader.came_at;
     request.created_wall = wall;
     request.deadline_wall = request.created_wall + options_.settings.deadline;
     // A random id's first copy needs no vote: it counts as accepted below the ballots of any that follow.
     const bool has_rivals = submit.idempotent && !submit.only_copy;
     replica_.create(stream.id, std::move(request), submit.idempotent, submit.key, submit.boots_mark,
-                    submit.sent_wall.value_or(kNever), /*may_differ=*/has_rivals);
+                    first_sent_wall, /*may_differ=*/has_rivals, copies_from_wall);
   }
   readers_.join(reader);
   return true;

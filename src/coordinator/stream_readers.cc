@@ -69,9 +69,9 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
     if (reader->unsaved || (why == OpenFailure::kNoSuchStream && reader->arrival != Arrival::kFirst)) {
       trying_again.push_back(reader->key);
       leave_stream(*reader);
-    } else if (why == OpenFailure::kNoSuchStream) {
+    } else if (why == OpenFailure::kNoSuchStream && !replica_.may_be_awaited(stream.id, reader->owner)) {
       refuse(*reader, Refusal::kNotFound, kUnknownStream);
-    } else if (why == OpenFailure::kNotInReach) {
+    } else if (why == OpenFailure::kNoSuchStream || why == OpenFailure::kNotInReach) {
       MOEHUB_PROBE("readers.denial_needed");
       const OwnerId owner = reader->owner;  // the next line removes the reader
       replica_.deny(owner, stream.id, not_found_once_saved(*reader));

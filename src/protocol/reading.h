@@ -18,6 +18,7 @@ namespace moehub {
 using ReaderId = uint64_t;
 
 // Saves a validated request, or joins the stream with that id, and reads it. The coordinator sets its times.
+// Until then `created_wall` is that of the oldest stream that it has read for its text, or 0.
 struct Submit {
   static constexpr MessageKind kKind = 0x0401;
   ReaderId reader = 0;

@@ -188,6 +188,7 @@ struct RecordQuestion {
   bool erased = false;         // the receiver answers only once its disk has an erasure of the record
   bool may_be_older = false;   // so the receiver says that it lacks it only if it cannot have forgotten it
   bool rests_on_time = false;  // in an answer: that erasure would not count if the sender's time fell back
+  Micros copies_from_wall = kNever;  // the request copies a stream that was created then
 };
 
 // Answered by DiskReports, unless the receiver cannot be trusted to say. A question with a number may be

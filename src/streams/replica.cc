@@ -144,20 +144,22 @@ Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& t
 Replica::~Replica() = default;
 
 void Replica::create(const StreamId& id, Request request, bool may_exist, KeyMark key,
-                     std::optional<uint64_t> boots_mark, Micros sent_wall, bool may_differ) {
+                     std::optional<uint64_t> boots_mark, Micros sent_wall, bool may_differ,
+                     Micros copies_from_wall) {
   // wall() can fall back as far as this, and a later cut-off or denial must still come after the request.
   if (const Micros reached = parts_->group.majority_wall(); reached != 0)
     request.created_wall -= std::max<Micros>(0, wall() - reached);
   const Micros retention = std::min(request.retention, options_.retention);
   RecordOrigin origin{.request = std::move(request), .keyed = may_exist, .retention = retention, .key = key};
-  parts_->opener.create(id, {std::move(origin), boots_mark, sent_wall, may_differ});
+  parts_->opener.create(id, {std::move(origin), boots_mark, sent_wall, may_differ, copies_from_wall});
 }
 
 void Replica::open(const StreamId& id, bool for_client) { parts_->opener.open(id, for_client); }
 
 bool Replica::is_late(const StreamId& id, Micros sent_wall) const {
   const Micros now = wall();
-  return sent_wall < std::max(now - options_.longest_delay, parts_->denials.wall_of(id)) ||
+  return sent_wall < std::max({now - options_.longest_delay, parts_->denials.wall_of(id),
+                               parts_->table.pledges().keeps_out_before(id)}) ||
          sent_wall > now + kClockJitter;
 }
 
@@ -252,6 +254,11 @@ void Replica::find_follow_ups(FollowUpQuery query, FollowUpsDone done) {
 void Replica::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
   MOEHUB_CHECK(!sources.empty());
   parts_->eraser.erase_follow_ups(owner, std::move(sources), std::move(done));
+}
+
+bool Replica::may_be_awaited(const StreamId& id, OwnerId owner) const {
+  return !is_gone(id, owner) &&
+         parts_->table.erasures().has_room_for({id, owner, 0, Erasure::Cause::kDenied});
 }
 
 void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done) {

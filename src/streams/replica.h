@@ -162,8 +162,11 @@ class Replica : public Actor {
   // create() saves the request or joins the record with that id. `may_exist` is false only for a random id.
   // `boots_mark` is one that was known before any attempt with that id could be saved. With
   // `may_differ`, another attempt may have another prompt or presentation, and a vote chooses one.
+  // It is not saved after a 404 that is later than `sent_wall`, nor after a cut-off that is later than
+  // `copies_from_wall`, which is as in RecordQuestion.
   void create(const StreamId& id, Request request, bool may_exist, KeyMark key = {},
-              std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever, bool may_differ = false);
+              std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever, bool may_differ = false,
+              Micros copies_from_wall = kNever);
   // Only `for_client` is kNoSuchStream final, and so needs the word of every member, or deny().
   void open(const StreamId& id, bool for_client = true);
   // Whether a message that was sent at this time, by wall(), must not be acted on: it is too old or misdated,
@@ -222,6 +225,9 @@ class Replica : public Actor {
   // Erases those, and any that is still on its way. There must be a source, and any that is here goes too.
   void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
 
+  // After kNoSuchStream: whether deny() should follow all the same, for an attempt that waits outside the
+  // group. Not if an erasure keeps that out, or the owner has no room for another.
+  bool may_be_awaited(const StreamId& id, OwnerId owner) const;
   // After kNotInReach: once this is saved, the owner may be told that there is no such stream.
   void deny(OwnerId owner, const StreamId& id, EraseDone done);
 

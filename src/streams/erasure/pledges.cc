@@ -18,6 +18,7 @@ Pledges::Pledges(const ReplicaGroup& group, Committer& committer, const HeldEras
       time_(time),
       clock_(clock),
       max_clock_skew_(options.max_clock_skew),
+      margin_(options.erasure_margin()),
       promise_time_(2 * options.open_timeout),
       denials_(promise_time_),
       dates_ahead_(options.erasure_margin()) {}
@@ -61,7 +62,7 @@ Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_
 }
 
 bool Pledges::still_keeps_out(const Erasure& denial) const {
-  return denials_.wall_of(denial.id, clock_.now()) >= denial.before_wall;
+  return keeps_out_before(denial.id) >= denial.before_wall;
 }
 
 void Pledges::seal_if_pledged(RecordCopy& copy) const {
@@ -90,7 +91,16 @@ void Pledges::forget_lapsed() {
 
 Micros Pledges::denied_before(const StreamId& id, OwnerId owner) const {
   const Erasure* denial = erasures_.find({id, owner, 0, Cause::kDenied});
-  return std::max(denial == nullptr ? 0 : denial->before_wall, denials_.wall_of(id, clock_.now()));
+  return std::max(denial == nullptr ? 0 : denial->before_wall, keeps_out_before(id));
+}
+
+bool Pledges::is_overtaken(const RecordQuestion& request) const {
+  if (request.sent_wall < denied_before(request.id, request.owner)) return true;
+  if (request.copies_from_wall == kNever) return false;
+  // One that comes much later has found its sources, so the cut-off was never used, or another group's is
+  // earlier.
+  const Micros cut_off = last_cut_off(request.owner);
+  return request.copies_from_wall < cut_off && request.sent_wall < later_by(cut_off, margin_);
 }
 
 void Pledges::bar_follow_ups(OwnerId owner, std::span<const StreamId> sources) {

@@ -35,8 +35,11 @@ class Pledges {
   Micros promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall, Micros lapses_wall);
   // Only then may this member say that it has stored the denial, since it has voted for no copy meanwhile.
   bool still_keeps_out(const Erasure& denial) const;
-  // Copies from before this are kept out.
+  // Copies from before these are kept out: by a fresh pledge, and by that or a denial.
+  Micros keeps_out_before(const StreamId& id) const { return denials_.wall_of(id, clock_.now()); }
   Micros denied_before(const StreamId& id, OwnerId owner) const;
+  // Whether the request must not be saved, since a new date would take it past a denial or a cut-off.
+  bool is_overtaken(const RecordQuestion& request) const;
   // Call on a copy that is about to be taken. If a denial may have been stored somewhere, this seals the
   // copy, so that it is acknowledged only by a vote that outranks the denial.
   void seal_if_pledged(RecordCopy& copy) const;
@@ -60,6 +63,7 @@ class Pledges {
   const ExpiryTime& time_;
   const Clock& clock_;
   const Micros max_clock_skew_;
+  const Micros margin_;
   const Micros promise_time_;
   RecentWalls denials_;
   std::map<StreamId, SavedPledge> saved_;

@@ -235,23 +235,23 @@ void Opener::try_creating(const StreamId& id, Opening& opening) {
   // A key's second stream, once made, would replace a first that only an absent member remembers.
   const bool may_be_older =
       opening.creation->origin.keyed && opening.creation->boots_mark != group_.boots_mark();
+  const RecordQuestion question{.id = id,
+                                .number = opening.number,
+                                .sent_wall = opening.creation->sent_wall,
+                                .owner = request.owner,
+                                .created_wall = request.created_wall,
+                                .may_be_older = may_be_older,
+                                .copies_from_wall = opening.creation->copies_from_wall};
   // This member may have missed a cut-off, or an earlier attempt, whose deadline saving this would move.
-  if (!may_create(opening) || (may_be_older && !group_.remembers_every_stream())) {
-    return exchange_.ask({.id = id,
-                          .number = opening.number,
-                          .sent_wall = opening.creation->sent_wall,
-                          .owner = request.owner,
-                          .created_wall = request.created_wall,
-                          .may_be_older = may_be_older});
-  }
+  if (!may_create(opening) || (may_be_older && !group_.remembers_every_stream()))
+    return exchange_.ask(question);
   if (Record* expired = table_.find(id)) {
     expired->watch = WatchState::kNone;
     return table_.release(*expired);
   }
   if (table_.committer().is_full()) return;
   if (!group_.has_majority() || !table_.budget().has_room_for(request.owner)) return;
-  // Dating it anew would take it past a denial.
-  if (opening.sent || opening.creation->sent_wall < table_.pledges().denied_before(id, request.owner)) return;
+  if (opening.sent || table_.pledges().is_overtaken(question)) return;
   table_.tally().stamp(opening.creation->origin, group_);
   opening.creation->origin.boots = group_.boots();
   opening.creation->origin.boots_came_first = opening.creation->boots_mark == group_.boots_mark();

@@ -19,6 +19,7 @@ class Opener {
     std::optional<uint64_t> boots_mark;
     Micros sent_wall = kNever;
     bool may_differ = false;
+    Micros copies_from_wall = kNever;
   };
 
   Opener(ReplicaGroup& group, RecordTable& table, ReportExchange& exchange, Denials& denials,

@@ -39,6 +39,7 @@ void Voucher::say_what_is_lacked(Seat to, const AskRecords& asks) {
       gone.erasures.push_back(*erasure);
       question.rests_on_time = erasure->expired_wall != 0;
     } else if (question.sent_wall < denials_.wall_of(question.id, group_.session(to)) ||
+               table_.pledges().is_overtaken(question) ||
                (question.may_be_older && !group_.remembers_every_stream())) {
       continue;
     } else if (question.for_client) {

@@ -139,18 +139,28 @@ TEST(Sources, AreWhatIsCopiedAndWhatThatWasCopiedFrom) {
   Request request;
   ASSERT_TRUE(sources.give_to(request));
   EXPECT_THAT(request.sources,
-              ElementsAre(turn(0, 1), turn(0, 2), turn(0, 3), turn(0, 11), turn(0, 10), turn(0, 20)));
+              ElementsAre(turn(0, 1), turn(0, 2), turn(0, 3), turn(0, 11), turn(0, 20), turn(0, 10)));
 }
 
 TEST(Sources, OfAnEndlessConversationGoBackAsFarAsItsPromptCan) {
   Sources sources;
   sources.add({.stream = turn(0, 1)}, with_sources(2, 9000));
-  for (const auto& [prompt, kept] : {std::pair(100, 4097), {10'000, 5001}, {100'000, 9001}}) {
+  for (const auto& [prompt, kept] : {std::pair(100, 4097 + 256), {10'000, 5001 + 256}, {100'000, 9001}}) {
     Request request{.generation = {.prompt = std::vector<Token>(prompt)}};
     ASSERT_TRUE(sources.give_to(request));
     EXPECT_EQ(request.sources.size(), kept);
-    EXPECT_EQ(request.sources.back(), turn(0, kept));
+    EXPECT_EQ(request.sources.back(), turn(0, 9001));
   }
+}
+
+TEST(Sources, OfAnEndlessLoopOfCallsGoBackToTheUsersTurn) {
+  Sources sources;
+  sources.add({.stream = turn(0, 1)}, with_sources(2, 9000));
+  const Presentation loop{
+      .shape = Shape::kResponse, .turns = {{{"user", "Go."}, {"tool", "1"}}}, .echoed = "{}"};
+  Request request{.presentation = loop.encode()};
+  ASSERT_TRUE(sources.give_to(request));
+  EXPECT_EQ(request.sources.size(), 9001);
 }
 
 TEST(Sources, BehindAnswersAreBoundedToo) {

@@ -73,6 +73,37 @@ TEST_F(GoneStreams, ACoordinatorThatIsAloneDoesNotTellItsReaderOfAnExpiry) {
   EXPECT_THAT(at(1).refusals(), ElementsAre(Refusal::kUnavailable));
 }
 
+TEST_F(GoneStreams, AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOneDoes) {
+  constexpr StreamId kKeyed{2, 2};
+  at(2).ask(Attach{1, kKeyed, kOwner});
+  network.run_for(20 * kSecond);
+  ASSERT_THAT(at(2).refusals(), ElementsAre(Refusal::kNotFound));
+  for (const Micros waited : {21 * kSecond, 15 * kSecond}) {
+    EXPECT_EQ(at(3).mail.count<Opened>(), 0);
+    at(3).ask(Submit{.reader = 1,
+                     .id = kKeyed,
+                     .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                     .idempotent = true,
+                     .sent_wall = at(3).service.replica().wall(),
+                     .queued_for = waited});
+    network.run_for(4 * kSecond);
+  }
+  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
+  EXPECT_EQ(at(3).mail.count<Opened>(), 1);
+}
+
+TEST_F(GoneStreams, AFollowUpThatHasWaitedSinceBeforeItsOwnerWasErasedIsNotSaved) {
+  Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner};
+  request.sources = {kStream};
+  request.created_wall = at(1).mail.all<Opened>().at(0).request.created_wall;
+  at(2).ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = at(2).service.replica().wall()});
+  network.run_for(kSecond);
+  at(3).ask(
+      Submit{.reader = 1, .id = {2, 2}, .request = request, .sent_wall = at(3).service.replica().wall()});
+  network.run_for(4 * kSecond);
+  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
 TEST_F(GoneStreams, ADeleteThatIsHeldUpUntilAFollowUpIsAcknowledgedErasesNothing) {
   const DeleteTicket ticket = bar_everywhere();
   network.run_for(8 * kSecond);
