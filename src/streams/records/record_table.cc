@@ -40,7 +40,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
 
 void RecordTable::read_disk() {
   read_disk_at_ = kNever;
-  const UpgradeOptions upgrade{options_.retention, options_.max_clock_skew, options_.newest_format};
+  const UpgradeOptions upgrade{options_.retention, options_.newest_format};
   recover(store_, upgrade, [this](Result<Recovered> recovered) {
     if (recovered) damage_ = recovered->damage;
     if (!damage().empty()) return;

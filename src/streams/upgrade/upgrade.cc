@@ -16,6 +16,7 @@ namespace moehub {
 namespace {
 
 constexpr size_t kEntriesPerWrite = 256;
+constexpr size_t kMostSources = 4096;
 constexpr uint32_t kFirstVersionWithLifetimes = 3;
 
 struct Move {
@@ -34,6 +35,10 @@ constexpr std::array<Move, 8> kMoves{{
     {old::KeyKind::kEnded, KeyKind::kEnded},
     {old::KeyKind::kHeader, KeyKind::kHeader},
 }};
+
+// The origins need something of these as a whole. Some may have been converted before an interruption.
+constexpr std::array<KeyKind, 3> kSurveyed{KeyKind::kLog, static_cast<KeyKind>(old::KeyKind::kOrigin),
+                                           KeyKind::kOrigin};
 
 std::string start_of(auto kind) { return {static_cast<char>(kind)}; }
 std::string end_of(auto kind) { return {static_cast<char>(static_cast<char>(kind) + 1)}; }
@@ -108,22 +113,19 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
         done_(std::string());
       });
     }
-    if (move_->to == KeyKind::kOrigin) return survey_from(start_of(KeyKind::kLog));
-    if (move_->to == KeyKind::kErased && retention_) return survey_from(start_of(KeyKind::kOrigin));
+    if (move_->to == KeyKind::kOrigin) return survey_from(start_of(*surveyed_));
     scan_from(start_of(move_->from));
   }
 
-  // Reads through a converted kind, for what the next one needs of it as a whole.
   void survey_from(const std::string& first) {
-    store_.scan(first, end_of(first[0]), kEntriesPerWrite, then(&Upgrade::on_surveyed));
+    store_.scan(first, end_of(*surveyed_), kEntriesPerWrite, then(&Upgrade::on_surveyed));
   }
 
   void on_surveyed(Store::Entries entries) {
-    if (entries.empty()) return scan_from(start_of(move_->from));
-    for (const Store::Entry& entry : entries) {
-      move_->to == KeyKind::kOrigin ? note_lengths(entry) : note_model(entry);
-    }
-    survey_from(entries.back().key + '\0');
+    for (const Store::Entry& entry : entries)
+      *surveyed_ == KeyKind::kLog ? note_lengths(entry) : note_parent(entry);
+    if (!entries.empty()) return survey_from(entries.back().key + '\0');
+    ++surveyed_ == kSurveyed.end() ? scan_from(start_of(move_->from)) : survey_from(start_of(*surveyed_));
   }
 
   void note_lengths(const Store::Entry& slot) {
@@ -133,11 +135,21 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
       logged_lengths_[run.id] = std::max(logged_lengths_[run.id], run.first + run.count);
   }
 
-  void note_model(const Store::Entry& entry) {
+  void note_parent(const Store::Entry& entry) {
     RecordOrigin origin;
-    if (!decode_entry(entry, origin)) return;
-    Micros& first = first_deadlines_.try_emplace(origin.request.model_fingerprint, kNever).first->second;
-    first = std::min(first, origin.request.deadline_wall);
+    if (*surveyed_ != KeyKind::kOrigin) {
+      origin = old::origin_in(*entry.value, ask_retention_).value_or(origin);
+    } else if (!decode_entry(entry, origin)) {
+      return;
+    }
+    const std::optional<StreamId> id = id_in(entry.key);
+    if (id && !origin.request.sources.empty()) parents_[*id] = origin.request.sources.front();
+  }
+
+  // So that a DELETE still finds it once a turn in between has gone.
+  void add_earlier_turns(std::vector<StreamId>& sources) const {
+    while (!sources.empty() && sources.size() < kMostSources && parents_.contains(sources.back()))
+      sources.push_back(parents_.at(sources.back()));
   }
 
   void on_converted_read(Store::Entries converted) {
@@ -192,7 +204,9 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
   std::optional<RecordOrigin> origin_in(const Store::Entry& entry) {
     const std::optional<StreamId> id = id_in(entry.key);
     std::optional<RecordOrigin> origin = id ? old::origin_in(*entry.value, ask_retention_) : std::nullopt;
-    if (origin) origin->counted_before = length_if_begun(*id);
+    if (!origin) return std::nullopt;
+    origin->counted_before = length_if_begun(*id);
+    add_earlier_turns(origin->request.sources);
     return origin;
   }
 
@@ -211,23 +225,17 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
     return found != converted_.end() && tagged::decode(found->second, value);
   }
 
-  // The ids that 0.7.0 erased depend on a model that they do not name, so a retry under any other must be
-  // refused.
+  // The ids that 0.7.0 erased depend on a model that they do not name, and that later releases only guessed.
+  // So they get one that counts as another than any, and their owner's new keys are refused.
   std::optional<Erasure> erasure_in(ByteView bytes) {
     std::optional<Erasure> erasure = old::erasure_in(bytes, ask_retention_);
-    if (old::Erasure2 unnoted{}; erasure && wire::decode(bytes, unnoted))
-      erasure->key.old_key =
-          any_old_key_of(unnoted.owner, model_with(unnoted.wall - options_.max_clock_skew));
+    if (!erasure) return std::nullopt;
+    uint64_t& old_key = erasure->key.old_key;
+    if (old::Erasure2 unnoted{};
+        wire::decode(bytes, unnoted) ||
+        (erasure->cause == Erasure::Cause::kErased && old_key == any_old_key_of(erasure->owner, old_key)))
+      old_key = any_old_key_of(erasure->owner, /*model_fingerprint=*/0);
     return erasure;
-  }
-
-  // The store's only model, if that was in use before a request got this deadline. Otherwise one that counts
-  // as another than any.
-  uint64_t model_with(Micros deadline_wall) const {
-    constexpr uint64_t kUnknownModel = 0;
-    if (first_deadlines_.size() != 1) return kUnknownModel;
-    const auto [model, first_deadline] = *first_deadlines_.begin();
-    return first_deadline <= deadline_wall ? model : kUnknownModel;
   }
 
   std::optional<Store::Entry> convert_ended(const Store::Entry& entry) {
@@ -255,7 +263,8 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
   const old::AskRetention ask_retention_ = [this] { return retention(); };
   bool salvaged_ = false;
   std::optional<OldRetention> retention_;
-  std::map<uint64_t, Micros> first_deadlines_;  // of each model's requests
+  const KeyKind* surveyed_ = kSurveyed.begin();
+  std::map<StreamId, StreamId> parents_;
   std::map<StreamId, uint32_t> logged_lengths_;
   const Move* move_ = kMoves.begin();
   Store::Entries page_;

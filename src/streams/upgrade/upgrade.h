@@ -14,8 +14,7 @@ namespace moehub {
 bool awaits_upgrade(const Store::Entry& entry);
 
 struct UpgradeOptions {
-  Micros retention = 0;  // the present setting, which is proposed as OldRetention
-  Micros max_clock_skew = 0;
+  Micros retention = 0;                    // the present setting, which is proposed as OldRetention
   uint32_t newest_format = kNewestFormat;  // a later one is refused
 };
 

@@ -184,7 +184,9 @@ def test_a_restore_keeps_it_if_only_the_logs_know(start_cluster, tmp_path):
     assert statuses([node], kept_too) == {200}
 
 
-def test_turns_that_0_9_0_saved_are_found_too(start_cluster):
+@pytest.fixture
+def old_turns(start_cluster):
+    """A cluster, and the three turns that 0.9.0 saved in it."""
     cluster = start_cluster("--keys")
     stop_and_replace_stores(cluster, "59caa6e-whole")
     made = json.loads((cluster.dir / "made.json").read_text())
@@ -192,7 +194,18 @@ def test_turns_that_0_9_0_saved_are_found_too(start_cluster):
     for node in cluster.coordinators:
         node.restart()
     cluster.wait_healthy()
-    first, second, third = (one["id"] for one in made["turns"])
+    return cluster, *(one["id"] for one in made["turns"])
+
+
+def test_a_turn_of_0_9_0_that_goes_after_the_upgrade_hides_no_follow_up(old_turns):
+    cluster, first, second, third = old_turns
+    assert delete(cluster.coordinators[0], second, "keep").status == 200
+    assert in_the_way(cluster.coordinators[0], first) == {third}
+
+
+def test_turns_that_0_9_0_saved_are_found_too(old_turns):
+    cluster, first, second, third = old_turns
+    node = cluster.coordinators[2]
     fourth = turn(node, "And now?", third)
     assert in_the_way(node, first) == {second, third, fourth}
     assert delete(node, first, "erase").status == 200

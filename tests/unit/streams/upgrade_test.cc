@@ -231,11 +231,11 @@ TEST_P(Upgrade, AnUnreadableOldEntryIsDamageThatThePeersRepair) {
   expect_readable({kRunning, kFinished, kUnstored});
 }
 
-TEST_P(Upgrade, SuspectsTheKeysOfAnOwnerWhoErasedOnlyUnderAnotherModelThanItsRecordsHave) {
+TEST_P(Upgrade, SuspectsTheKeysOfAnOwnerWhoErasedUnderEveryModel) {
   for (int start = 0; start < 2; ++start) {
     start_all(kRetention);
     EXPECT_EQ(suspects(kOwner, kOldModel + 1), GetParam() == 2);
-    EXPECT_FALSE(suspects(kOwner, kOldModel));
+    EXPECT_EQ(suspects(kOwner, kOldModel), GetParam() == 2);
     EXPECT_FALSE(suspects(kOwner + 1, kOldModel + 1));
   }
 }
