@@ -23,21 +23,63 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
 
   void begin() {
     if (order_.follow_ups == FollowUps::kKeep) return erase_stream(&Deletion::finish);
-    if (order_.follow_ups == FollowUps::kErase) return erase_stream(&Deletion::find_all_to_erase);
-    // A bar would hold up new follow-ups in other groups, although the stream is to stay.
-    search(Step::kFindFollowUps, &Deletion::take_ticket, &Deletion::find_all_in_the_way);
+    if (order_.follow_ups == FollowUps::kErase) return erase_stream(&Deletion::look_around);
+    look_around();
   }
 
  private:
   using Next = void (Deletion::*)();
 
+  // It bars nothing, which would hold up new follow-ups in other groups although the stream is to stay.
+  void look_around() {
+    const SendErase noting_silence = [this](Erase order, TakeErasure take) {
+      const GroupId group = order.id.group();
+      send_(std::move(order), [this, group, take = std::move(take)](const ApiResult<EraseAnswer>& answer) {
+        if (answer || answer.error().status != 503) return take(answer);
+        std::erase(groups_, group);
+        silence_ = answer.error();
+        take(EraseAnswer{});
+      });
+    };
+    send_all(orders_for(Step::kFindFollowUps, {order_.id}), noting_silence,
+             [self = shared_from_this()](const auto& sum) { self->on_looked_around(sum); });
+  }
+
+  void on_looked_around(const ApiResult<EraseAnswer>& sum) {
+    if (!sum) return done_(tl::unexpected(sum.error()));
+    created_wall_ = std::max(created_wall_, sum->created_wall);
+    const bool any = add_generation(sum->follow_ups);
+    if (order_.follow_ups == FollowUps::kErase && !silence_) return find_all_to_erase();
+    if (order_.follow_ups == FollowUps::kErase || !any) return excuse_the_silent(&Deletion::take_ticket);
+    MOEHUB_PROBE("api.delete_met_follow_ups");
+    excuse_the_silent(&Deletion::find_all_in_the_way);
+  }
+
+  // Every copy descends from the stream's own group, and each group marks what others copy from it.
+  void excuse_the_silent(Next next) {
+    if (!silence_) return (this->*next)();
+    const auto give_up = [this, why = *silence_] { done_(tl::unexpected(failure(why))); };
+    if (std::ranges::count(groups_, order_.id.group()) == 0) return give_up();
+    std::vector<Erase> orders = orders_for(Step::kExcuse, {});
+    for (Erase& order : orders) order.excuse = {order_.id, created_wall_, groups_, has_barred_};
+    ask(orders, [this, next, give_up](const EraseAnswer& sum) {
+      if (sum.excusing < groups_.size()) return give_up();
+      MOEHUB_PROBE("api.delete_did_without_a_group");
+      (this->*next)();
+    });
+  }
+
   void take_ticket() {
     ask({{.id = order_.id, .owner = order_.owner, .step = Step::kTakeTicket}},
         [this](const EraseAnswer& answer) {
           ticket_ = answer.ticket;
-          search(Step::kBarFollowUps, &Deletion::erase_while_barred, &Deletion::lift_bars);
+          has_barred_ = true;
+          search(Step::kBarFollowUps, &Deletion::on_barred,
+                 order_.follow_ups == FollowUps::kErase ? &Deletion::on_barred : &Deletion::lift_bars);
         });
   }
+
+  void on_barred() { excuse_the_silent(&Deletion::erase_while_barred); }
 
   // A bar that this does not reach is lifted by its own group.
   void lift_bars() {
@@ -45,12 +87,15 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
              [self = shared_from_this()](const auto&) { self->find_all_in_the_way(); });
   }
 
-  void erase_while_barred() { erase_stream(&Deletion::bar_again); }
+  void erase_while_barred() {
+    erase_stream(order_.follow_ups == FollowUps::kErase ? &Deletion::find_all_to_erase
+                                                        : &Deletion::bar_again);
+  }
   // A coordinator of 0.12.0 lets its bar lapse.
   void bar_again() { search(Step::kBarAgain, &Deletion::erase_follow_ups, &Deletion::report_lapsed_bar); }
   void report_lapsed_bar() { done_(tl::unexpected(failure({503, "", "one was begun meanwhile"}))); }
   void find_all_in_the_way() { find(&Deletion::report_follow_ups); }
-  void find_all_to_erase() { find(&Deletion::erase_follow_ups); }
+  void find_all_to_erase() { found_.empty() ? erase_follow_ups() : find(&Deletion::erase_follow_ups); }
 
   void search(Step step, Next if_none, Next if_any) {
     ask_every_group(step, {order_.id}, [this, if_none, if_any](const Ids& ids) {
@@ -81,6 +126,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     send_({.id = order_.id, .owner = order_.owner, .ticket = ticket_},
           [this, next, self = shared_from_this()](const auto& answer) {
             if (!answer) not_found_ = answer.error();
+            if (answer) created_wall_ = answer->created_wall;
             // What has expired can live on in its follow-ups, also in those that are not saved yet.
             answer || answer.error().status == 404 ? (this->*next)() : done_(tl::unexpected(answer.error()));
           });
@@ -109,13 +155,16 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
   void report_follow_ups() { done_(Ids(found_.begin(), found_.end())); }
-  void finish() { not_found_&& found_.empty() ? done_(tl::unexpected(*not_found_)) : done_(Ids()); }
+  void finish() {
+    if (not_found_ && found_.empty()) return done_(tl::unexpected(*not_found_));
+    done_(Ids());
+  }
 
   std::vector<Erase> orders_for(Step step, const Ids& sources) const {
     std::vector<Erase> orders;
-    orders.reserve(order_.groups.size());
+    orders.reserve(groups_.size());
     const bool only_looks = step == Step::kFindFollowUps || step == Step::kBarAgain;
-    for (const GroupId group : order_.groups)
+    for (const GroupId group : groups_)
       orders.push_back({.id = StreamId{}.in_group(group),
                         .owner = order_.owner,
                         .step = step,
@@ -153,7 +202,11 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   const DeleteDone done_;
   std::vector<Ids> generations_{{order_.id}};  // the stream, then what each search added
   std::set<StreamId> found_;
+  std::vector<GroupId> groups_ = order_.groups;  // less those that did not answer the first search
+  std::optional<ApiError> silence_;              // of one of those
+  Micros created_wall_ = 0;
   std::optional<DeleteTicket> ticket_;
+  bool has_barred_ = false;
   bool has_begun_erasing_ = false;
   std::optional<ApiError> not_found_;
 };
@@ -173,6 +226,8 @@ void send_all(const std::vector<Erase>& orders, const SendErase& send, TakeErasu
       if (!answer) sum = answer;
       if (sum) {
         sum->erased += answer->erased;
+        sum->excusing += answer->excusing;
+        sum->created_wall = std::max(sum->created_wall, answer->created_wall);
         if (answer->ticket) sum->ticket = answer->ticket;
         std::ranges::copy(answer->follow_ups, std::back_inserter(sum->follow_ups));
       }

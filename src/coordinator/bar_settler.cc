@@ -26,8 +26,8 @@ void BarSettler::on_message(const Envelope& envelope, GroupId home) {
 }
 
 void BarSettler::on_verdict(const VerdictGiven& verdict) {
-  const auto lift = [this, ticket = verdict.ticket] {
-    if (Bars* bars = replica_.bars()) bars->lift(ticket);
+  const auto lift = [this, verdict] {
+    if (Bars* bars = replica_.bars()) bars->lift(verdict.ticket, verdict.erases);
   };
   if (!verdict.erases) {
     MOEHUB_PROBE("records.abandoned_delete_undone");

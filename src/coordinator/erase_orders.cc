@@ -2,13 +2,16 @@
 
 #include "base/probe.h"
 #include "streams/erasure/bars.h"
+#include "streams/erasure/copy_marks.h"
 #include "streams/erasure/verdicts.h"
+#include "streams/ledger/ledger_exchange.h"
 
 namespace moehub {
 namespace {
 
 using Step = Erase::Step;
 
+constexpr const char* kNoMajority = "no majority of coordinators answered in time";
 constexpr const char* kNotConfirmed =
     "no majority of coordinators confirmed the erasure in time; send it again";
 
@@ -19,14 +22,32 @@ void give_ticket(const Erase& erase, Address from, GroupId home, Replica& replic
 }
 
 void lift_bar(const Erase& erase, Replica& replica) {
-  if (Bars* bars = replica.bars(); bars != nullptr && erase.ticket) bars->lift(*erase.ticket);
+  if (Bars* bars = replica.bars(); bars != nullptr && erase.ticket)
+    bars->lift(*erase.ticket, erase.step == Step::kEraseFollowUps);
+}
+
+// A group that asks for a mark later reads the bar.
+void excuse(const Erase& erase, const ExcuseQuery& query, Address from, Replica& replica,
+            Transport& transport) {
+  replica.ledger().read([erase, query, from, &replica, &transport](MemberSet read) {
+    const Bars* bars = replica.bars();
+    if (read == 0 || bars == nullptr)
+      return transport.send(from, Refused{erase.reader, Refusal::kUnavailable, kNoMajority});
+    const bool lasts =
+        bars->is_barred(erase.owner, query.stream) || bars->is_doomed(erase.owner, query.stream);
+    const bool excuses = (lasts || !query.is_barred) && !replica.copy_marks()->may_have_gone_elsewhere(query);
+    transport.send(from, EraseAnswer{.reader = erase.reader, .excusing = excuses});
+  });
 }
 
 void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transport& transport) {
-  const auto answer = [reader = erase.reader, from, &transport](std::optional<std::vector<StreamId>> ids) {
-    if (ids) return transport.send(from, EraseAnswer{.reader = reader, .follow_ups = std::move(*ids)});
-    transport.send(from,
-                   Refused{reader, Refusal::kUnavailable, "no majority of coordinators answered in time"});
+  const Micros created_wall = replica.created_wall_of(erase.sources.front()).value_or(0);
+  const auto answer = [reader = erase.reader, from, created_wall,
+                       &transport](std::optional<std::vector<StreamId>> ids) {
+    if (ids)
+      return transport.send(
+          from, EraseAnswer{.reader = reader, .follow_ups = std::move(*ids), .created_wall = created_wall});
+    transport.send(from, Refused{reader, Refusal::kUnavailable, kNoMajority});
   };
   replica.find_follow_ups({erase.owner, erase.sources, erase.step != Step::kFindFollowUps,
                            erase.step == Step::kBarAgain, erase.ticket},
@@ -34,7 +55,8 @@ void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transpo
 }
 
 void save_erasure(const Erase& erase, Address from, Replica& replica, Transport& transport) {
-  const auto answer = [erase, from, &replica, &transport](EraseOutcome outcome) {
+  const Micros created_wall = replica.created_wall_of(erase.id).value_or(0);
+  const auto answer = [erase, from, created_wall, &replica, &transport](EraseOutcome outcome) {
     if (!outcome.saved) {
       transport.send(from, Refused{erase.reader, Refusal::kOutcomeUnknown, kNotConfirmed});
     } else if (erase.all && erase.cut_off_wall == 0) {
@@ -43,7 +65,9 @@ void save_erasure(const Erase& erase, Address from, Replica& replica, Transport&
       transport.send(from, Refused{erase.reader, Refusal::kNotFound});
     } else {
       if (erase.step == Step::kEraseFollowUps) lift_bar(erase, replica);
-      transport.send(from, EraseAnswer{erase.reader, static_cast<uint32_t>(outcome.streams)});
+      transport.send(from, EraseAnswer{.reader = erase.reader,
+                                       .erased = static_cast<uint32_t>(outcome.streams),
+                                       .created_wall = created_wall});
     }
   };
   if (erase.step == Step::kEraseFollowUps)
@@ -73,6 +97,8 @@ void carry_out(const Erase& erase, Address from, GroupId home, Replica& replica,
   if (erase.ticket && erase.ticket->owner != erase.owner)
     return transport.send(from, Refused{erase.reader, Refusal::kUnavailable, "the ticket is another key's"});
   if (erase.step == Step::kTakeTicket) return give_ticket(erase, from, home, replica, transport);
+  if (erase.step == Step::kExcuse && erase.excuse)
+    return excuse(erase, *erase.excuse, from, replica, transport);
   if (erase.step == Step::kLiftBar) lift_bar(erase, replica);
   if (erase.step != Step::kErase && erase.sources.empty())
     return transport.send(from, EraseAnswer{erase.reader});

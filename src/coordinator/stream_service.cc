@@ -44,7 +44,9 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       streams_(replica_, clock_),
       readers_(options_, condition_, clock_, transport, replica_, admissions_, driving_, streams_),
       intake_(options_, condition_, clock_, replica_, admissions_, hosts_, guests_, streams_, readers_,
-              closure_) {}
+              closure_),
+      copy_desk_(clock, transport, replica_, hosts_.groups(), seed,
+                 std::bind_front(&Intake::on_submit, &intake_)) {}
 
 void StreamService::on_message(const Envelope& envelope) {
   switch (envelope.kind >> 8) {
@@ -74,7 +76,7 @@ void StreamService::settle(Address from, OwnerId owner, const StreamId& id, List
 
 void StreamService::on_reader_message(const Envelope& envelope) {
   const Address from = envelope.from;
-  envelope.handle<Submit>([&](Submit& submit) { intake_.on_submit(from, submit); });
+  envelope.handle<Submit>([&](Submit& submit) { copy_desk_.on_submit(from, submit); });
   envelope.handle<Attach>([&](const Attach& attach) { intake_.on_attach(from, attach, false); });
   envelope.handle<Cancel>([&](const Cancel& cancel) {
     if (!readers_.send_back_if_late({from, cancel.reader}, cancel.id, cancel.sent_wall))
@@ -83,6 +85,7 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
+  copy_desk_.on_message(envelope);
   bar_settler_.on_message(envelope, hosts_.groups().home);
   envelope.handle<ListBegan>([&](const ListBegan& began) {
     settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader});
@@ -224,6 +227,7 @@ void StreamService::note_computing(Stream& stream) {
 void StreamService::on_link_down(Address peer) {
   replica_.on_link_down(peer);
   readers_.detach_lane(peer);
+  copy_desk_.on_link_down(peer);
   if (peer.lane() != kControlLane) return;
   seeker_.on_link_down(peer);
   hosts_.on_link_down(peer.node());
@@ -413,6 +417,7 @@ void StreamService::tick() {
   driving_.set_drain_over(drain_over());
   intake_.tick();
   readers_.time_out_openings();
+  copy_desk_.tick();
   bar_settler_.tick(hosts_.groups());
   if (closure_.is_stopped()) return close_all();
 

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "coordinator/bar_settler.h"
+#include "coordinator/copy_desk.h"
 #include "coordinator/intake.h"
 #include "coordinator/scheduler.h"
 #include "streams/ledger/usage_rows.h"
@@ -84,6 +85,7 @@ class StreamService final : public Actor, private RecordListener {
   WatchedStreams streams_;
   StreamReaders readers_;
   Intake intake_;
+  CopyDesk copy_desk_;
   BarSettler bar_settler_{lane_clock_, transport_, replica_};
 
   TokensMade made_;  // reused, so that a token needs no allocation

@@ -3,6 +3,8 @@
 // A plain DELETE bars follow-ups in every group before it erases. One group decides whether it does erase,
 // and the others ask that one if the DELETE leaves its bars standing.
 
+#include <vector>
+
 #include "protocol/actor.h"
 
 namespace moehub {
@@ -26,6 +28,31 @@ struct VerdictGiven {
   static constexpr MessageKind kKind = 0x0451;
   DeleteTicket ticket;
   bool erases = false;
+};
+
+// Before a group saves a follow-up, to the other groups of its sources. Answered by CopyMarked once a
+// majority has saved the marks, unless a source is barred.
+struct AskToCopy {
+  static constexpr MessageKind kKind = 0x0452;
+  uint64_t number = 0;
+  GroupId group = 0;  // the sender's
+  OwnerId owner = 0;
+  std::vector<StreamId> sources;
+};
+
+struct CopyMarked {
+  static constexpr MessageKind kKind = 0x0453;
+  uint64_t number = 0;
+  std::vector<StreamId> marked;  // those that are the sender's, or that it holds a follow-up of
+  std::vector<StreamId> doomed;  // by a DELETE, which may have done without the receiver
+};
+
+// Whether a DELETE may do without the groups that have not answered it.
+struct ExcuseQuery {
+  StreamId stream;
+  Micros created_wall = 0;  // if that is known
+  std::vector<GroupId> answering;
+  bool is_barred = false;  // so the answer must hold from now on, and not only for the past
 };
 
 }  // namespace moehub

@@ -77,7 +77,8 @@ struct Erase {
     kBarAgain,
     kEraseFollowUps,
     kTakeTicket,
-    kLiftBar
+    kLiftBar,
+    kExcuse
   };
 
   static constexpr MessageKind kKind = 0x0409;
@@ -90,14 +91,15 @@ struct Erase {
   Micros cut_off_wall = 0;
   std::optional<Micros> sent_wall;
   Step step = Step::kErase;
-  // The four middle steps are about the follow-ups of these, and `id` then only names the group. The last two
-  // have none, so 0.12.0 answers them without doing anything.
+  // The four middle steps are about the follow-ups of these, and `id` then only names the group. The last
+  // three have none, so 0.12.0 answers them without doing anything.
   std::vector<StreamId> sources;
   bool refused = false;  // it is a choice of a list that was refused, and so costs nothing
   // For such a choice that may never have been saved. The erasure of an unknown id is kept, and a key may
   // have only so many.
   bool only_if_held = false;
   std::optional<DeleteTicket> ticket;  // with kErase, nothing is erased unless that becomes its verdict
+  std::optional<ExcuseQuery> excuse;
 };
 
 struct EraseAnswer {
@@ -106,6 +108,8 @@ struct EraseAnswer {
   uint32_t erased = 0;
   std::vector<StreamId> follow_ups;
   std::optional<DeleteTicket> ticket;
+  Micros created_wall = 0;  // of the stream that was erased, or of the first source, if the sender held it
+  uint32_t excusing = 0;    // groups
 };
 
 // This choice's list can no longer be refused, so it is charged. Answered by Ended once that is saved, or by

@@ -247,6 +247,12 @@ Result<std::optional<DeleteTicket>> Replica::ticket_for(OwnerId owner, const Str
 
 Bars* Replica::bars() { return parts_->table.ready() ? &parts_->table.bars() : nullptr; }
 
+CopyMarks* Replica::copy_marks() { return parts_->table.ready() ? &parts_->table.copy_marks() : nullptr; }
+
+bool Replica::is_copied(OwnerId owner, const StreamId& source) const {
+  return parts_->table.index().follow_ups().is_copied(owner, source);
+}
+
 void Replica::find_follow_ups(FollowUpQuery query, FollowUpsDone done) {
   parts_->follow_up_finder.find(std::move(query), std::move(done));
 }

@@ -20,6 +20,7 @@
 namespace moehub {
 
 class Bars;
+class CopyMarks;
 class LedgerExchange;
 class Usage;
 
@@ -219,6 +220,9 @@ class Replica : public Actor {
   Result<std::optional<DeleteTicket>> ticket_for(OwnerId owner, const StreamId& id, GroupId home);
   // Valid until on_restarted(). Null until the disk has been read.
   Bars* bars();
+  CopyMarks* copy_marks();
+  // By any record that this member holds.
+  bool is_copied(OwnerId owner, const StreamId& source) const;
   // Lists the owner's records that have one of these sources. With a ticket, no other is acknowledged until
   // its bar is lifted.
   void find_follow_ups(FollowUpQuery query, FollowUpsDone done);

@@ -402,8 +402,6 @@ def undisturbed(history: History):
 def unnoticed(history: History):
     """From a tolerated loss to the end of its repair, the other nodes refuse nothing and drop no reader."""
     erasures = [r for readings in history.erasures.values() for r in readings]
-    for period in history.record.periods_of("unstarted"):  # a DELETE needs a majority of every group
-        erasures = [r for r in erasures if not period.overlap(r.exchange.sent, r.exchange.closed)]
     for period in history.record.periods_of("unnoticed"):
         strikes = history.record.periods_of("dead", "frozen", "draining", "cut", "damaged")
         struck = {p.node for p in strikes if period.covers(p.start)}

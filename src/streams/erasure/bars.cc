@@ -7,8 +7,10 @@
 namespace moehub {
 namespace {
 
-// A bar's row holds its ticket, and nothing in this version.
-constexpr uint64_t kLifted = 1;
+// The versions of a bar's row, whose value is its ticket.
+constexpr uint64_t kStanding = 0;
+constexpr uint64_t kSpared = 1;
+constexpr uint64_t kDoomed = 2;
 
 }  // namespace
 
@@ -25,33 +27,45 @@ LedgerRow Bars::row_of(const DeleteTicket& ticket) const {
 void Bars::load() {
   for (const LedgerRow& row : ledger_.rows_of(RowKind::kDeletion)) note(row);
   ledger_.watch(RowKind::kDeletion, [this](const LedgerRow* before, const LedgerRow* after, auto) {
-    if (before != nullptr) standing_.erase(before->key);
+    if (before != nullptr) forget(*before);
     if (after != nullptr) note(*after);
   });
 }
 
 void Bars::note(const LedgerRow& row) {
-  if (DeleteTicket ticket; !row.value.empty() && tagged::decode(row.value, ticket))
-    standing_[row.key] = {ticket, clock_.now()};
+  DeleteTicket ticket;
+  if (row.value.empty() || !tagged::decode(row.value, ticket)) return;
+  if (row.version == kStanding) standing_[row.key] = {ticket, clock_.now()};
+  if (row.version == kDoomed) doomed_.emplace(ticket.owner, ticket.stream);
+}
+
+void Bars::forget(const LedgerRow& row) {
+  standing_.erase(row.key);
+  if (DeleteTicket ticket; row.version == kDoomed && !row.value.empty() && tagged::decode(row.value, ticket))
+    doomed_.extract({ticket.owner, ticket.stream});
 }
 
 uint64_t Bars::raise(const DeleteTicket& ticket) { return ledger_.save({row_of(ticket)}); }
 
-void Bars::lift(const DeleteTicket& ticket) {
+void Bars::lift(const DeleteTicket& ticket, bool has_erased) {
   std::vector<RowKey> keys{row_of(ticket).key};
   for (const auto& [key, bar] : standing_) {
     if (bar.ticket.number == ticket.number) keys.push_back(key);
   }
-  for (const RowKey& key : keys) ledger_.merge({key, kLifted});
+  for (const RowKey& key : keys) ledger_.merge({key, has_erased ? kDoomed : kSpared, tagged::encode(ticket)});
+}
+
+bool Bars::is_barred(OwnerId owner, const StreamId& source) const {
+  return std::ranges::any_of(standing_, [&](const auto& entry) {
+    return entry.second.ticket.owner == owner && entry.second.ticket.stream == source;
+  });
 }
 
 bool Bars::hold_up(const Record& record) const {
   if (standing_.empty() || !is_untouched(record.progress)) return false;
   const Request& request = record.origin.request;
-  return std::ranges::any_of(standing_, [&](const auto& entry) {
-    const DeleteTicket& ticket = entry.second.ticket;
-    return ticket.owner == request.owner && std::ranges::count(request.sources, ticket.stream) > 0;
-  });
+  return std::ranges::any_of(request.sources,
+                             [&](const StreamId& source) { return is_barred(request.owner, source); });
 }
 
 std::vector<DeleteTicket> Bars::standing_since(Micros time) const {

@@ -19,8 +19,10 @@ class Bars {
   void load();
   // Returns the commit that stores it. One that has been lifted stays so.
   uint64_t raise(const DeleteTicket& ticket);
-  // Only if that DELETE can no longer erase, or a majority has saved its erasure of the follow-ups.
-  void lift(const DeleteTicket& ticket);
+  // Only if that DELETE can no longer erase, or else a majority has saved its erasure of the follow-ups.
+  void lift(const DeleteTicket& ticket, bool has_erased);
+  bool is_barred(OwnerId owner, const StreamId& source) const;
+  bool is_doomed(OwnerId owner, const StreamId& source) const { return doomed_.contains({owner, source}); }
   // Whether this member must not help to acknowledge it.
   bool hold_up(const Record& record) const;
   // Those that this member has known of since this Clock::now().
@@ -38,10 +40,12 @@ class Bars {
 
   LedgerRow row_of(const DeleteTicket& ticket) const;
   void note(const LedgerRow& row);
+  void forget(const LedgerRow& row);
 
   LedgerCopy& ledger_;
   const Clock& clock_;
   std::map<RowKey, Bar> standing_;
+  absl::btree_multiset<std::pair<OwnerId, StreamId>> doomed_;
 };
 
 // The verdict's row lapses with the bars.

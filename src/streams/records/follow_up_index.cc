@@ -17,8 +17,8 @@ void FollowUpIndex::remove(OwnerId owner, const StreamId& id, std::span<const St
 }
 
 std::vector<StreamId> FollowUpIndex::candidates(OwnerId owner, std::span<const StreamId> sources) const {
-  const auto is_copied = [&](const StreamId& source) { return copies_.contains({owner, source}); };
-  if (std::ranges::none_of(sources, is_copied)) return {};
+  if (std::ranges::none_of(sources, [&](const StreamId& source) { return is_copied(owner, source); }))
+    return {};
   std::vector<StreamId> ids;
   for (auto next = follow_ups_.lower_bound({owner, {}}); next != follow_ups_.end() && next->first == owner;
        ++next) {

@@ -18,6 +18,7 @@ class FollowUpIndex {
   void add(OwnerId owner, const StreamId& id, std::span<const StreamId> sources);
   void remove(OwnerId owner, const StreamId& id, std::span<const StreamId> sources);
 
+  bool is_copied(OwnerId owner, const StreamId& source) const { return copies_.contains({owner, source}); }
   // All of the owner's follow-ups, in order, if any has one of these sources. Otherwise none.
   std::vector<StreamId> candidates(OwnerId owner, std::span<const StreamId> sources) const;
 

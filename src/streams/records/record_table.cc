@@ -65,6 +65,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
   take(std::move(recovered.rows), std::move(recovered.ended));
   bars_.load();
+  copy_marks_.load();
   for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
   for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
   for (const SavedPledge& pledge : recovered.pledges) pledges_.load(pledge);
@@ -256,6 +257,7 @@ bool RecordTable::expire() {
   if (!more) expire_unfinished();
   pledges_.forget_lapsed();
   bars_.forget_lapsed(group_.time().witnessed_wall());
+  copy_marks_.forget_before(group_.time().witnessed_wall() - (group_.last_expiry_wall() - group_.wall()));
   while (const auto misdated = next_misdated())
     erase(erasure_from(misdated->first, misdated->second, Cause::kExpired));
   return more;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "streams/erasure/bars.h"
+#include "streams/erasure/copy_marks.h"
 #include "streams/erasure/held_erasures.h"
 #include "streams/erasure/pledges.h"
 #include "streams/records/held_records.h"
@@ -36,6 +37,7 @@ class RecordTable final : public HeldRecords {
   const HeldErasures& erasures() const { return erasures_; }
   Pledges& pledges() { return pledges_; }
   Bars& bars() { return bars_; }
+  CopyMarks& copy_marks() { return copy_marks_; }
   // What is left of a record that has been erased or has expired.
   std::optional<Erasure> erasure_of(const StreamId& id) const;
   bool has_saved_erasure_of(const StreamId& id) const { return erasures_.is_on_disk({id}) && erasure_of(id); }
@@ -77,6 +79,7 @@ class RecordTable final : public HeldRecords {
   HeldErasures erasures_;
   Pledges pledges_;
   Bars bars_{ledger(), clock_};
+  CopyMarks copy_marks_{ledger(), options_.max_clock_skew};
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   bool ready_ = false;

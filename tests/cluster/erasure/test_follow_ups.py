@@ -170,6 +170,41 @@ def test_a_gateway_finds_follow_ups_in_every_group_or_refuses_to_guess(start_clu
     assert statuses([gateway], first, second, third) == {404}
 
 
+def turn_in_group_0(node, name):
+    for key in range(100):
+        made = turn(node, SECRET, None, {"Idempotency-Key": f"{name} {key}"})
+        if made.startswith("resp_0000"):
+            return made
+    raise AssertionError("no key goes to group 0")
+
+
+def test_a_group_that_holds_no_copy_need_not_answer(start_cluster):
+    cluster = start_cluster(groups=2, workers=4, coordinators=1, set="max_clock_skew_s=1")
+    node, other = cluster.coordinators
+    await_groups(node, ["serving"] * 2)
+    wait_until(lambda: other.status()["store_format"] == node.status()["groups"][1]["store_format"] >= 6)
+    time.sleep(1)  # for that to be saved
+    other.kill()
+    # The other group may have copied anything from before it was known to ask, by a clock that is slow.
+    wait_until(lambda: delete(node, turn(node, SECRET)).status == 200, "a DELETE without the other group")
+    other.restart()
+    await_groups(node, ["serving"] * 2)
+    copied = turn_in_group_0(node, "copied")
+    child = follow_up_in_the_other_group(node, copied)
+    other.kill()
+
+    for follow_ups in (None, "erase"):
+        first = turn(node, SECRET)
+        second = turn(node, "So?", first)
+        assert in_the_way(node, first) == {second}
+        assert delete(node, first if follow_ups else second, follow_ups).status == 200
+        assert statuses([node], second) == {404}
+    assert delete(node, copied).status == 503
+    other.restart()
+    await_groups(node, ["serving"] * 2)
+    assert in_the_way(node, copied) == {child}
+
+
 def test_a_restore_keeps_it_if_only_the_logs_know(start_cluster, tmp_path):
     group = Operator(start_cluster(), tmp_path, "c1")
     node = group.cluster.coordinators[0]

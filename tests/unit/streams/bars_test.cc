@@ -36,7 +36,7 @@ TEST_F(SavedBars, OutlastTimeRestartsAndALostDiskUntilTheyAreLifted) {
   wait(4 * kSecond);
   EXPECT_EQ(c_.failures.at(kId), OpenFailure::kOutcomeUnknown);
   EXPECT_EQ(open(b_), OpenFailure::kUnavailable);
-  a_->bars()->lift(ticket);
+  a_->bars()->lift(ticket, /*has_erased=*/false);
   EXPECT_EQ(open(b_), std::nullopt);
 }
 

@@ -1,0 +1,134 @@
+#include "coordinator/copy_desk.h"
+
+#include "base/probe.h"
+#include "protocol/time_limits.h"
+#include "streams/erasure/bars.h"
+#include "streams/erasure/copy_marks.h"
+#include "streams/ledger/ledger_exchange.h"
+
+namespace moehub {
+namespace {
+
+// Every coordinator of a group that has this one asks before it copies.
+constexpr uint32_t kFormatWithCopyMarks = 6;
+
+}  // namespace
+
+void CopyDesk::on_submit(Address from, Submit& submit) {
+  std::set<StreamId> unmarked;
+  for (const StreamId& source : submit.request.sources) {
+    if (source.group() == table_.home || replica_.is_copied(submit.request.owner, source)) continue;
+    // A DELETE of a removed group's stream excuses no group.
+    if (std::ranges::count(table_.groups, source.group(), &GroupNews::group) > 0) unmarked.insert(source);
+  }
+  // One with no date is sure to be sent back.
+  if (unmarked.empty() || submit.sent_wall == 0) return pass_on_(from, submit);
+  MOEHUB_PROBE("admission.asked_to_copy");
+  const uint64_t number = ++numbers_;
+  const ReaderKey key{from, submit.reader};
+  ask(number, held_[number] = {key, std::move(submit), std::move(unmarked), clock_.now()});
+}
+
+void CopyDesk::ask(uint64_t number, Held& held) {
+  const AskToCopy question{
+      number, table_.home, held.submit.request.owner, {held.unmarked.begin(), held.unmarked.end()}};
+  std::set<GroupId> groups;
+  for (const StreamId& source : held.submit.request.sources) groups.insert(source.group());
+  for (const GroupNews& news : table_.groups) {
+    if (news.group == table_.home || !groups.contains(news.group)) continue;
+    // At first only one is asked.
+    for (const CoordinatorLoad& coordinator : news.coordinators) {
+      if (held.turn == 0 && !coordinator.serving && &coordinator != &news.coordinators.back()) continue;
+      transport_.send(Address::of(coordinator.node), question);
+      if (held.turn == 0) break;
+    }
+  }
+  ++held.turn;
+}
+
+void CopyDesk::on_message(const Envelope& envelope) {
+  envelope.handle<AskToCopy>([&](const AskToCopy& ask) { on_asked(envelope.from, ask); });
+  envelope.handle<CopyMarked>([&](const CopyMarked& answer) { on_marked(answer); });
+  envelope.handle<Detach>([&](const Detach& detach) {
+    std::erase_if(held_, [&](const auto& entry) {
+      return entry.second.key == ReaderKey{envelope.from, detach.reader};
+    });
+  });
+}
+
+void CopyDesk::on_link_down(Address lane) {
+  std::erase_if(held_, [lane](const auto& entry) { return entry.second.key.lane == lane; });
+}
+
+// This saves its marks and then reads the bars, and a DELETE does the opposite. So one of them sees the
+// other.
+void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
+  const CopyMarks* marks = replica_.copy_marks();
+  if (marks == nullptr) return;
+  CopyMarked answer{ask.number};
+  std::vector<LedgerRow> rows;
+  for (const StreamId& source : ask.sources) {
+    if (source.group() != table_.home && !replica_.is_copied(ask.owner, source)) continue;
+    answer.marked.push_back(source);
+    rows.push_back(marks->row_for(ask.group, source, replica_.wall()));
+  }
+  const auto on_read = [this, from, ask, answer](MemberSet read) mutable {
+    if (read == 0) return;
+    for (const StreamId& source : ask.sources) {
+      if (replica_.bars()->is_barred(ask.owner, source)) return;
+      if (replica_.bars()->is_doomed(ask.owner, source)) answer.doomed.push_back(source);
+    }
+    transport_.send(from, answer);
+  };
+  replica_.ledger().save(std::move(rows), [this, on_read](bool saved) {
+    if (saved) replica_.ledger().read(on_read);
+  });
+}
+
+void CopyDesk::on_marked(const CopyMarked& answer) {
+  const auto found = held_.find(answer.number);
+  if (found == held_.end()) return;
+  const auto release = [this, number = answer.number] {
+    auto entry = held_.extract(number);
+    if (!entry) return;
+    Held& held = entry.mapped();
+    pass_on_(held.key.lane, held.submit);
+  };
+  if (!answer.doomed.empty()) {
+    MOEHUB_PROBE("admission.source_was_doomed");
+    return replica_.erase_follow_ups(found->second.submit.request.owner, answer.doomed,
+                                     [release](EraseOutcome outcome) {
+                                       if (outcome.saved) release();
+                                     });
+  }
+  for (const StreamId& source : answer.marked) found->second.unmarked.erase(source);
+  if (found->second.unmarked.empty()) release();
+}
+
+void CopyDesk::tick() {
+  note_formats();
+  std::erase_if(held_, [this](const auto& entry) {
+    const Held& held = entry.second;
+    if (clock_.now() < held.came_at + kHoldTime) return false;
+    transport_.send(held.key.lane, Refused{held.key.reader, Refusal::kUnavailable,
+                                           "an earlier turn is being deleted, or its group has no majority"});
+    return true;
+  });
+  for (auto& [number, held] : held_) ask(number, held);
+}
+
+void CopyDesk::note_formats() {
+  CopyMarks* marks = replica_.copy_marks();
+  const ReplicaHealth health = replica_.health();
+  if (marks == nullptr || health.catching_up || health.time_unknown) return;
+  std::vector<GroupId> others;
+  for (const GroupNews& news : table_.groups) {
+    if (news.group == table_.home) continue;
+    others.push_back(news.group);
+    if (news.fresh() && news.store_format != 0)
+      marks->note_whether_it_asks(news.group, news.store_format >= kFormatWithCopyMarks, replica_.wall());
+  }
+  if (health.current && health.format >= kFormatWithCopyMarks) marks->begin(others);
+}
+
+}  // namespace moehub

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "coordinator/admission.h"
+#include "protocol/groups.h"
+#include "streams/replica.h"
+
+namespace moehub {
+
+// Holds a follow-up until the groups that it copies from have marked its sources, and marks those of other
+// groups' follow-ups. So a DELETE can tell that a group which does not answer holds no copy.
+class CopyDesk {
+ public:
+  using PassOn = std::function<void(Address from, Submit& submit)>;
+
+  // `table` is kept up to date.
+  CopyDesk(const Clock& clock, Transport& transport, Replica& replica, const GroupTable& table, uint64_t seed,
+           PassOn pass_on)
+      : clock_(clock),
+        transport_(transport),
+        replica_(replica),
+        table_(table),
+        pass_on_(std::move(pass_on)),
+        numbers_(seed) {}
+
+  // Passes it on, now or later, or refuses it.
+  void on_submit(Address from, Submit& submit);
+  void on_message(const Envelope& envelope);
+  void on_link_down(Address lane);
+  // Call a few times a second.
+  void tick();
+
+ private:
+  struct Held {
+    ReaderKey key;
+    Submit submit;
+    std::set<StreamId> unmarked;
+    Micros came_at = 0;
+    size_t turn = 0;
+  };
+
+  void ask(uint64_t number, Held& held);
+  void on_asked(Address from, const AskToCopy& ask);
+  void on_marked(const CopyMarked& answer);
+  void note_formats();
+
+  const Clock& clock_;
+  Transport& transport_;
+  Replica& replica_;
+  const GroupTable& table_;
+  const PassOn pass_on_;
+  std::map<uint64_t, Held> held_;
+  uint64_t numbers_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "protocol/deletion.h"
+#include "streams/ledger/ledger.h"
+
+namespace moehub {
+
+// The rows of the ledger that say which other groups may hold follow-ups of which streams. A mark's serial is
+// its time. A group's whole row stands for marks on every stream that was created before its version.
+class CopyMarks {
+ public:
+  CopyMarks(LedgerCopy& ledger, Micros max_clock_skew) : ledger_(ledger), margin_(2 * max_clock_skew) {}
+
+  // Call once the ledger has been read.
+  void load();
+  // Saving this marks the source.
+  LedgerRow row_for(GroupId group, const StreamId& source, Micros wall) const;
+  // Whether a group other than these may have copied the stream, or a follow-up of it, from this one.
+  bool may_have_gone_elsewhere(const ExcuseQuery& query) const;
+
+  // Once all of this group's members ask for marks. Until they are heard to do so too, the others may not.
+  void begin(std::span<const GroupId> others);
+  void note_whether_it_asks(GroupId group, bool asks, Micros wall);
+  void forget_before(Micros wall);
+
+ private:
+  uint64_t version_of(const std::string& name) const;
+
+  LedgerCopy& ledger_;
+  const Micros margin_;  // between two groups' times
+  std::map<GroupId, absl::btree_set<std::pair<StreamId, uint64_t>>>
+      marks_;  // for each group that has any row
+};
+
+}  // namespace moehub
