@@ -4,6 +4,8 @@ A follow-up's request holds a copy of the conversation, so a 200 from `DELETE` l
 ([the bug](bugs/known-11-erasure-misses-follow-up-turns.md), which also shows why the text cannot be taken out of a follow-up that stays).
 So follow-ups must be erased too, or the `DELETE` refused. Nobody should lose streams by default, so it is refused with 409, and `follow_ups` overrides that.
 
+This is the first design. [Saved bars and a verdict](bugs/delete-gives-409-though-it-erased.md) have since closed its race, and [marks](bugs/delete-needs-every-group.md) let it do without a silent group.
+
 ## Where the follow-ups are
 
 | Option | For | Against |

@@ -11,12 +11,10 @@ Found by a model while it fixed [keyed retries after a change of model](keyed-re
 **First fix.** The upgrade noted a model in each such erasure: that of the store's latest request, or else the running one. Under any other, that owner's keyed requests get 409 `wrong_model` until the erasure lapses.
 Both were guesses. They were wrong if the model changed in the restart that upgraded a store with no request, or had changed since the erasure.
 
-**Fix.** The conversion notes a model only if all of the store's requests have it, and one of them has a deadline no later than the erased stream's. Otherwise it notes one that matches none.
+**Second fix.** The conversion noted a model only if all of the store's requests had it, and one of them was no younger than the erased stream. That was still a guess. It was wrong if every stream of another model had gone, and an older one of this model was left.
 
-**Cost.** That refuses the owner's new keys too, for at most `deadline_s` plus `retention_s` after the upgrade. It now also happens under an unchanged model, if the erased stream was the store's oldest.
+**Fix.** It notes a model that matches none, also in place of one that 0.8.0 or 0.9.0 guessed.
 
-**Not built.** Never noting a model needs no evidence, but it refuses every new key after any upgrade that follows a `DELETE`, for as long as the retention. The folder's `tokenizers` notes list its models, but a wiped disk loses them.
-
-**What it assumes.** That the store's requests show a change of model that was made under 0.7.0. They do not if every stream of the other model has been erased or has expired, and an older one of this model is left, or the stream was erased after its deadline. An erasure that 0.8.0 or 0.9.0 has upgraded keeps the model that they noted.
+**Cost.** After an upgrade from 0.7.0, an owner who had erased a stream gets 409 for new keys too, even under an unchanged model, for at most `deadline_s` plus `retention_s`.
 
 **Tests.** `test_a_key_whose_stream_a_release_erased_is_refused`, `Upgrade.Suspects*` and `test_so_is_one_that_0_7_0_erased_if_the_model_changes_after_the_upgrade`.

@@ -69,7 +69,8 @@ struct RecordProgress {
   Finish wanted = Finish::kNone;  // the ending called for; it stays until one is chosen
   RecordEnding value;             // of stand.accepted
   Finish ending = Finish::kNone;  // chosen, at tokens.size()
-  // Once it has ended. Until then 0, or as if it had ended when this member got its last token.
+  // Once it has ended. Until then 0, or as if it had ended when this member got its last token or accepted an
+  // ending.
   Micros expires_wall = 0;
 };
 

@@ -9,6 +9,15 @@
 #include "streams/upgrade/old_retention.h"
 
 namespace moehub {
+namespace {
+
+// Once a majority is so, it has ended.
+bool has_ending_in_sight(const RecordProgress& progress) {
+  return progress.ending != Finish::kNone || progress.value.reason != Finish::kNone ||
+         (progress.complete != Finish::kNone && !has_vote_on_ending(progress));
+}
+
+}  // namespace
 
 HeldRecords::HeldRecords(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
                          const ReplicaOptions& options)
@@ -82,7 +91,9 @@ void HeldRecords::add_unfinished(Record stored) {
 void HeldRecords::touch(Record& record, Rewrite rewrite) {
   record.change = ++changes_;
   RecordProgress& progress = record.progress;
-  if (progress.complete != Finish::kNone && progress.expires_wall == 0 && group_.time().is_known()) {
+  if (!has_ending_in_sight(progress)) {
+    progress.expires_wall = 0;
+  } else if (progress.expires_wall == 0 && group_.time().is_known()) {
     progress.expires_wall =
         later_by(std::min(group_.wall(), record.origin.request.deadline_wall), record.origin.retention);
     rewrite = std::max(rewrite, Rewrite::kProgress);
@@ -98,14 +109,16 @@ void HeldRecords::end(Record& record, RecordEnding ending) {
   if (const auto peers = peers_expiries_.extract(record.id)) {
     for (const auto& [peer, wall] : peers.mapped()) expiries.insert(wall);
   }
-  const bool ended_earlier = expiries.size() >= group_.majority() && !has_vote_on_ending(record.progress);
   record.end(ending, group_.wall());
-  if (ended_earlier) record.progress.expires_wall = *std::next(expiries.begin(), group_.majority() - 1);
+  if (expiries.size() >= group_.majority())
+    record.progress.expires_wall = *std::next(expiries.begin(), group_.majority() - 1);
   store_ending(record, /*may_be_misdated=*/!group_.time().is_known());
   touch(record, Rewrite::kProgress);
 }
 
 void HeldRecords::note_summary(Seat peer, const RecordSummary& summary) {
+  if (const auto known = peers_expiries_.find(summary.id); known != peers_expiries_.end())
+    known->second.erase(peer);
   const Record* record = summary.expires_wall == 0 ? nullptr : find(summary.id);
   if (record != nullptr && !record->ended() && !record->dropped &&
       record->origin.request.created_wall == summary.created_wall)

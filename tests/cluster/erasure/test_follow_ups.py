@@ -181,17 +181,25 @@ def turn_in_group_0(node, name):
 def test_a_group_that_holds_no_copy_need_not_answer(start_cluster):
     cluster = start_cluster(groups=2, workers=4, coordinators=1, set="max_clock_skew_s=1")
     node, other = cluster.coordinators
+
+    def bring_back():
+        other.restart()
+        wait_until(lambda: node.resume("0001" + "0" * 27 + "1").status == 404 and other.healthy(), "group 1")
+
+    def does_without():
+        """It may have copied anything until it was heard to ask for marks, by a clock that is slow."""
+        made = turn_in_group_0(node, time.time())
+        other.kill()
+        status = delete(node, made).status
+        bring_back()
+        return status == 200
+
     await_groups(node, ["serving"] * 2)
-    wait_until(lambda: other.status()["store_format"] == node.status()["groups"][1]["store_format"] >= 6)
-    time.sleep(1)  # for that to be saved
-    other.kill()
-    # The other group may have copied anything from before it was known to ask, by a clock that is slow.
-    wait_until(lambda: delete(node, turn(node, SECRET)).status == 200, "a DELETE without the other group")
-    other.restart()
-    await_groups(node, ["serving"] * 2)
+    wait_until(does_without, "a DELETE without group 1")
     copied = turn_in_group_0(node, "copied")
     child = follow_up_in_the_other_group(node, copied)
     other.kill()
+    wait_until(lambda: node.resume(child[5:]).status == 503, "the link to break")
 
     for follow_ups in (None, "erase"):
         first = turn(node, SECRET)
@@ -200,9 +208,15 @@ def test_a_group_that_holds_no_copy_need_not_answer(start_cluster):
         assert delete(node, first if follow_ups else second, follow_ups).status == 200
         assert statuses([node], second) == {404}
     assert delete(node, copied).status == 503
-    other.restart()
-    await_groups(node, ["serving"] * 2)
+    bring_back()
     assert in_the_way(node, copied) == {child}
+
+
+@pytest.mark.xfail(reason="it may be that of an expired stream whose marks have gone", strict=True)
+def test_a_delete_of_an_unknown_id_needs_no_other_group(start_cluster):
+    node, other = start_cluster(groups=2, workers=4, coordinators=1).coordinators
+    other.kill()
+    assert delete(node, "resp_" + "0" * 31 + "1").status == 404
 
 
 def test_a_restore_keeps_it_if_only_the_logs_know(start_cluster, tmp_path):

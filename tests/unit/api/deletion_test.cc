@@ -6,6 +6,7 @@
 
 #include <gmock/gmock.h>
 
+#include "api/shapes/presentation.h"
 #include "api/sources.h"
 
 namespace moehub {

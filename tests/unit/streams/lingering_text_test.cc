@@ -67,6 +67,15 @@ TEST_F(LingeringText, AnOutageJustAfterAnEndingDoesNotBeginTheRetentionAgain) {
   for (const auto& member : members_) EXPECT_EQ(open(*member), OpenFailure::kNoSuchStream);
 }
 
+TEST_F(LingeringText, AnOutageJustAfterACancelDoesNotEither) {
+  drive(a_, 5);
+  for (const auto& member : members_) member->disk.min_latency = member->disk.max_latency = 20 * kMillisecond;
+  a_->end(kId, Finish::kCancelled);
+  ASSERT_TRUE(network_.run_until([&] { return ending(a_) == Finish::kCancelled; }));
+  stop_all_for(2 * kRetention);
+  for (const auto& member : members_) EXPECT_EQ(open(*member), OpenFailure::kNoSuchStream);
+}
+
 TEST_F(LingeringText, ButALastTokenThatOnlyOneMemberHadBeginsNone) {
   drive(a_, kMaxTokens - 1);
   b_.crash();

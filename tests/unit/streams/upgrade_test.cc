@@ -1,6 +1,9 @@
 // Stores of formats 1 and 2, put together here value by value. tests/cluster/old_stores has real ones.
 
 #include "streams/upgrade/upgrade.h"
+
+#include <gtest/gtest-spi.h>
+
 #include "streams/upgrade/old_values.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
@@ -50,6 +53,7 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
     const old::Request request{.generation = {.prompt = {1, 2, 3}, .max_tokens = kMaxTokens},
                                .owner = kOwner,
                                .model_fingerprint = model_,
+                               .presentation = presentation_,
                                .created_wall = began_ - age,
                                .deadline_wall = deadline_,
                                .retention = kNever};
@@ -114,6 +118,7 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
   const Micros began_ = SimNetwork::kWallAtStart + network_.now();
   Micros deadline_ = began_ + 10 * kRetention;
   uint64_t model_ = kOldModel;
+  std::string presentation_;
 };
 
 TEST_P(Upgrade, KeepsEachLifetimeWhateverTheSettingBecomes) {
@@ -256,6 +261,18 @@ TEST_P(Upgrade, SuspectsThemUnderEveryModelIfAllItsRecordsAreLater) {
   }
   start_all(kRetention);
   EXPECT_EQ(suspects(kOwner, kOldModel + 1), GetParam() == 2);
+}
+
+// Expected to fail: only the turn that has expired named kFinished.
+TEST_P(Upgrade, ShouldTraceAConversationPastATurnThatWasAlreadyGone) {
+  const Bytes saved = bytes_in_turn(
+      old::Presentation{.echoed = R"({"previous_response_id":"resp_)" + kExpired.to_string() + "\"}"});
+  presentation_.assign(saved.begin(), saved.end());
+  for (const auto& member : members_) put_origin(*member, kRunning);
+  start_all(kRetention);
+  wait();
+  ASSERT_TRUE(a_->is_copied(kOwner, kExpired));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_->is_copied(kOwner, kFinished)), "is_copied");
 }
 
 TEST_P(Upgrade, LeavesAnOwnersStreamsErasable) {
