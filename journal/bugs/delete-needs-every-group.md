@@ -15,4 +15,4 @@ A group that runs 0.12.0 asks for no marks, and is known by its gossip. So do no
 
 **Cost.** The first follow-up that a group makes of another's stream waits for a round trip to that group, a guarded commit and a read there. A cluster with one group pays nothing.
 
-**Tests.** `test_a_group_that_holds_no_copy_need_not_answer`, and the independent check without that exception. `test_a_delete_of_an_unknown_id_needs_no_other_group` is expected to fail.
+**Tests.** `DeletingAcrossGroups.LeavesNoCopyOrErasesNothing`, `test_a_group_that_holds_no_copy_need_not_answer`, and the independent check without that exception. `test_a_delete_of_an_unknown_id_needs_no_other_group` is expected to fail.
