@@ -14,7 +14,7 @@ namespace {
 using jinja::Value;
 
 // What the names in an object are.
-enum class NamesAre : uint8_t { kKeywords, kProperties, kData };
+enum class NamesAre : uint8_t { kKeywords, kProperties, kDefinitions, kData, kRemarks };
 
 uint64_t below(uint64_t path, std::string_view name) {
   return XXH3_64bits_withSeed(name.data(), name.size(), path);
@@ -23,9 +23,13 @@ uint64_t below(uint64_t path, std::string_view name) {
 uint64_t below(uint64_t path, uint64_t index) { return XXH3_64bits_withSeed(&index, sizeof index, ~path); }
 
 NamesAre names_within(NamesAre outer, std::string_view name) {
-  if (outer != NamesAre::kKeywords) return outer == NamesAre::kData ? NamesAre::kData : NamesAre::kKeywords;
-  if (name == "const" || name == "enum") return NamesAre::kData;
-  return name == "properties" ? NamesAre::kProperties : NamesAre::kKeywords;
+  using enum NamesAre;
+  if (outer == kProperties || outer == kDefinitions) return kKeywords;
+  if (outer != kKeywords) return outer;
+  if (name == "const" || name == "enum") return kData;
+  if (name == "default" || name == "examples" || name == "example") return kRemarks;
+  if (name == "$defs" || name == "definitions" || name == "schemas") return kDefinitions;
+  return name == "properties" ? kProperties : kKeywords;
 }
 
 // A sum, so that the order of keywords is no part of it.
@@ -67,10 +71,9 @@ uint64_t digest_of_schemas(const nlohmann::json& body, std::string_view body_tex
   const auto* offered = tools.as<jinja::List>();
   if (offered != nullptr && !offered->items.empty() && !are_equal(choice, "none")) {
     const uint64_t path = below(0, are_equal(ordered.field("parallel_tool_calls"), false) ? "one" : "many");
-    const bool is_forced = is_given(choice) && !are_equal(choice, "auto");
     sum += path;
     for (uint64_t i = 0; i < offered->items.size(); ++i) {
-      if (is_forced || is_strict(offered->items[i]))
+      if (is_strict(offered->items[i]))
         sum += sum_of_meanings(offered->items[i], below(path, i), NamesAre::kKeywords);
     }
   }

@@ -18,6 +18,10 @@ def object_of(**properties):
     return {"type": "object", "properties": properties, "required": sorted(properties)}
 
 
+def defined_as(name, schema):
+    return {"$defs": {name: schema}, "$ref": f"#/$defs/{name}"}
+
+
 def requests_with(schema):
     nested = {"type": "json_schema", "json_schema": {"name": "n", "schema": schema}}
     return [
@@ -72,6 +76,10 @@ def test_every_spelling_of_a_request_joins_one_stream(groups):
         (object_of(a={"enum": [{}]}), object_of(a={"enum": [{"b": None}]})),
         (object_of(a=NUMBER, b=NUMBER), object_of(b=NUMBER, a=NUMBER)),
         (object_of(enum=object_of(a=NUMBER, b=NUMBER)), object_of(enum=object_of(b=NUMBER, a=NUMBER))),
+        *[
+            (defined_as(name, object_of(a=NUMBER, b=NUMBER)), defined_as(name, object_of(b=NUMBER, a=NUMBER)))
+            for name in ("properties", "enum", "default")
+        ],
     ],
 )
 def test_another_schema_never_gets_the_first_ones_answer(groups, request, first, second):
@@ -81,6 +89,11 @@ def test_another_schema_never_gets_the_first_ones_answer(groups, request, first,
         refused = post(node, path, other, key)
         assert refused.status == 409 and refused.json()["error"]["code"] == "idempotency_key_reused"
         assert id_of(node, path, body, key) == begun
+
+
+def test_the_order_within_an_example_is_only_spelling(groups):
+    schemas = [NUMBER | {"examples": [{"properties": dict.fromkeys(names, 1)}]} for names in ("ab", "ba")]
+    assert len({id_of(groups.coordinators[0], *requests_with(one)[1], "example") for one in schemas}) == 1
 
 
 def test_a_follow_up_is_erased_with_its_own_source_and_not_one_with_the_same_text(groups):
@@ -109,12 +122,12 @@ def two_models(start_cluster, tmp_path):
     return cluster
 
 
-def switch(cluster):
+def switch(cluster, *options):
     def fingerprints():
         return {node.get("/v1/models/tiny").json()["fingerprint"] for node in cluster.coordinators}
 
     before = fingerprints()
-    moehub("group", "switch", "--config", cluster.dir / "cluster.toml", "--from", 0, "--to", 1)
+    moehub("group", "switch", "--config", cluster.dir / "cluster.toml", "--from", 0, "--to", 1, *options)
     wait_until(lambda: not fingerprints() & before, "the switch")
 
 
@@ -155,6 +168,19 @@ def test_a_body_that_joined_anothers_stream_still_does_after_a_switch(two_models
     assert id_of(node, COMPLETIONS, body | {"n": 1}, "key") == begun
     switch(two_models)
     assert id_of(node, COMPLETIONS, body | {"n": 1}, "key") == begun
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/retry-after-a-switch-waits-for-its-own-streams-slot.md")
+def test_a_retry_after_a_switch_needs_no_second_slot(start_cluster):
+    settings = ["queue_timeout_s=1"]
+    cluster = start_cluster("--keys", preset=["tiny", "fernhollow"], coordinators=1, rtt_ms=5, set=settings)
+    node = cluster.coordinators[0]
+    key = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ann", "--max-streams", 1).stdout.strip()
+    wait_until(lambda: node.get("/v1/models", key=key).status == 200, "the key")
+    body = INPUT | {"max_output_tokens": 30_000, "ignore_eos": True, "background": True}
+    begun = node.post(RESPONSES, body, headers={"Idempotency-Key": "k"}, key=key).json()["id"]
+    switch(cluster, "--api-key", cluster.api_key)
+    assert node.post(RESPONSES, body, headers={"Idempotency-Key": "k"}, key=key).json().get("id") == begun
 
 
 @pytest.mark.parametrize("release", ["952662b", "59caa6e", "1864137"])
