@@ -58,7 +58,5 @@ The figures are the longest gap and the longest first token, in ms.
 
 ## Left open
 
-- A removed group's usage counts go with it; they should pass to another group.
-- `group remove --and-saved-streams` cannot tell whether the saved streams have expired, since the status does not count them.
 - Keys hash over the groups of all models, so with two models about half of the keyed streams are guests. Slots for each model would save that hop.
 - Keys cannot be limited to a model, and usage is not divided by model.
