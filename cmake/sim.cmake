@@ -10,4 +10,6 @@ set(simulate sh -c [[exec "$@" --first $(find src -type f | LC_ALL=C sort | xarg
     sh $<TARGET_FILE:moehub_sim>)
 add_test(NAME simulator COMMAND ${simulate} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_long_faults COMMAND ${simulate} --long-faults WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME simulator_changing_groups COMMAND ${simulate} --changing-groups --seeds 100
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_pauses COMMAND moehub_sim --groups 2 --pauses --first 1 --seeds 200)

@@ -1,6 +1,6 @@
 # While groups changed, one Idempotency-Key got 503 or two streams
 
-Rank 1, fixed but for the cases under "Left".
+Rank 1, fixed.
 
 **Found by** the independent check: in 7 switches of model, 3 keys had a 503 for some of their simultaneous attempts. The second streams were found by reading.
 
@@ -23,14 +23,20 @@ Nodes whose files differ give a key different ids. Each attempt searches first, 
 | The loser saves under the winner's id | No wait, but the vote between attempts would have to choose between two models |
 | Search again whenever the search is 6 s old | Written first. Each search forgets which coordinators have refused, and a search of many distant groups would never be fresh |
 
-**Left.** Both need files that differ, and neither has been seen.
+**Two cases that 0.12.0 left.** A model that checked clients' histories showed both on real processes.
 
-- All the running coordinators of a group stop at once, and a retry then comes through a node that has the old file and no gossip of the new. Nobody whom it asks knows of the other group.
-- An attempt whose outcome was unknown is saved on one coordinator alone, which stays away until a retry has been saved under another id. The copy then returns as a second stream. Only waiting for every
-  coordinator could tell, and keyed requests must work with one away.
+| Case | Cause | Fix |
+|---|---|---|
+| All of a group's coordinators stop at once, and a retry comes through a node with the old file and no gossip | Where other epochs' searches were to save was only in memory | It is a row of the ledger (`KeyTargets`). A member answers such a search only once its own disk has the row |
+| An attempt is saved on one coordinator alone, which returns after the retry has been saved under another id | The vote would choose a candidate however old | For a stream's life after keys have moved, a member takes no copy of a candidate whose claim has lapsed, and has it denied. One that reached a majority in time is found by every search |
+
+For the second, searching again before opening an old candidate was declined: the vote accepts it with no reader, and the control lane would need every group. Nor may the holder just drop it, since its copy holds a promise.
+The rule applies only after keys have moved, because a denial needs current members. Otherwise a power cut with one member lost would block the keys that were in flight.
+
+They cost a guarded commit every 15 s while keyed requests come. The first search for another group after a quiet spell waits 40 ms. After a change, a lapsed attempt's key gets 503 while its holder is up and another member is away.
 
 **Beside 0.11.0.** It ignores the claims that it is sent, takes a withdrawal for a claim, and answers a rival with 503. Both releases give a key one id, so an upgrade alone makes no rivals.
 
 **Tests.** `test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream`; four of `KeyClaims`, from `EachGroupThatTwoAttemptsAskKeepsTheSecondOut` on; and seven of `RelayTest`, from
 `AKeyIsSoughtWhereItsGroupSaysThatOthersHavePutKeys` on.
-The two `KeyClaims` tests with `Should` in their names expect the cases that are left.
+For the last two cases, four of `KeyClaims` from `AGroupThatStopsWholeStillTellsWhereAnotherEpochPutKeys` on, and `moehub_sim --changing-groups`.

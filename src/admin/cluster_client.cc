@@ -345,6 +345,11 @@ Result<std::string> ClusterClient::erase_streams_of(const std::string& name) con
   if (!best) return tl::unexpected(best.error());
   while (true) {
     const Result<json> reply = fetch(best->second, path, ClientMethod::kPost, kErasingTimeout);
+    for (const auto& [group, urls] : listed_urls_) {
+      if (reply && reply->contains("groups") && std::ranges::count(reply->at("groups"), json(group)) == 0)
+        return fail(
+            fmt::format("{} knows nothing of group {}, so that has erased nothing", best->second, group));
+    }
     if (reply || server_error(reply.error())["code"] != "outcome_unknown") return outcome_of_command(reply);
     std::erase(rest.urls_, best->second);
     best = rest.best_status();

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/forgetting.h"
 #include "admin/group_checks.h"
 #include "admin/usage_report.h"
 #include "base/edit_lock.h"
@@ -248,7 +249,8 @@ Result<> prepare_removal(const Groups& groups, Removal removal, const EditAttemp
       .and_then([&] {
         return check_each(groups, std::bind_front(bring_to_rest, removal, std::cref(attempt.cluster)));
       })
-      .and_then([&] { return hand_over_usage(groups, attempt.edited.groups(), attempt.cluster); });
+      .and_then([&] { return hand_over_usage(groups, attempt.edited.groups(), attempt.cluster); })
+      .and_then([&] { return forget_groups(groups, attempt.cluster); });
 }
 
 // The nodes that an earlier run with this design has added, if they are all still on standby.

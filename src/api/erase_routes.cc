@@ -10,12 +10,12 @@
 namespace moehub {
 namespace {
 
-HttpResponse report_of(const std::string& name, uint64_t erased) {
+HttpResponse report_of(const std::string& name, uint64_t erased, const std::vector<GroupId>& groups) {
   // A revoked key is in no file, so a misspelt name cannot be refused.
   const std::string message =
       erased == 0 ? fmt::format("{} has no streams to erase; check that this is the key's name", name)
                   : fmt::format("every stream of {} is erased ({} in all)", name, erased);
-  return {.body = json_text({{"message", message}, {"erased", erased}})};
+  return {.body = json_text({{"message", message}, {"erased", erased}, {"groups", groups}})};
 }
 
 ApiResult<FollowUps> parse_follow_ups(const HttpRequest& request) {
@@ -68,25 +68,32 @@ ApiResult<> ApiServer::erase_stream(Call& call) {
       if (!in_the_way->empty()) return refuse_for(*in_the_way, *front_, *exchange);
       exchange->respond({.body = json_text({{"id", id}, {"object", object}, {"deleted", true}})});
     };
-    delete_stream({reading.id, call.caller->owner(), *follow_ups, readers_.groups()},
-                  sender_for(reading, readers_), answer);
+    const auto begin = [this, reading, follow_ups = *follow_ups, answer] {
+      delete_stream({reading.id, reading.caller->owner(), follow_ups, readers_.groups()},
+                    sender_for(reading, readers_), answer);
+    };
+    *follow_ups == FollowUps::kKeep ? begin() : readers_.with_all_groups(call.exchange, begin);
   });
 }
 
 ApiResult<> ApiServer::erase_streams_of_key(Call& call) {
   spdlog::info("admin request {} from key {}", json_text(call.request.path),
                json_text(call.caller->holder().name));
-  std::vector<Erase> orders;
-  for (const GroupId group : readers_.groups())
-    orders.push_back(
-        {.id = StreamId{}.in_group(group), .owner = KeyHolder{.name = call.name}.owner(), .all = true});
   const Reading reading{
       .form = Reading::Form::kEnding, .exchange = call.exchange, .caller = call.caller, .key = call.key};
-  send_all(orders, sender_for(reading, readers_),
-           [this, exchange = call.exchange, name = call.name](const ApiResult<EraseAnswer>& answer) {
-             if (!answer) return front_->send_error(*exchange, answer.error());
-             exchange->respond(report_of(name, answer->erased));
-           });
+  readers_.with_all_groups(call.exchange, [this, reading, name = call.name] {
+    const std::vector<GroupId> groups = readers_.groups();
+    std::vector<Erase> orders;
+    orders.reserve(groups.size());
+    for (const GroupId group : groups)
+      orders.push_back(
+          {.id = StreamId{}.in_group(group), .owner = KeyHolder{.name = name}.owner(), .all = true});
+    send_all(orders, sender_for(reading, readers_),
+             [this, exchange = reading.exchange, name, groups](const ApiResult<EraseAnswer>& answer) {
+               if (!answer) return front_->send_error(*exchange, answer.error());
+               exchange->respond(report_of(name, answer->erased, groups));
+             });
+  });
   return {};
 }
 

@@ -125,5 +125,6 @@ template ApiResult<> ApiServer::administer<AdminAction::kUndrain>(Call&);
 template ApiResult<> ApiServer::administer<AdminAction::kDeclareLost>(Call&);
 template ApiResult<> ApiServer::administer<AdminAction::kAcceptLoss>(Call&);
 template ApiResult<> ApiServer::administer<AdminAction::kGiveTicket>(Call&);
+template ApiResult<> ApiServer::administer<AdminAction::kForgetGroup>(Call&);
 
 }  // namespace moehub

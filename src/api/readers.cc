@@ -129,12 +129,32 @@ std::vector<GroupId> Readers::groups() const {
   return groups;
 }
 
+void Readers::with_all_groups(std::shared_ptr<HttpExchange> exchange, std::function<void()> then) {
+  if (knows_all_groups()) return then();
+  census_waits_.push_back({std::move(exchange), std::move(then), clock_.now()});
+}
+
+// One that has waited too long is refused even if it could now be served: this node may have been frozen.
+Micros Readers::end_census_waits() {
+  for (; !census_waits_.empty(); census_waits_.pop_front()) {
+    const CensusWait& first = census_waits_.front();
+    if (clock_.now() >= first.since + kHoldTime) {
+      front_.send_error(*first.exchange, {503, "unavailable", kGroupsUnknown});
+    } else if (relay_.table().is_whole_for(first.since)) {
+      first.then();
+    } else {
+      return first.since + kHoldTime;
+    }
+  }
+  return kNever;
+}
+
 void Readers::with_time(const Reading& reading, std::function<void(Micros wall)> then) {
   time_.when_known([this, reading, then = std::move(then)](std::optional<Micros> wall) {
     if (wall) return then(*wall);
     limits_.give_back(reading.caller, reading.key, 1);
     front_.send_error(*reading.exchange,
-                      {503, "unavailable", "no coordinator has confirmed this gateway's clock"});
+                      {503, "unavailable", "no majority of coordinators has confirmed this node's clock"});
   });
 }
 
@@ -142,6 +162,8 @@ void Readers::fail_all(const std::string& message) {
   slot_lines_.refuse_all({503, "unavailable", message});
   limits_.refuse_all({503, "unavailable", message});
   time_.give_up_waiting();
+  for (const CensusWait& wait : std::exchange(census_waits_, {}))
+    front_.send_error(*wait.exchange, {503, "unavailable", message});
   for (const auto& [id, request] : requests_) request->give_up(message);
 }
 
@@ -220,14 +242,16 @@ void Readers::note_cluster(const GroupTable& table) {
 Micros Readers::poll() {
   note_freeze();
   const Micros time_due = time_.poll();
+  const Micros census_due = end_census_waits();
   const Micros requests_due = advance_requests();
   const Micros lines_due = slot_lines_.poll();
   const Micros limits_due = limits_.poll();
   const Micros relay_due = relay_.poll();
   const Micros outbox_due = outbox_.send_waiting() ? clock_.now() + kLookForRoomInterval : kNever;
   report_open_answers();
-  return agenda_.any_due() ? clock_.now()
-                           : std::min({time_due, requests_due, lines_due, limits_due, relay_due, outbox_due});
+  return agenda_.any_due()
+             ? clock_.now()
+             : std::min({time_due, census_due, requests_due, lines_due, limits_due, relay_due, outbox_due});
 }
 
 void Readers::report_open_answers() {

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -27,6 +28,7 @@ class Readers final : public Actor, private RelayListener {
                         submission.idempotent ? std::optional(submission.key_hash) : std::nullopt,
                         submission.request.model_fingerprint);
   }
+  const GroupTable& table() const { return relay_.table(); }
   const std::vector<GroupId>& key_holders() const { return relay_.table().key_holders; }
   // There is a reading for each of the order's choices, all with the client's exchange.
   void submit(Shape shape, std::vector<Reading> readings, Order order);
@@ -39,6 +41,10 @@ class Readers final : public Actor, private RelayListener {
   // `created_wall` is that of the stream that it shows, if any.
   void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
   std::vector<GroupId> groups() const;
+  // Whether groups() leaves none out.
+  bool knows_all_groups() const { return relay_.table().is_whole_for(clock_.now()); }
+  // Calls `then` once that is so, or answers 503.
+  void with_all_groups(std::shared_ptr<HttpExchange> exchange, std::function<void()> then);
   KeyLimits& limits() { return limits_; }
   SlotLines& slot_lines() { return slot_lines_; }
   // Calls `then` with the time by which to date a request, or gives back its one prompt and answers 503.
@@ -51,6 +57,12 @@ class Readers final : public Actor, private RelayListener {
   Micros poll() override;
 
  private:
+  struct CensusWait {
+    std::shared_ptr<HttpExchange> exchange;
+    std::function<void()> then;
+    Micros since = 0;
+  };
+
   OpenRequest& add(Reading reading, std::optional<StreamOrder> order, KeyClues clues = {});
   OpenRequest& begin(Reading reading, StreamOrder order);
   void run_errand(const Reading& clients, StreamOrder order);
@@ -66,6 +78,7 @@ class Readers final : public Actor, private RelayListener {
   void on_refused(const Refused& refused) override;
   bool is_awaited(ReaderId reader) override;
 
+  Micros end_census_waits();
   void note_freeze();
   void note_cluster(const GroupTable& table);
   Micros advance_requests();
@@ -77,7 +90,8 @@ class Readers final : public Actor, private RelayListener {
   const Clock& clock_;
   Transport& transport_;
   const Offload offload_;
-  LaneTime time_{clock_, front_.options.groups.gateway};
+  LaneTime time_{clock_};
+  std::deque<CensusWait> census_waits_;
   Outbox outbox_;
   Relay relay_;
   KeyLimits limits_{front_.options.groups, clock_, transport_};

@@ -84,6 +84,7 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"POST", "/admin/usage", Access::kAdmin, &ApiServer::keep_removed_usage},
     {"POST", "/admin/closure", Access::kAdmin, &ApiServer::set_closure},
     {"POST", "/admin/keys/*/erase", Access::kAdmin, &ApiServer::erase_streams_of_key},
+    {"POST", "/admin/groups/*/forget", Access::kAdmin, &ApiServer::administer<AdminAction::kForgetGroup>},
     {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>,
      Outage::kWorks},
     {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>,

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "admin/forgetting.h"
 #include "admin/group_changes.h"
 #include "cli/command.h"
 #include "cli/deployment_options.h"
 #include "cli/operator_options.h"
+#include "protocol/groups.h"
 
 namespace moehub {
 namespace {
@@ -44,10 +46,22 @@ Result<> switch_or_remove(const GroupArguments& arguments, const ClusterClient& 
   return remove_groups(arguments.leaving, removal, arguments.file, cluster, timeout).map(print_nodes);
 }
 
+Result<> forget(const GroupArguments& arguments, const ClusterClient& cluster) {
+  return read_cluster_config(arguments.file).and_then([&](const ClusterConfig& config) -> Result<> {
+    for (const GroupId group : arguments.leaving) {
+      if (!config.coordinators(group).empty())
+        return fail(fmt::format("{} still lists group {}", arguments.file, group));
+    }
+    // One that has just died still seems to be in service.
+    return try_until_it_works([&] { return forget_groups(arguments.leaving, cluster); }, 2 * kNewsLife);
+  });
+}
+
 CommandAction declare(CLI::App& app) {
   const auto arguments = std::make_shared<GroupArguments>();
   app.require_subcommand(1);
-  app.footer("Each edits the cluster file, which loses its comments. Give it to every host afterwards.");
+  app.footer(
+      "All but `forget` edit the cluster file, which loses its comments. Give it to every host afterwards.");
   CLI::App* adding = app.add_subcommand("add", "Add a standby group on new hosts, and list its nodes");
   adding->add_option("--config", arguments->file, "The cluster file")->envname("MOEHUB_CONFIG")->required();
   arguments->hosts.add_to(*adding);
@@ -72,11 +86,21 @@ CommandAction declare(CLI::App& app) {
     verb->get_option("--config")->required();
     verb->add_option("--wait", arguments->wait_s, "Seconds until it gives up")->capture_default_str();
   }
+  CLI::App* forgetting =
+      app.add_subcommand("forget",
+                         "Stop asking groups that were deleted from the file by hand. A retry with an "
+                         "Idempotency-Key that they held then starts a second stream");
+  forgetting->add_option("groups", arguments->leaving, "Their numbers")->required();
+  addresses[forgetting] = add_cluster_options(*forgetting);
+  forgetting->get_option("--config")->required();
   return [=]() -> Result<> {
     if (adding->parsed()) return add(*arguments);
-    const ClusterAddress& address = *addresses.at(switching->parsed() ? switching : removing);
+    const ClusterAddress& address = *addresses.at(switching->parsed()  ? switching
+                                                  : removing->parsed() ? removing
+                                                                       : forgetting);
     arguments->file = address.config;
-    return ClusterClient::connect(address).and_then(std::bind_front(switch_or_remove, *arguments));
+    return ClusterClient::connect(address).and_then(
+        std::bind_front(forgetting->parsed() ? forget : switch_or_remove, *arguments));
   };
 }
 

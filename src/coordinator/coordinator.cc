@@ -41,7 +41,8 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
       api_lanes_(config.settings.api_lanes),
       streams_(
           stream_options(config, model, transport.self().node(), model_fingerprint, takeover, newest_format),
-          clock, transport, store, seed) {
+          clock, transport, store, seed),
+      census_(membership.gossiper(), streams_.replica(), clock, transport, seed) {
   membership.keep_links_to(std::bind_front(&StreamService::has_session_with, &streams_));
   streams_.set_workers(membership.groups(), coverage_);
 }
@@ -51,6 +52,7 @@ void Coordinator::on_message(const Envelope& envelope) {
   answer_about_erasures(envelope, streams_.options().members, streams_.replica(), transport_);
   vouch_for_kept_streams(envelope, streams_.replica(), streams_.hosts().groups(), transport_);
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
+    if (command.action == AdminAction::kForgetGroup) return census_.forget(envelope.from, command);
     if (const auto reply = answer_about_loss(command, streams_.options().members, streams_.replica()))
       transport_.send(envelope.from, *reply);
   });
@@ -73,11 +75,19 @@ void Coordinator::tell_api_lanes(const Message& message) {
     transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), message);
 }
 
-// With a wrong clock it serves nothing itself, but they still pass requests on to other groups.
-void Coordinator::correct_api_lanes_clocks(bool far_off) {
-  if (!std::exchange(clock_corrected_, far_off) && !far_off) return;
-  tell_api_lanes(
-      ClockCorrection{far_off ? std::optional(streams_.replica().wall() - clock_.now()) : std::nullopt});
+// With a wrong or unchecked clock it serves nothing itself, but they still pass requests on to other groups.
+void Coordinator::correct_api_lanes_clocks(const ReplicaHealth& records) {
+  if (records.time_unknown) {
+    const ClockCorrection& by_others = membership_.gossiper().clock_check();
+    if (!correction_.holds_for(clock_) && by_others.holds_for(clock_))
+      tell_api_lanes(correction_ = by_others);
+    return;
+  }
+  if (correction_.holds_for(clock_) && !correction_.wall_offset && !records.clock_far_off) return;
+  const Micros now = clock_.now();
+  correction_ = {.checked_offset = clock_.wall() - now};
+  if (records.clock_far_off) correction_.wall_offset = streams_.replica().wall() - now;
+  tell_api_lanes(correction_);
 }
 
 void Coordinator::assess() {
@@ -87,13 +97,15 @@ void Coordinator::assess() {
   lags_ = !membership_.lag().empty();
   const ReplicaHealth records = streams_.replica().health();
   coverage_ = membership_.coverage();
-  streams_.set_workers(membership_.groups(), coverage_);
+  GroupTable groups = membership_.groups();
+  census_.update(groups);
+  streams_.set_workers(std::move(groups), coverage_);
   const bool has_workers = covered_ || streams_.others_compute();
   const Condition condition =
       assess_condition(records, has_workers ? "" : membership_.missing_coverage(), draining_,
                        membership_.peers_seem_to_serve() || !covered_, membership_.lag());
   streams_.set_condition(condition);
-  correct_api_lanes_clocks(records.clock_far_off);
+  correct_api_lanes_clocks(records);
 
   CoordinatorState state = streams_.state();
   state.caught_up = !records.catching_up && records.store_error.empty();

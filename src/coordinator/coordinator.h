@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "coordinator/census_keeper.h"
 #include "coordinator/stream_service.h"
 #include "membership/membership.h"
 #include "model/config.h"
@@ -33,7 +34,7 @@ class Coordinator final : public Actor {
 
  private:
   void assess();
-  void correct_api_lanes_clocks(bool far_off);
+  void correct_api_lanes_clocks(const ReplicaHealth& records);
   template <typename Message>
   void tell_api_lanes(const Message& message);
 
@@ -42,12 +43,13 @@ class Coordinator final : public Actor {
   Membership& membership_;
   const uint32_t api_lanes_;
   StreamService streams_;
+  CensusKeeper census_;
   Micros next_assessment_ = 0;
   bool covered_ = false;
   Coverage coverage_ = Coverage::kLacking;
   bool draining_ = false;
   bool lags_ = false;
-  bool clock_corrected_ = false;
+  ClockCorrection correction_;  // as last told
   Health announced_;
 };
 

@@ -93,11 +93,6 @@ void Chooser::update(GroupTable table) {
   std::erase_if(just_placed_, [](const auto& entry) { return entry.second < 0.1; });
 }
 
-const GroupNews* Chooser::find(GroupId group) const {
-  const auto row = std::ranges::lower_bound(table_.groups, group, {}, &GroupNews::group);
-  return row != table_.groups.end() && row->group == group ? &*row : nullptr;
-}
-
 const GroupNews* Chooser::group_of(NodeId coordinator) const {
   const auto row = std::ranges::find_if(table_.groups, [coordinator](const GroupNews& group) {
     return std::ranges::count(group.coordinators, coordinator, &CoordinatorLoad::node) > 0;
@@ -115,13 +110,14 @@ std::vector<GroupId> Chooser::groups_to_search(const StreamId& id, uint32_t epoc
   std::vector<GroupId> groups{id.group()};
   for (const GroupNews& group : table_.groups) {
     const KeysHeld keys = group.keys.value_or(kAny);
-    if (group.group == id.group() || group.coordinators.empty() || keys.epoch == 0 || keys.epoch == epoch)
-      continue;
+    if (group.group == id.group() || keys.epoch == 0 || keys.epoch == epoch) continue;
     if (keys.any_digest || std::ranges::count(table_.key_holders, group.group) > 0)
       groups.push_back(group.group);
   }
   // A group that is away ends the search, so a stream in any other is looked for first.
-  std::stable_partition(groups.begin() + 1, groups.end(), [this](GroupId one) { return find(one)->fresh(); });
+  std::stable_partition(groups.begin() + 1, groups.end(), [this](GroupId one) {
+    return find(one)->fresh() && !find(one)->coordinators.empty();
+  });
   return groups;
 }
 

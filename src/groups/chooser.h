@@ -22,8 +22,7 @@ class Chooser {
 
   void update(GroupTable table);
   const GroupTable& table() const { return table_; }
-  // Null if nothing is known of it.
-  const GroupNews* find(GroupId group) const;
+  const GroupNews* find(GroupId group) const { return table_.find(group); }
   const GroupNews* group_of(NodeId coordinator) const;
 
   // Depends on nothing but the hash and the cluster file's key_groups.

@@ -29,7 +29,8 @@ GroupTable table_of(const ClusterConfig& config, GroupId home) {
   GroupTable table{.home = home,
                    .silence_timeout = config.settings.silence_timeout,
                    .stall_timeout = config.settings.stall_timeout,
-                   .key_holders = key_holders_of(config)};
+                   .key_holders = key_holders_of(config),
+                   .whole_at = 0};
   for (const GroupId group : config.groups()) {
     GroupNews& row = table.groups.emplace_back(GroupNews{.group = group});
     for (const NodeConfig* node : config.coordinators(group)) row.coordinators.push_back({node->id()});
@@ -55,7 +56,7 @@ Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& t
 void Gossiper::reconfigure(const ClusterConfig& config) {
   const bool had_strangers = !strangers_.empty();
   listed_ = table_of(config, home_);
-  removed_.follow(config);
+  max_clock_skew_ = config.settings.max_clock_skew;
   const uint32_t placement = key_epoch_of(listed_.key_holders, digest_of(offers_of(config)));
   if (const uint32_t former = std::exchange(key_placement_, placement); former != 0 && former != placement)
     other_placement_at_ = clock_.now();
@@ -63,6 +64,7 @@ void Gossiper::reconfigure(const ClusterConfig& config) {
   settling_time_ = config.settings.queue_timeout + 4 * kNewsLife;
   past_key_holders_.insert(listed_.key_holders.begin(), listed_.key_holders.end());
   longest_life_ = std::max(longest_life_, config.settings.deadline + config.settings.retention);
+  add_own_knowledge_to_census();
   peers_.clear();
   strangers_.clear();
   for (const NodeConfig& node : config.nodes) {
@@ -74,25 +76,46 @@ void Gossiper::reconfigure(const ClusterConfig& config) {
   next_round_ = 0;
 }
 
+void Gossiper::add_own_knowledge_to_census() {
+  for (const GroupNews& row : listed_.groups) {
+    census_.merge(GroupFact{.group = row.group,
+                            .generation = std::max<uint64_t>(census_.of(row.group).generation, 1),
+                            .longest_life = longest_life_,
+                            .was_given_keys = was_given_keys(row.group)});
+  }
+}
+
+void Gossiper::on_ledger_read(Micros complete_as_of, uint64_t birth) {
+  birth_ = birth;
+  ledger_read_at_ = complete_as_of;
+  whole_at_ = std::max(whole_at_, complete_as_of);
+  add_own_knowledge_to_census();
+  if (whole_at_ > (whole_at_as_told_ == 0 ? 0 : whole_at_as_told_ + kGossipInterval / 2)) tell_api_lanes();
+}
+
+Gossiper::OwnNews Gossiper::observe() const {
+  OwnNews own = observe_();
+  own.news.birth = birth_;
+  return own;
+}
+
+bool Gossiper::was_given_keys(GroupId group) const {
+  return past_key_holders_.contains(group) || census_.of(group).was_given_keys;
+}
+
 GroupTable Gossiper::table() const {
   GroupTable table = listed_;
   table.draining = own_.draining;
-  const auto fill = [&](const GroupNews& news, Micros age) {
-    auto row = std::ranges::lower_bound(table.groups, news.group, {}, &GroupNews::group);
-    if (row == table.groups.end() || row->group != news.group) row = table.groups.emplace(row);
-    std::vector<CoordinatorLoad> coordinators = std::move(row->coordinators);
-    for (CoordinatorLoad& listed : coordinators) {
-      const auto told = std::ranges::find(news.coordinators, listed.node, &CoordinatorLoad::node);
-      if (told != news.coordinators.end()) listed = *told;
-    }
-    *row = news;
-    row->age = age;
-    row->coordinators = std::move(coordinators);
-  };
-  for (const auto& [group, heard] : heard_) fill(heard.news, clock_.now() - heard.seen_at);
-  fill(observe_().news, 0);
-  removed_.take_out_of(table);
+  table.whole_at = whole_at_;
+  census_.complete(table);
   for (GroupNews& row : table.groups) {
+    if (row.group == home_) {
+      row.fill_from(observe().news);
+      row.age = 0;
+    } else if (const auto heard = heard_.find(row.group); heard != heard_.end()) {
+      row.fill_from(heard->second.news);
+      row.age = clock_.now() - heard->second.seen_at;
+    }
     row.keys = row.keys && row.fresh() ? unless_outdated(row.group, {*row.keys, clock_.now() - row.age})
                                        : keys_of_silent(row.group);
   }
@@ -102,17 +125,17 @@ GroupTable Gossiper::table() const {
 // News tells what a group held, not what it has been given since. That is the same to a search only while all
 // place their keys alike.
 std::optional<KeysHeld> Gossiper::unless_outdated(GroupId group, const LastKeys& told) const {
-  const bool outdated = other_placement_at_ && told.seen_at < *other_placement_at_ + settling_time_ &&
-                        past_key_holders_.contains(group);
+  const bool outdated =
+      other_placement_at_ && told.seen_at < *other_placement_at_ + settling_time_ && was_given_keys(group);
   return outdated ? std::nullopt : std::optional(told.keys);
 }
 
 std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
   const auto last = last_keys_.find(group);
   const bool heard = last != last_keys_.end();
-  if (clock_.now() - (heard ? last->second.seen_at : started_at_) > longest_life_) return KeysHeld{};
+  if (clock_.now() - (heard ? last->second.seen_at : started_at_) > longest_life_in(group)) return KeysHeld{};
   if (heard) return unless_outdated(group, last->second);
-  if (clock_.now() >= knows_past_key_holders_at_ && !past_key_holders_.contains(group)) return KeysHeld{};
+  if (clock_.now() >= knows_past_key_holders_at_ && !was_given_keys(group)) return KeysHeld{};
   return std::nullopt;
 }
 
@@ -122,7 +145,8 @@ void Gossiper::on_message(const Envelope& envelope) {
     transport_.send(envelope.from, StillHere{question.asked_at, health.serving, health.lags});
   });
   envelope.handle<AskForNews>([&](const AskForNews& ask) {
-    transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, clock_.wall()});
+    transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, clock_.wall(),
+                                                  census_.facts(), age_of(whole_at_)});
   });
   envelope.handle<PastKeyHolders>([&](const PastKeyHolders& noted) {
     past_key_holders_.insert(noted.groups.begin(), noted.groups.end());
@@ -132,7 +156,8 @@ void Gossiper::on_message(const Envelope& envelope) {
   });
   envelope.handle<Gossip>([&](Gossip& told) {
     merge(told);
-    if (told.wants_answer) return transport_.send(envelope.from, gossip(false));
+    if (told.wants_answer) return answer(envelope.from, told.asked_at);
+    on_answer(told);
     const auto partner = std::ranges::find(partners_, envelope.from.node(), &Partner::node);
     if (partner != partners_.end()) {
       partner->answered_at = clock_.now();
@@ -142,14 +167,36 @@ void Gossiper::on_message(const Envelope& envelope) {
   });
 }
 
+void Gossiper::answer(Address asker, Micros asked_at) {
+  Gossip answer = gossip(false);
+  answer.asked_at = asked_at;
+  answer.census_age = age_of(ledger_read_at_);
+  if (own_.health.serving) answer.wall = clock_.wall();
+  transport_.send(asker, answer);
+}
+
+// A coordinator whose own group has no majority still passes requests on, by another group's word.
+void Gossiper::on_answer(const Gossip& answer) {
+  const Micros now = clock_.now();
+  // It may have been meant for an earlier process, on a machine that has since rebooted.
+  if (answer.asked_at < started_at_ || answer.asked_at > now || answer.census_age < 0) return;
+  whole_at_ = std::max(whole_at_, answer.asked_at - answer.census_age);
+  const Micros wall = clock_.wall();
+  if (now - answer.asked_at < kPartnerSilence && answer.wall >= wall - max_clock_skew_ &&
+      answer.wall <= wall + max_clock_skew_)
+    clock_check_.checked_offset = wall - now;
+}
+
 void Gossiper::merge(Gossip& gossip) {
   const Micros now = clock_.now();
+  census_.merge(gossip.census);
   bool any_began_or_ceased_to_serve = false;
   for (GroupNews& news : gossip.groups) {
     if (news.group == home_ || news.age < 0 || !news.fresh()) continue;
     const auto [known, added] = heard_.try_emplace(news.group);
     const Micros seen_at = now - news.age;
     if (!added && seen_at <= known->second.seen_at) continue;
+    census_.note_news(news);
     any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
     if (news.keys) last_keys_[news.group] = {*news.keys, seen_at};
     known->second = {std::move(news), seen_at};
@@ -177,7 +224,8 @@ void Gossiper::note_other_placement(Micros age) {
 }
 
 Gossip Gossiper::gossip(bool wants_answer) const {
-  Gossip gossip{.wants_answer = wants_answer, .key_placement = key_placement_};
+  Gossip gossip{.wants_answer = wants_answer, .key_placement = key_placement_, .census = census_.facts()};
+  if (wants_answer) gossip.asked_at = clock_.now();
   if (other_placement_at_) gossip.other_placement_age = clock_.now() - *other_placement_at_;
   if (own_.speaks_for_group) gossip.groups.emplace_back(own_.news).age = 0;
   for (const auto& [group, heard] : heard_) {
@@ -195,13 +243,9 @@ Micros Gossiper::poll() {
   const Micros now = clock_.now();
   if (now < next_round_) return next_round_;
   next_round_ = now + kGossipInterval;
-  own_ = observe_();
+  own_ = observe();
   if (own_.news.keys) last_keys_[home_] = {*own_.news.keys, now};
-  std::erase_if(heard_, [&](const auto& entry) {
-    // A silent group that the file does not list has been removed, and nothing should wait for it.
-    const bool listed = std::ranges::count(listed_.groups, entry.first, &GroupNews::group) > 0;
-    return now - entry.second.seen_at > (listed ? kForgetAfter : kNewsLife);
-  });
+  std::erase_if(heard_, [&](const auto& entry) { return now - entry.second.seen_at > kForgetAfter; });
   renew_partners(now);
   distances_.survey(listed_, now);
   const Gossip asking = gossip(true);
@@ -242,6 +286,7 @@ GroupTable Gossiper::table_with_distances() const {
 }
 
 void Gossiper::tell_api_lanes() {
+  whole_at_as_told_ = whole_at_;
   const GroupTable current = table_with_distances();
   for (uint32_t lane = 0; lane < api_lanes_; ++lane) {
     transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), current);

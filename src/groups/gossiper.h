@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "groups/census.h"
 #include "groups/distances.h"
-#include "groups/removed_groups.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
@@ -48,6 +48,23 @@ class Gossiper final : public Actor {
   }
   void tell_api_lanes();
 
+  Census& census() { return census_; }
+  // The census has all that the group had saved at that time, unless that is 0. Call several times a second.
+  void on_ledger_read(Micros complete_as_of, uint64_t birth);
+  Micros longest_life_in(GroupId group) const {
+    return std::max(longest_life_, census_.of(group).longest_life);
+  }
+  // It has run for long enough to have heard every group within reach.
+  bool has_listened() const { return clock_.now() >= started_at_ + kNewsLife; }
+  // As in Gossip.
+  uint32_t key_placement() const { return key_placement_; }
+  // A request that was placed otherwise may yet be saved.
+  bool keys_are_moving() const {
+    return other_placement_at_ && clock_.now() < *other_placement_at_ + settling_time_;
+  }
+  // From when another group last agreed with this machine's clock.
+  const ClockCorrection& clock_check() const { return clock_check_; }
+
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
 
@@ -68,7 +85,13 @@ class Gossiper final : public Actor {
 
   std::optional<KeysHeld> unless_outdated(GroupId group, const LastKeys& told) const;
   std::optional<KeysHeld> keys_of_silent(GroupId group) const;
+  bool was_given_keys(GroupId group) const;
+  void add_own_knowledge_to_census();
+  OwnNews observe() const;
+  Micros age_of(Micros time) const { return time == 0 ? kNever : clock_.now() - time; }
   void merge(Gossip& gossip);
+  void answer(Address asker, Micros asked_at);
+  void on_answer(const Gossip& answer);
   void note_other_placement(Micros age);
   Gossip gossip(bool wants_answer) const;
   bool is_partner(NodeId node) const;
@@ -84,7 +107,12 @@ class Gossiper final : public Actor {
   std::mt19937_64 random_;
   Distances distances_;
   GroupTable listed_;
-  RemovedGroups removed_;
+  Census census_;
+  Micros ledger_read_at_ = 0;
+  Micros whole_at_ = 0;  // as in GroupTable; another group's word counts too
+  uint64_t birth_ = 0;
+  Micros max_clock_skew_ = 0;
+  ClockCorrection clock_check_;
   std::vector<NodeId> peers_;      // this group's other coordinators
   std::vector<NodeId> strangers_;  // every other group's
   std::vector<Partner> partners_;
@@ -100,6 +128,7 @@ class Gossiper final : public Actor {
   OwnNews own_;
   uint64_t rounds_ = 0;
   Micros next_round_ = 0;
+  Micros whole_at_as_told_ = 0;  // to the API lanes
 };
 
 }  // namespace moehub

@@ -6,7 +6,7 @@
 namespace moehub {
 
 std::optional<Micros> LaneTime::wall() const {
-  if (gateway_ && !correction_.holds_for(clock_)) return std::nullopt;
+  if (!correction_.holds_for(clock_)) return std::nullopt;
   return correction_.wall_offset ? clock_.now() + *correction_.wall_offset : clock_.wall();
 }
 

@@ -9,14 +9,14 @@
 namespace moehub {
 
 // The time by which an API lane dates new streams: this machine's, or the coordinators' if that is far from
-// it. A gateway does not know the time until its control lane has checked the clock, at its start and after
+// it. The lane does not know the time until its control lane has checked the clock, at the start and after
 // each jump.
 class LaneTime final : public Actor {
  public:
   // Given nothing if the time did not become known soon.
   using Then = std::function<void(std::optional<Micros> wall)>;
 
-  LaneTime(const Clock& clock, bool gateway) : clock_(clock), gateway_(gateway) {}
+  explicit LaneTime(const Clock& clock) : clock_(clock) {}
 
   // Empty while it is not known.
   std::optional<Micros> wall() const;
@@ -36,7 +36,6 @@ class LaneTime final : public Actor {
   void call_first(std::optional<Micros> wall);
 
   const Clock& clock_;
-  const bool gateway_;
   ClockCorrection correction_;
   std::deque<Waiting> waiting_;
 };

@@ -45,8 +45,8 @@ Lookout::Lookout(const ClusterConfig& config, const Clock& clock, Transport& tra
 
 void Lookout::reconfigure(const ClusterConfig& config) {
   config_ = config;
-  removed_.follow(config);
-  if (removed_.take_out_of(table_)) tell_api_lanes(table_);
+  listed_ = gateway_table_of(config);
+  if (!told_.groups.empty()) publish_table();
   choose_informants();
   next_round_ = 0;
 }
@@ -106,18 +106,63 @@ void Lookout::on_message(const Envelope& envelope) {
 
 void Lookout::on_news(NodeId from, NewsForGateway& news) {
   check_clock(from, news);
+  note_groups(news);
   const auto informant = std::ranges::find(informants_, from, &Informant::node);
   if (informant == informants_.end()) return;
-  *informant = {from, clock_.now(), news.health};
+  *informant = {from, clock_.now(), news.health, news.table.key_holders == listed_.key_holders};
   if (news.health.serving) served_at_ = clock_.now();
   if (best_informant() != &*informant) return;
-  table_ = std::move(news.table);
-  table_at_ = clock_.now();
+  told_ = std::move(news.table);
+  told_at_ = clock_.now();
+  publish_table();
+}
+
+void Lookout::note_groups(const NewsForGateway& news) {
+  census_.merge(news.census);
+  if (news.census_age >= 0) whole_at_ = std::max(whole_at_, news.asked_at - news.census_age);
+  for (const GroupNews& row : news.table.groups) {
+    if (row.age < 0 || !row.fresh() || row.coordinators.empty()) continue;
+    const Sighting sighting{row, news.asked_at - row.age};
+    Sighting& latest = sightings_.try_emplace(row.group, sighting).first->second;
+    if (sighting.seen_at > latest.seen_at) latest = sighting;
+  }
+}
+
+// The coordinator that it follows may have another cluster file, or be cut off from a group.
+void Lookout::publish_table() {
+  table_ = told_;
   table_.gateway = true;
   table_.draining = false;
-  removed_.take_out_of(table_);
+  table_.whole_at = whole_at_;
+  table_.groups = listed_.groups;
+  if (listed_.find(table_.home) == nullptr) table_.home = listed_.home;
+  census_.complete(table_);
+  for (GroupNews& row : table_.groups) {
+    if (const GroupNews* told = told_.find(row.group)) row.fill_from(*told);
+    const auto sighting = sightings_.find(row.group);
+    if (sighting == sightings_.end()) continue;
+    const Micros age = clock_.now() - sighting->second.seen_at;
+    if (age >= kNewsLife || is_well_told(row.group)) continue;
+    const std::optional<KeysHeld> keys = row.keys;
+    row.fill_from(sighting->second.news);
+    row.age = age;
+    if (row.keys != keys) row.keys.reset();
+  }
   distances_.fill_in(table_);
   tell_api_lanes(table_);
+}
+
+bool Lookout::is_well_told(GroupId group) const {
+  const GroupNews* told = told_.find(group);
+  return told != nullptr && told->age < kNewsLife / 2 && !told->coordinators.empty();
+}
+
+void Lookout::ask_unheard_groups(Micros now) {
+  ++rounds_;
+  for (const GroupNews& row : listed_.groups) {
+    const NodeId node = row.coordinators[rounds_ % row.coordinators.size()].node;
+    if (!is_well_told(row.group) && !is_informant(node)) transport_.send(Address::of(node), AskForNews{now});
+  }
 }
 
 // A coordinator goes on serving for a moment after its clock has jumped, so only a majority of a group can
@@ -166,7 +211,8 @@ bool Lookout::is_fresh(const Informant& informant) const {
 
 const Lookout::Informant* Lookout::best_informant() {
   const Informant& best = std::ranges::max_element(informants_, {}, [this](const Informant& one) {
-    return std::tuple(is_fresh(one), one.health.serving, !one.health.lags, one.node == followed_);
+    return std::tuple(is_fresh(one), one.health.serving, one.places_keys_alike, !one.health.lags,
+                      one.node == followed_);
   })[0];
   followed_ = best.node;
   return is_fresh(best) ? &best : nullptr;
@@ -179,7 +225,7 @@ Health Lookout::health_from(const Informant* informant) const {
   };
   const bool any_serves =
       (informant != nullptr && informant->health.serving) ||
-      (clock_.now() - table_at_ < kNewsLife && std::ranges::any_of(table_.groups, serves_elsewhere));
+      (clock_.now() - told_at_ < kNewsLife && std::ranges::any_of(table_.groups, serves_elsewhere));
   if (!any_serves) return informant != nullptr ? informant->health : Health{false, kNobodyAnswers};
   return clock_.now() - objected_since_ < kHoldTime ? Health{true} : Health{false, kTimeUnknown};
 }
@@ -232,6 +278,7 @@ Micros Lookout::poll() {
     }
     for (const Informant& informant : informants_)
       transport_.send(Address::of(informant.node), AskForNews{now});
+    if (!told_.groups.empty()) ask_unheard_groups(now);
     distances_.survey(table_, now);
   }
   if (correction_.holds_for(clock_)) objected_since_ = kNever;

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "groups/census.h"
 #include "groups/distances.h"
-#include "groups/removed_groups.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
@@ -15,8 +15,9 @@ namespace moehub {
 // The table that a gateway starts with.
 GroupTable gateway_table_of(const ClusterConfig& config);
 
-// A gateway's control lane. It asks three coordinators for news, however many there are, and gives its API
-// lanes what a coordinator's control lane would: health, the table of groups, and replies to operators.
+// A gateway's control lane. It asks three coordinators for news, and one of each group that those do not
+// hear. It gives its API lanes what a coordinator's control lane would: health, the table of groups, and
+// replies to operators.
 class Lookout final : public Actor {
  public:
   Lookout(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed);
@@ -36,6 +37,11 @@ class Lookout final : public Actor {
     NodeId node = 0;
     Micros heard_at = kNever;  // kNever also after its link broke
     Health health;
+    bool places_keys_alike = false;  // as this gateway's cluster file does
+  };
+  struct Sighting {
+    GroupNews news;
+    Micros seen_at = 0;  // by its own coordinator, on this node's clock
   };
   // A coordinator's word that this machine's clock is far off.
   struct Objection {
@@ -53,6 +59,10 @@ class Lookout final : public Actor {
 
   void choose_informants();
   void on_news(NodeId from, NewsForGateway& news);
+  void note_groups(const NewsForGateway& news);
+  void publish_table();
+  bool is_well_told(GroupId group) const;
+  void ask_unheard_groups(Micros now);
   void check_clock(NodeId from, const NewsForGateway& news);
   bool is_informant(NodeId node) const;
   bool is_fresh(const Informant& informant) const;
@@ -70,7 +80,10 @@ class Lookout final : public Actor {
   LinkDelays delays_;
   Distances distances_;
   ClusterConfig config_;
-  RemovedGroups removed_;
+  GroupTable listed_;
+  Census census_;
+  Micros whole_at_ = 0;                    // as in GroupTable
+  std::map<GroupId, Sighting> sightings_;  // the latest from any coordinator
   const uint32_t api_lanes_;
   uint64_t cursor_;  // into the cluster file's coordinators
   std::vector<Informant> informants_;
@@ -78,14 +91,16 @@ class Lookout final : public Actor {
   std::map<NodeId, Objection> objections_;
   ClockCorrection correction_;      // as last told
   Micros objected_since_ = kNever;  // while that does not hold
+  GroupTable told_;                 // by the one that it follows
+  Micros told_at_ = 0;
   GroupTable table_;
-  Micros table_at_ = 0;
   Health announced_;
   bool draining_ = false;
   std::bitset<kLaneLimit> lanes_with_answers_;
   std::map<uint64_t, Errand> errands_;
   uint64_t last_errand_ = 0;
   Micros served_at_ = 0;
+  uint64_t rounds_ = 0;
   Micros next_round_ = 0;
 };
 

@@ -59,15 +59,28 @@ void Relay::begin_round(Trip& trip) {
   send_or_strand(trip);
 }
 
+bool Relay::awaits_census(const Trip& trip) const {
+  return chooser_.find(trip.group()) == nullptr && !table().is_whole_for(trip.round_.progress_at);
+}
+
+std::string Relay::why_out_of_reach(const Trip& trip) const {
+  if (awaits_census(trip)) return kGroupsUnknown;
+  const GroupNews* row = chooser_.find(trip.group());
+  if (row == nullptr || !row->coordinators.empty())
+    return fmt::format("no coordinator of group {} can be reached from here", trip.group());
+  return fmt::format(
+      "this node's cluster file lacks group {0}; if that is gone for good, run `moehub group forget {0}`",
+      trip.group());
+}
+
 // 0 if no coordinator of the stream's group is left to try.
 NodeId Relay::next_control(const Trip& trip) const {
   const GroupTable& table = chooser_.table();
   const std::vector<NodeId>& tried = trip.round_.tried;
-  // An id of no known group is looked up at home, like any other unknown id. So is a key, instead of in a
-  // group that has left the cluster file since its search began.
-  const GroupNews* row = chooser_.find(trip.group());
-  const bool has_left = row && row->coordinators.empty() && trip.group() != trip.id().group();
-  const GroupId group = row && !has_left ? trip.group() : table.home;
+  if (awaits_census(trip)) return 0;
+  // An id of a group that does not exist is looked up at home, like any other unknown id. So is a key,
+  // instead of in a group that has been removed since its search began.
+  const GroupId group = chooser_.find(trip.group()) != nullptr ? trip.group() : table.home;
   const NodeId self = transport_.self().node();
   const bool needs_tokens = trip.has<Submit>() || trip.has<Attach>();
   if (group == table.home && !table.gateway && !(own_node_lags_ && needs_tokens))
@@ -143,8 +156,9 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
 
 void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   leave_control(trip);
-  trip.widen_search(chooser_.table(), answer);
-  const Trip::Finding finding = trip.on_searched(answer);
+  trip.widen_search(chooser_, answer);
+  const Trip::Finding finding = trip.on_searched(table(), answer);
+  if (finding == Trip::Finding::kGroupsUnknown) return wait_for_census(trip);
   if (finding == Trip::Finding::kMustWait) return wait_for_rival(trip);
   if (finding == Trip::Finding::kNothingToJoin) return give_up(trip, {.why = Refusal::kNotFound});
   if (finding == Trip::Finding::kMayBeUnmarked)
@@ -153,6 +167,12 @@ void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   if (trip.saves()) return;
   MOEHUB_PROBE("groups.key_found_under_another_id");
   listener_.on_moved(trip.reader(), trip.id());
+}
+
+void Relay::wait_for_census(Trip& trip) {
+  const Micros now = clock_.now();
+  if (now - trip.round_.progress_at >= kHoldTime) return give_up(trip, {.message = kGroupsUnknown});
+  next_searches_.emplace(now + kRestBetweenSearches, trip.reader());
 }
 
 void Relay::wait_for_rival(Trip& trip) {
@@ -328,7 +348,7 @@ void Relay::on_refused(Trip& trip, Refused refused) {
 // A gateway's client has nowhere else to go. end_stalls() bounds the wait of a reader that is open.
 bool Relay::wait_for_another_look(Trip& trip) {
   const bool has_waited = trip.stage() != kReading && clock_.now() - trip.round_.progress_at >= kHoldTime;
-  if (!chooser_.table().gateway || has_waited) return false;
+  if (has_waited || !(table().gateway || awaits_census(trip))) return false;
   MOEHUB_PROBE("groups.waited_for_a_coordinator");
   waiting_.push_back(trip.reader());
   return true;
@@ -434,8 +454,7 @@ void Relay::settle_stranded() {
       continue;
     }
     MOEHUB_PROBE("groups.unreachable");
-    give_up(*trip,
-            {.message = fmt::format("no coordinator of group {} can be reached from here", trip->group())});
+    give_up(*trip, {.message = why_out_of_reach(*trip)});
   }
 }
 

@@ -54,6 +54,8 @@ class Relay final : public Actor {
  private:
   bool is_own(NodeId node) const { return node == transport_.self().node(); }
   std::optional<GroupId> group_with_room(const std::vector<GroupId>& left, uint64_t model) const;
+  bool awaits_census(const Trip& trip) const;
+  std::string why_out_of_reach(const Trip& trip) const;
   NodeId next_control(const Trip& trip) const;
   bool send_on(Trip& trip, NodeId failed = 0);
   void send_or_strand(Trip& trip, NodeId failed = 0);
@@ -68,6 +70,7 @@ class Relay final : public Actor {
   Trip* find_asked(NodeId from, ReaderId wire_id) const;
   Trip* find_sent(NodeId from, ReaderId wire_id) const;
   void on_searched(Trip& trip, const KeyedFound& answer);
+  void wait_for_census(Trip& trip);
   void wait_for_rival(Trip& trip);
   void search_again(Micros now);
   void on_cut_off(Trip& trip, const CutOff& cut_off);

@@ -41,7 +41,7 @@ void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
   epoch =
       is_misplaced ? key_epoch_of({id_.group()}, search_.catalogue) : chooser.key_epoch(search_.catalogue);
   search_.groups = chooser.groups_to_search(id_, epoch);
-  if (is_misplaced) widen_search(chooser.table(), {.other_groups = chooser.table().key_holders});
+  if (is_misplaced) widen_search(chooser, {.other_groups = chooser.table().key_holders});
   search_.withdraws = search_.has_rival || search_.clues.only_joins;
   if (!search_.withdraws) search_.claimant = claimant;
   search_.began_at = now;
@@ -92,17 +92,20 @@ void Trip::move_to(GroupId group) {
   id_ = std::get<Submit>(order_).id = id_.in_group(group);
 }
 
-void Trip::widen_search(const GroupTable& table, const KeyedFound& answer) {
-  for (const GroupNews& news : table.groups) {
+void Trip::widen_search(const Chooser& chooser, const KeyedFound& answer) {
+  const auto add = [this](GroupId group) {
+    if (std::ranges::count(search_.groups, group) == 0) search_.groups.push_back(group);
+  };
+  // The table may have gained a group since the search began.
+  std::ranges::for_each(chooser.groups_to_search(id_, unopened()->key.epoch), add);
+  for (const GroupNews& news : chooser.table().groups) {
     // A group that has only just been given the key is up.
-    const bool may_have_it =
-        (answer.epochs_differ && news.fresh()) || std::ranges::count(answer.other_groups, news.group) > 0;
-    if (may_have_it && !news.coordinators.empty() && std::ranges::count(search_.groups, news.group) == 0)
-      search_.groups.push_back(news.group);
+    if ((answer.epochs_differ && news.fresh()) || std::ranges::count(answer.other_groups, news.group) > 0)
+      add(news.group);
   }
 }
 
-Trip::Finding Trip::on_searched(const KeyedFound& answer) {
+Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answer) {
   round_.tried.clear();
   search_.may_be_unmarked |= answer.may_be_unmarked;
   search_.has_rival |= answer.has_rival;
@@ -111,6 +114,8 @@ Trip::Finding Trip::on_searched(const KeyedFound& answer) {
   id_ = answer.id.value_or(id_);
   if (answer.id) {
     search_.began_at = kNever;
+  } else if (!table.is_whole_for(round_.progress_at)) {
+    return Finding::kGroupsUnknown;
   } else if (search_.clues.only_joins) {
     return Finding::kNothingToJoin;
   } else if (search_.may_be_unmarked) {

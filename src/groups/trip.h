@@ -103,6 +103,7 @@ class Trip {
   enum class Finding : uint8_t {
     kGoOn,           // to the next group, or to its stream
     kMustWait,       // for another attempt to be saved, or to give up
+    kGroupsUnknown,  // it may have a stream in a group of which this lane has not heard
     kMayBeUnmarked,  // it may have a stream that no search can find
     kNothingToJoin,
   };
@@ -136,8 +137,8 @@ class Trip {
   void send(Transport& transport, const Addressee& to, Micros now);
   void count_time_queued(Micros now);
   void move_to(GroupId group);
-  void widen_search(const GroupTable& table, const KeyedFound& answer);
-  Finding on_searched(const KeyedFound& answer);
+  void widen_search(const Chooser& chooser, const KeyedFound& answer);
+  Finding on_searched(const GroupTable& table, const KeyedFound& answer);
   void on_opened(Micros now);
   // Drops the tokens that it has had. False if that leaves no news.
   bool on_delivered(Delivered& delivered);

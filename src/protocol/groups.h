@@ -17,6 +17,10 @@ constexpr Micros kGossipInterval = 250 * kMillisecond;
 // News crosses a hundred groups in about a second, so a group with none this fresh is cut off or down.
 constexpr Micros kNewsLife = 5 * kSecond;
 
+// A list of the groups serves requests that come this much later. No new group has a stream so soon.
+constexpr Micros kCensusLease = kSecond;
+constexpr const char* kGroupsUnknown = "no majority of coordinators has told this node which groups exist";
+
 struct CoordinatorLoad {
   NodeId node = 0;
   bool serving = false;
@@ -43,7 +47,18 @@ struct GroupNews {
   uint64_t model_fingerprint = 0;
   bool standby = false;  // it is given a new stream only if no other group computes its model
   uint32_t store_format = 0;
+  uint64_t birth = 0;  // tells it from other groups that have had its number; 0 if unknown
 
+  // Takes all but the list of coordinators, of which it takes the loads.
+  void fill_from(const GroupNews& news) {
+    std::vector<CoordinatorLoad> listed = std::move(coordinators);
+    for (CoordinatorLoad& one : listed) {
+      const auto told = std::ranges::find(news.coordinators, one.node, &CoordinatorLoad::node);
+      if (told != news.coordinators.end()) one = *told;
+    }
+    *this = news;
+    coordinators = std::move(listed);
+  }
   bool computes() const { return std::ranges::any_of(coordinators, &CoordinatorLoad::hosts); }
   bool fresh() const { return age < kNewsLife; }
   uint32_t streams() const {
@@ -59,6 +74,18 @@ struct GroupKeys {
   Micros age = 0;
 };
 
+// What every group saves about every group. The higher generation wins, and within one the greater of each
+// field.
+struct GroupFact {
+  GroupId group = 0;
+  uint64_t generation = 1;  // rises when it is removed, and when its number is used again
+  uint64_t birth = 0;       // of a removed one that may still be running
+  Micros longest_life = 0;  // that any stream of its may have been given
+  bool was_given_keys = false;
+
+  bool exists() const { return generation % 2 == 1; }
+};
+
 struct Gossip {
   static constexpr MessageKind kKind = 0x0601;
   bool wants_answer = false;
@@ -68,6 +95,10 @@ struct Gossip {
   std::vector<GroupId> past_key_holders;
   uint32_t key_placement = 0;           // stands for all that decides where the sender sends a key
   Micros other_placement_age = kNever;  // since two placements were last known to be in use
+  std::vector<GroupFact> census;
+  Micros asked_at = 0;         // by the clock of the one who wants the answer
+  Micros census_age = kNever;  // in an answer: since the sender's group vouched for its census
+  Micros wall = 0;             // in an answer from one that serves
 };
 
 // From a coordinator's main thread to its control lane: every group that has been given keys, now included.
@@ -83,8 +114,9 @@ struct Distance {
   Micros round_trip_us = 0;
 };
 
-// Pushed to the API lanes after each round of gossip. A row's coordinators are those of this node's cluster
-// file, so a group that is known only from gossip has none.
+// Pushed to the API lanes four times a second. It has a row for each group of the census and of this node's
+// cluster file. A row's coordinators are the file's, so a group that the file lacks has none, and cannot be
+// asked.
 struct GroupTable {
   static constexpr MessageKind kKind = 0x0602;
   GroupId home = 0;
@@ -95,7 +127,17 @@ struct GroupTable {
   std::vector<GroupId> key_holders;  // of the Idempotency-Keys' slots
   std::vector<GroupNews> groups;     // ascending
   std::vector<Distance> distances;   // those that are known, by ascending node
+  // It has every group that was saved before this time, by this node's clock. 0 until a majority has been
+  // read.
+  Micros whole_at = kNever;
 
+  // Whether a request that came at that time may take it that there is no other group.
+  bool is_whole_for(Micros came_at) const { return whole_at != 0 && whole_at >= came_at - kCensusLease; }
+  // Null if it has no row.
+  const GroupNews* find(GroupId group) const {
+    const auto row = std::ranges::lower_bound(groups, group, {}, &GroupNews::group);
+    return row != groups.end() && row->group == group ? &*row : nullptr;
+  }
   // 0 if unknown.
   Micros round_trip_to(NodeId coordinator) const {
     const auto found = std::ranges::lower_bound(distances, coordinator, {}, &Distance::node);
@@ -128,6 +170,8 @@ struct NewsForGateway {
   GroupTable table;
   Micros asked_at = 0;
   Micros wall = 0;  // roughly right if it serves
+  std::vector<GroupFact> census;
+  Micros census_age = 0;  // since its table was whole, or kNever
 };
 
 // From a control lane to its API lanes, which tell the time to new streams.
@@ -135,7 +179,7 @@ struct ClockCorrection {
   static constexpr MessageKind kKind = 0x0608;
   // While this machine's clock is far off: the coordinators' time less its monotonic one.
   std::optional<Micros> wall_offset;
-  // From a gateway's: its own time less its monotonic one, when that was checked.
+  // This machine's time less its monotonic one, when that was checked.
   std::optional<Micros> checked_offset;
 
   // A clock that has been set since cannot be told from a machine that has been suspended.

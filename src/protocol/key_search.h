@@ -32,6 +32,8 @@ struct KeyQuery {
   std::vector<GroupId> groups;  // all that are asked before it is saved, which is in the first
   uint64_t claimant = 0;        // drawn for each time that an attempt claims the key
   bool withdraws = false;       // that claim has met a rival, and led to no save
+
+  GroupId target() const { return groups.empty() ? id.group() : groups.front(); }
 };
 
 // From an API lane to a control lane. Answered by KeyedFound or Refused.
@@ -80,7 +82,7 @@ struct KeyClaim {
   auto operator<=>(const KeyClaim&) const = default;
 };
 
-// Another group, which was to be given a key under this epoch.
+// A group that was to be given a key under this epoch. It is stored in the flat encoding.
 struct KeyTarget {
   GroupId group = 0;
   uint32_t epoch = 0;
@@ -94,11 +96,17 @@ struct Lapsing {
   Micros time_left = 0;
 };
 
+struct MarkedId {
+  StreamId id;
+  KeyMark mark;
+};
+
 // To a member that has started or returned.
 struct KeyClaimsHeld {
   static constexpr MessageKind kKind = 0x0342;
   std::vector<Lapsing<KeyClaim>> claims;
   std::vector<Lapsing<KeyTarget>> targets;
+  std::vector<MarkedId> unsaved;
 };
 
 }  // namespace moehub

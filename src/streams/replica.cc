@@ -34,7 +34,7 @@ class Replica::Parts final : private RecordTable::Observer {
         repair(group, table, ledger, clock),
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options),
-        key_finder(group, table, clock, options),
+        key_finder(group, table, eraser, clock, options),
         follow_up_finder(group, table, clock, options.open_timeout),
         denials(options.longest_delay, options.max_clock_skew, clock, group.time()),
         opener(group, table, exchange, denials, clock, listener, options.open_timeout),
@@ -126,6 +126,8 @@ class Replica::Parts final : private RecordTable::Observer {
   void on_record_durable(Record& record, const DiskReport& report) override {
     exchange.on_durable(record, report);
   }
+
+  bool keeps_out(const RecordCopy& copy) override { return key_finder.keeps_out(copy); }
 
   const Clock& clock_;
   Store& store_;

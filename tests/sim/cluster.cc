@@ -73,7 +73,8 @@ void SimCluster::start(SimNode& node) {
   ++node.starts;
   node.process = std::make_unique<SimProcess>();
   SimProcess& process = *node.process;
-  process.spec = {scenario.config, scenario.layout, workload.model(), 1, node.name, dice.bits()};
+  process.spec = {
+      node.own_file.value_or(scenario.config), scenario.layout, workload.model(), 1, node.name, dice.bits()};
   process.spec.newest_format = installed_format;
   if (scenario.changing_settings && node.is_coordinator) {
     Settings& settings = process.spec.config.settings;
@@ -174,10 +175,11 @@ void SimCluster::add_worker() {
 
 void SimCluster::push_file_to(SimNode& node) {
   if (!node.process) return;
+  const ClusterConfig file = node.own_file.value_or(scenario.config);
   if (node.is_coordinator) {
-    node.process->control->membership().reconfigure(scenario.config);
+    node.process->control->membership().reconfigure(file);
   } else {
-    node.process->worker->agent().reconfigure(scenario.config);
+    node.process->worker->agent().reconfigure(file);
   }
   network.lane(Address::of(node.id)).wake();
 }

@@ -67,6 +67,7 @@ struct SimNode {
   NodeId id = 0;
   GroupId group = kHomeGroup;
   bool is_coordinator = false;
+  std::optional<ClusterConfig> own_file;  // or it has the scenario's
   MemoryDisk disk;
   MemoryCheckpointDisk checkpoints;
   std::map<uint32_t, MemoryCheckpointDisk> hub_checkpoints;  // in the per-layer layout
@@ -105,7 +106,7 @@ class SimCluster {
   void suspend(SimNode& node);
   void resume(SimNode& node);
   void add_worker();
-  // Lets a running node read the scenario's cluster file again.
+  // Lets a running node read its cluster file again.
   void push_file_to(SimNode& node);
 
   SimNode& node(NodeId id) { return *std::ranges::find(nodes, id, &SimNode::id); }

@@ -60,7 +60,9 @@ T& shared_zeroed() {
 
 void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& what) {
   ++progress.failures;
-  fmt::print("FAILED moehub_sim {}{}{}--replay {}: {}\n", options.sim.long_faults ? "--long-faults " : "",
+  fmt::print("FAILED moehub_sim {}{}{}{}--replay {}: {}\n",
+             options.sim.changing_groups ? "--changing-groups " : "",
+             options.sim.long_faults ? "--long-faults " : "",
              options.sim.scenario.groups > 0 ? fmt::format("--groups {} ", options.sim.scenario.groups) : "",
              options.sim.scenario.has_room_to_spare ? "--pauses " : "", seed, what);
   MOEHUB_CHECK(std::fflush(stdout) == 0);
@@ -144,6 +146,8 @@ int run(int argc, char** argv) {
   app.add_option("--replay", replayed, "Run this one seed, and print what happens");
   app.add_flag("--long-faults", options.sim.long_faults,
                "Also suspend machines, jump monotonic clocks and use a key twice");
+  app.add_flag("--changing-groups", options.sim.changing_groups,
+               "Instead add, switch and remove groups, with a cluster file for each node");
   CLI::Option* groups = app.add_option("--groups", options.sim.scenario.groups,
                                        "Give every cluster this many; default as the seed decides");
   app.add_flag("--pauses", options.sim.scenario.has_room_to_spare,

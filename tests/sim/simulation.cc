@@ -1,6 +1,7 @@
 #include "sim/simulation.h"
 
 #include "base/probe.h"
+#include "sim/changing_groups.h"
 #include "sim/faults.h"
 
 namespace moehub {
@@ -235,6 +236,7 @@ class Simulation {
 }  // namespace
 
 Verdict simulate(Workloads& workloads, uint64_t seed, SimOptions options) {
+  if (options.changing_groups) return simulate_changing_groups(workloads.light, seed, options.verbose);
   return Simulation(workloads.for_seed(seed), seed, options).run();
 }
 

@@ -16,6 +16,7 @@ struct Verdict {
 
 struct SimOptions {
   bool verbose = false;
+  bool changing_groups = false;
   bool long_faults = false;  // suspensions, jumps of monotonic clocks, and a key that is used twice
   ScenarioOptions scenario;
 };

@@ -77,6 +77,7 @@ class ErasureIndex {
   }
 
   size_t unseen_of(OwnerId owner) const { return unseen_.contains(owner) ? unseen_.at(owner) : 0; }
+  bool has_unseen() const { return !unseen_.empty(); }
 
   uint64_t head() const { return head_; }
   const BucketSums& sums() const { return sums_; }

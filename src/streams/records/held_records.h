@@ -28,6 +28,8 @@ class HeldRecords {
     // It came into memory, was merged into, or was dropped. Setting `watch` keeps it in memory.
     virtual void on_record_changed(Record& record) = 0;
     virtual void on_record_durable(Record& record, const DiskReport& report) = 0;
+    // Asked of a copy of a record that this member does not hold.
+    virtual bool keeps_out(const RecordCopy& /*copy*/) { return false; }
   };
 
   using CopiesDone = std::function<void(Result<std::vector<RecordCopy>>)>;
@@ -106,6 +108,7 @@ class HeldRecords {
   uint64_t changes_ = 0;
   std::string damage_;
   std::optional<Micros> old_streams_retention_;  // which their stored origins may not have
+  Observer& observer_;
 
  private:
   Record& insert(Record record);
@@ -115,7 +118,6 @@ class HeldRecords {
   void forget_ending(const StreamId& id);
   void erase_ending(const StreamId& id);
 
-  Observer& observer_;
   LedgerCopy ledger_{committer_};
   UsageTally tally_{ledger_};
   RequestBudget budget_;

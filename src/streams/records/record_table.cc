@@ -126,6 +126,7 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
     MOEHUB_PROBE("records.follow_up_barred");
     return false;
   }
+  if (!own && observer_.keeps_out(copy)) return false;
   if (own && is_later_stream(own->created_wall, theirs)) return false;
   if (const Erasure* known = erasures_.find_stored({copy.id})) {
     if (known->is_about(theirs.created_wall)) {

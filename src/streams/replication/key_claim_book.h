@@ -16,8 +16,9 @@ class KeyClaimBook {
 
   // Makes or withdraws the query's claim. False if the key is claimed for another id.
   bool note(const KeyQuery& query);
-  // The other groups in which those who place keys otherwise may have saved some.
-  std::vector<GroupId> groups_of_other_epochs(uint32_t epoch) const;
+  bool is_claimed(uint64_t digest, const StreamId& id) const;
+  // From a search until its request is saved.
+  Micros claim_life() const { return claim_life_; }
 
   KeyClaimsHeld held();
   void adopt(const KeyClaimsHeld& held);
@@ -26,11 +27,8 @@ class KeyClaimBook {
   void forget_lapsed();
 
   const Clock& clock_;
-  const Micros claim_life_;  // from a search until its request is saved
-  const Micros stream_life_;
-  // Both give the time at which an entry lapses.
-  std::map<KeyClaim, Micros> claims_;
-  std::map<KeyTarget, Micros> targets_;
+  const Micros claim_life_;
+  std::map<KeyClaim, Micros> claims_;  // with the time at which each lapses
   Micros next_sweep_ = 0;
 };
 

@@ -5,20 +5,30 @@
 #include <set>
 
 #include "protocol/key_search.h"
+#include "streams/erasure/eraser.h"
 #include "streams/records/record_table.h"
 #include "streams/replication/key_claim_book.h"
+#include "streams/replication/key_targets.h"
 #include "streams/replication/searches.h"
+#include "streams/replication/unsaved_attempts.h"
 
 namespace moehub {
 
 // Asks a majority whether an earlier attempt with an Idempotency-Key made a stream, under whatever id.
+//
+// A search misses an attempt that only an absent member holds. So once keys have moved, an attempt must reach
+// a majority while its claim keeps other ids out. Afterwards it has *lapsed*: a member that is offered it has
+// it denied.
 class KeyFinder {
  public:
-  KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options);
+  KeyFinder(ReplicaGroup& group, RecordTable& table, Eraser& eraser, const Clock& clock,
+            const ReplicaOptions& options);
 
   void find(KeyQuery query, FindDone done);
   // Empty while this member may lack some.
   std::optional<KeysHeld> keys_held() const;
+  // For a copy of a record that this member does not hold.
+  bool keeps_out(const RecordCopy& copy);
 
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
@@ -42,15 +52,23 @@ class KeyFinder {
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
   void pass_claims_on();
-  KeyAnswer answer(uint64_t search, const KeyQuery& query);
+  std::optional<StreamId> erased_unseen(const KeyQuery& query) const;
+  std::vector<Lapsing<KeyTarget>> targets() const;
+  // Empty until its disk has the query's target.
+  std::optional<KeyAnswer> answer(uint64_t search, const KeyQuery& query);
+  bool has_lapsed(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) const;
 
   const Clock& clock_;
   ReplicaGroup& group_;
   RecordTable& table_;
+  Eraser& eraser_;
   Searches<Search, FindOutcome> searches_;
   uint32_t last_epoch_ = 0;  // that was asked about
   Micros epochs_differ_until_ = 0;
   KeyClaimBook claims_;
+  KeyTargets targets_;
+  std::set<StreamId> denying_;
+  UnsavedAttempts unsaved_;
   std::array<uint64_t, kMaxMembers> told_in_session_{};  // 0 for a peer that is away
 };
 

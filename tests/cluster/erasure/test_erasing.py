@@ -73,8 +73,10 @@ def test_erasing_a_key_reaches_the_groups_that_are_up(start_cluster):
     cluster = start_cluster(groups=2, workers=2, coordinators=1)
     first, second = cluster.coordinators
     # A key fixes the group, whatever the loads.
-    stream_id = first.stream(completion(1, max_tokens=5), headers={"Idempotency-Key": "0"}).read().stream_id
-    assert stream_id.startswith("0000")
+    answers = (
+        first.stream(completion(1, max_tokens=5), headers={"Idempotency-Key": str(key)}) for key in range(99)
+    )
+    stream_id = next(answer.stream_id for answer in answers if answer.read().stream_id.startswith("0000"))
     second.kill()
     done = moehub("erase", "--dir", cluster.dir, "(keyless)", check=False)
     assert done.returncode != 0 and "group 1" in done.stderr

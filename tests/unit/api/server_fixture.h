@@ -84,6 +84,7 @@ class ServerFixture : public testing::Test {
     };
     server_.emplace(front_, lane_, lane_, ApiServer::Surroundings{in_place, [] { return 0U; }});
     lane_.add(*server_);
+    reply(ClockCorrection{.checked_offset = lane_.wall() - lane_.now()});
     if (!counter_) control_lane_.add(counter_.emplace(control_lane_, control_lane_));
   }
 

@@ -66,6 +66,8 @@ class Control final : public Actor {
     return std::min(gossiper_.poll(), (length + 1) * gap);
   }
 
+  Census& census() { return gossiper_.census(); }
+
   Health health{true};
   Micros gap = 10 * kMillisecond;
   bool starved = false;
@@ -136,7 +138,7 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
   SimLane& lane_ = network_.lane(Address::of(kGateway, kFirstApiLane));
   Lookout lookout_{config_, lane_, network_.lane(Address::of(kGateway)), 0};
   std::deque<Trip> trips_;
-  LaneTime time_{lane_, /*gateway=*/true};
+  LaneTime time_{lane_};
   Relay relay_{gateway_table_of(config_), lane_, lane_, *this, 1};
   std::deque<Control> controls_;
   std::map<ReaderId, Micros> token_at_;
@@ -152,7 +154,14 @@ class GatewayOfTwoGroups : public GatewayTest {
   GatewayOfTwoGroups() : GatewayTest(2) {}
 };
 
-TEST_F(GatewayOfTwoGroups, DropsAGroupThatLeavesItsFileBeforeAnyCoordinatorDoes) {
+TEST_F(GatewayOfTwoGroups, KeepsAGroupThatOnlyItsFileLacks) {
+  lookout_.reconfigure(groups_of_three(1));
+  EXPECT_FALSE(network_.run_until([&] { return relay_.table().groups.size() != 2; }));
+}
+
+TEST_F(GatewayOfTwoGroups, DropsARemovedGroupThatLeavesItsFileBeforeAnyCoordinators) {
+  controls_[0].census().remove(1, 0);
+  network_.run_for(kSecond);
   lookout_.reconfigure(groups_of_three(1));
   network_.run_for(kMillisecond);
   EXPECT_FALSE(network_.run_until([&] { return relay_.table().groups.size() != 1; }));

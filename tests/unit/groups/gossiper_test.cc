@@ -195,9 +195,18 @@ TEST_F(GossiperTest, AGroupMissingFromTheFileIsListedWithoutCoordinators) {
   EXPECT_TRUE(table.groups[2].coordinators.empty());
 }
 
-TEST_F(GossiperTest, AGroupThatIsTakenOutOfTheFileLeavesTheTableAtOnceAndUntilItIsPutBack) {
+TEST_F(GossiperTest, NeitherAFileNorSilenceTakesAGroupOut) {
   start(3);
   network_.run_for(2 * kSecond);
+  for (uint32_t i = 6; i < 9; ++i) network_.crash(coordinator(i));
+  for (uint32_t i = 0; i < 6; ++i) gossipers_[i].reconfigure(groups_of_three(2));
+  EXPECT_FALSE(network_.run_until([&] { return gossipers_[0].table().groups.size() != 3; }, 90 * kSecond));
+}
+
+TEST_F(GossiperTest, ARemovedGroupLeavesTheTableWithTheFileAndUntilItIsPutBack) {
+  start(3);
+  network_.run_for(2 * kSecond);
+  gossipers_[0].census().remove(2, 0);
   gossipers_[0].reconfigure(groups_of_three(2));
   EXPECT_FALSE(network_.run_until([&] { return gossipers_[0].table().groups.size() != 2; }));
   start(3);

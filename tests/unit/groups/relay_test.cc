@@ -260,17 +260,33 @@ TEST_F(RelayTest, ARequestThatOnlyJoinsIsNeverSaved) {
   EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
 }
 
-TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasLeftTheFile) {
+TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasBeenRemoved) {
   share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
   for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
   submit_keyed();
   GroupTable edited = relay_.table();
-  edited.groups[2].coordinators.clear();
+  edited.groups.pop_back();
   lane_.send(lane_.self(), edited);
   network_.run_for(kMillisecond);
   answer(KeyedFound{});
   answer(KeyedFound{});
   expect_asked(Submit::kKind, kAway);
+}
+
+TEST_F(RelayTest, NoKeyIsSavedAndNoIdIsUnknownWhileTheListOfGroupsIsOld) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  GroupTable table = relay_.table();
+  table.whole_at = lane_.now();
+  lane_.send(lane_.self(), table);
+  network_.run_for(2 * kCensusLease);
+  submit_keyed();
+  answer(KeyedFound{});
+  EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
+  relay_.detach(trip_);
+  relay_.begin_round(trip_ = Trip(Attach{kReader, kAway.in_group(9)}));
+  network_.run_for(5 * kSecond);
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
+  EXPECT_EQ(std::ranges::count(asked_, Attach::kKind, &Asked::kind), 0);
 }
 
 TEST_F(RelayTest, AKeyIsNotSavedWhileAGroupThatMayHoldItIsAway) {

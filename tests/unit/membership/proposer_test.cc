@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "groups/gossiper.h"
 #include "unit/membership/simulated_group.h"
 
 namespace moehub {
@@ -263,6 +264,7 @@ TEST(Proposer, ASpareIsFreeAgainWhenItsGroupIsRemoved) {
     if (in_group_1(node) && node.name != "x3") group.crash(node.name);
   }
   std::erase_if(group.config.nodes, in_group_1);
+  group.membership("c0").gossiper().census().remove(1, 0);
   group.reconfigure();
   group.crash("w6");
   group.network.run_for(10 * kSecond);

@@ -28,6 +28,18 @@ class KeyClaims : public GroupFixture {
       if (!outcome.has_rival) free_to_save_.push_back(query.epoch);
     });
   }
+  void restart_all() {
+    for (const auto& member : members_) restart(*member);
+    wait();
+  }
+  void leave_an_attempt_with_the_third() {
+    c_->create(kId, make_request(c_->wall(), kMaxTokens), true, {.digest = 7, .epoch = 2}, {}, kNever,
+               /*may_differ=*/true);
+    ASSERT_TRUE(network_.run_until([&] { return c_.replica().holds(kId); }));
+    network_.isolate(c_.node);
+    for (SimMember* peer : {&a_, &b_}) restart(*peer);
+    wait(kClaimLife);
+  }
 
   std::vector<uint32_t> free_to_save_;
 };
@@ -96,27 +108,73 @@ TEST_F(KeyClaims, AGroupTellsWhereAnotherEpochPutKeysForAsLongAsTheirStreamsLast
   EXPECT_THAT(outcome_of(old_file).other_groups, testing::IsEmpty());
 }
 
-// These two are open: journal/bugs/claim-on-a-key-is-lost-or-refuses.md.
-TEST_F(KeyClaims, AGroupThatStopsWholeShouldStillTellWhereAnotherEpochPutKeys) {
+TEST_F(KeyClaims, AGroupThatStopsWholeStillTellsWhereAnotherEpochPutKeys) {
   outcome_of({.id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}});
-  for (const auto& member : members_) restart(*member);
-  wait();
-  const auto told = outcome_of({.id = kId, .digest = 7, .epoch = 2, .groups = {0}}).other_groups;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, testing::ElementsAre(1)), "told");
+  restart_all();
+  EXPECT_THAT(outcome_of({.id = kId, .digest = 7, .epoch = 2, .groups = {0}}).other_groups,
+              testing::ElementsAre(1));
 }
 
-TEST_F(KeyClaims, AnAttemptThatOnlyAnAbsentMemberHoldsShouldNotOutliveItsRetry) {
-  c_->create(kId, make_request(c_->wall(), kMaxTokens), true, {.digest = 7, .epoch = 2});
-  ASSERT_TRUE(network_.run_until([&] { return c_.replica().holds(kId); }));
-  network_.isolate(c_.node);
-  for (SimMember* peer : {&a_, &b_}) restart(*peer);
-  wait(kClaimLife);
+TEST_F(KeyClaims, AnAttemptThatOnlyAnAbsentMemberHoldsDoesNotOutliveItsRetry) {
+  leave_an_attempt_with_the_third();
   const FindOutcome retry = outcome_of({.id = {2, 2}, .digest = 7, .epoch = 3});
   ASSERT_FALSE(retry.id || retry.has_rival);
   network_.heal();
   wait();
-  const bool has_come_back = !open(c_).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_come_back), "has_come_back");
+  EXPECT_EQ(open(c_), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(KeyClaims, NorDoesAnotherRetryWithItsOwnIdBringItBack) {
+  leave_an_attempt_with_the_third();
+  outcome_of({.id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}});
+  wait(kClaimLife);
+  outcome_of({.id = kId, .digest = 7, .epoch = 2, .groups = {0}});
+  network_.heal();
+  wait();
+  EXPECT_EQ(open(a_), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(KeyClaims, ItStillReturnsIfNoKeyHasMoved) {
+  leave_an_attempt_with_the_third();
+  outcome_of({.id = {2, 2}, .digest = 8, .epoch = 2});
+  network_.heal();
+  wait();
+  EXPECT_EQ(open(a_), std::nullopt);
+}
+
+TEST_F(KeyClaims, ADeletedAttemptThatNeverCameIsFoundUnderAnyId) {
+  constexpr OwnerId kDeleter = 5;
+  outcome_of({.owner = kDeleter, .id = kId, .digest = 7, .epoch = 2});
+  for (const auto& member : members_) {
+    restart(*member);
+    wait(kClaimLife / 2);
+  }
+  b_->erase(kDeleter, kId, [](EraseOutcome outcome) { EXPECT_TRUE(outcome.saved); });
+  wait();
+  restart_all();
+  EXPECT_EQ(a_->keys_held(), (KeysHeld{2, true}));
+  EXPECT_EQ(outcome_of({.owner = kDeleter, .id = {2, 2}, .digest = 7, .epoch = 3, .groups = {1, 0}}).id, kId);
+}
+
+TEST_F(KeyClaims, AndByItsIdInAnotherGroupEvenIfItsSearchIsForgotten) {
+  constexpr OwnerId kDeleter = 5;
+  outcome_of({.owner = kDeleter, .id = kId, .digest = 7, .epoch = 2});
+  wait();
+  restart_all();
+  b_->erase(kDeleter, kId, [](EraseOutcome outcome) { EXPECT_TRUE(outcome.saved); });
+  wait();
+  EXPECT_EQ(a_->keys_held(), (KeysHeld{2, true}));
+  EXPECT_EQ(outcome_of({.owner = kDeleter, .id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}}).id, kId);
+}
+
+// This is open: journal/bugs/delete-of-unknown-outcome-lapses-when-keys-move.md.
+TEST_F(KeyClaims, ADeletedAttemptShouldBeFoundUnderAnotherModelEvenIfItsSearchIsForgotten) {
+  outcome_of({.id = kId, .digest = 7, .epoch = 2});
+  restart_all();
+  b_->erase(0, kId, [](EraseOutcome outcome) { EXPECT_TRUE(outcome.saved); });
+  wait();
+  const std::optional<StreamId> found = outcome_of({.id = {2, 2}, .digest = 7, .epoch = 3}).id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, kId), "found");
 }
 
 TEST_F(KeyClaims, AClaimHoldsUpOnlyItsKeyUnderOtherEpochsAndLapses) {

@@ -1,0 +1,31 @@
+#include "admin/forgetting.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+namespace moehub {
+
+// One group's word is enough, since gossip takes it to those that are away.
+Result<> forget_groups(const std::vector<GroupId>& groups, const ClusterClient& cluster) {
+  const auto check_any_saved = [&](const auto& answers) {
+    Result<> outcome = fail("no other group is known");
+    for (const auto& [group, replies] : answers) {
+      for (const Result<nlohmann::json>& reply : replies) {
+        if (!outcome && std::ranges::count(groups, group) == 0) outcome = reply.map([](const auto&) {});
+      }
+    }
+    return outcome;
+  };
+  for (const GroupId group : groups) {
+    Result<> saved =
+        cluster
+            .post_to_every_group(fmt::format("/admin/groups/{}/forget", group), nlohmann::json::object(), "")
+            .and_then(check_any_saved);
+    if (!saved) return saved;
+  }
+  return {};
+}
+
+}  // namespace moehub

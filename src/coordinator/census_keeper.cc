@@ -1,0 +1,148 @@
+#include "coordinator/census_keeper.h"
+
+#include <charconv>
+
+#include <fmt/core.h>
+
+#include "streams/ledger/ledger_exchange.h"
+#include "streams/replication/key_targets.h"
+
+namespace moehub {
+namespace {
+
+// Times in rows are rounded up to this, so that they are not written at every update.
+constexpr Micros kCensusTimeStep = 15 * kSecond;
+
+// Stored in the flat encoding.
+struct CensusRowName {
+  enum Topic : uint8_t { kFact, kBirth, kUnlisted, kPlacement };
+
+  Topic topic = kFact;
+  GroupId group = 0;
+  NodeId member = 0;
+};
+
+RowKey key_of(const CensusRowName& name) {
+  Bytes bytes;
+  wire::encode(name, bytes);
+  return {RowKind::kGroupFact, {bytes.begin(), bytes.end()}};
+}
+
+LedgerRow row_of(const GroupFact& fact) {
+  return {.key = key_of({CensusRowName::kFact, fact.group}),
+          .version = fact.generation,
+          .counts = {fact.birth, static_cast<uint64_t>(fact.longest_life), fact.was_given_keys}};
+}
+
+std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
+  std::vector<GroupFact> facts;
+  for (LedgerRow row : ledger.rows_of(RowKind::kGroupFact)) {
+    CensusRowName name;
+    if (!wire::decode(Bytes(row.key.name.begin(), row.key.name.end()), name) ||
+        name.topic != CensusRowName::kFact)
+      continue;
+    row.counts.resize(3);
+    facts.push_back(
+        {name.group, row.version, row.counts[0], static_cast<Micros>(row.counts[1]), row.counts[2] != 0});
+  }
+  return facts;
+}
+
+}  // namespace
+
+CensusKeeper::CensusKeeper(Gossiper& gossiper, Replica& replica, const Clock& clock, Transport& transport,
+                           uint64_t seed)
+    : gossiper_(gossiper), replica_(replica), clock_(clock), transport_(transport), drawn_birth_(seed | 1) {}
+
+void CensusKeeper::update(const GroupTable& table) {
+  LedgerExchange& ledger = replica_.ledger();
+  Census& census = gossiper_.census();
+  census.merge(facts_in(ledger.rows()));
+  // A search may come from a node that reaches a group of which no member has heard.
+  for (const auto& [target, time_left] : key_targets_in(ledger.rows(), replica_.wall()))
+    census.merge(GroupFact{.group = target.group});
+  // Until then a row that is missing may only not have been read.
+  if (ledger.heard_as_of() != 0) {
+    note_listings(table);
+    note_moving_keys(table.home);
+  }
+  gossiper_.on_ledger_read(ledger.complete_as_of(), birth());
+  for (const GroupFact& fact : census.facts()) want_saved(row_of(fact));
+  if (!unsaved_.empty() && !std::exchange(is_saving_, true))
+    ledger.save(unsaved_, [this](bool) { is_saving_ = false; });
+  unsaved_.clear();
+}
+
+// A file that still lists a removed group is old. One that lists it again has given its number to a new
+// group.
+void CensusKeeper::note_listings(const GroupTable& table) {
+  std::map<GroupId, Micros> earlier = std::exchange(in_service_since_, {});
+  for (const GroupFact& fact : gossiper_.census().facts()) {
+    if (fact.exists()) continue;
+    const LedgerRow unlisted{key_of({CensusRowName::kUnlisted, fact.group, transport_.self().node()}),
+                             fact.generation};
+    if (const GroupNews* row = table.find(fact.group); row == nullptr || row->coordinators.empty()) {
+      want_saved(unlisted);
+    } else if (replica_.ledger().rows().find(unlisted.key) == unlisted) {
+      gossiper_.census().bring_back(fact.group);
+    } else if (row->fresh() && !row->standby) {
+      // The operator has switched back to it, unless this news is from before its removal.
+      const Micros since = in_service_since_[fact.group] =
+          earlier.try_emplace(fact.group, clock_.now()).first->second;
+      if (clock_.now() - since >= kNewsLife) gossiper_.census().bring_back(fact.group);
+    }
+  }
+}
+
+// A retry that is saved elsewhere need not search here, if only an absent member has its first attempt.
+void CensusKeeper::note_moving_keys(GroupId home) {
+  const RowKey key = key_of({.topic = CensusRowName::kPlacement, .member = transport_.self().node()});
+  const LedgerRow last = replica_.ledger().rows().find(key).value_or(LedgerRow{});
+  const std::vector<uint64_t> placement{gossiper_.key_placement()};
+  if (last.counts != placement) want_saved({.key = key, .version = last.version + 1, .counts = placement});
+  if (!gossiper_.keys_are_moving() && (last.counts.empty() || last.counts == placement)) return;
+  const Micros soon = (replica_.wall() / kCensusTimeStep + 1) * kCensusTimeStep;
+  want_saved(row_of({home, KeyMark::kUnknownEpoch}, later_by(soon, gossiper_.longest_life_in(home))));
+}
+
+// Each member may draw one, and the greatest stands.
+uint64_t CensusKeeper::birth() {
+  const RowKey key = key_of({CensusRowName::kBirth});
+  if (const std::optional<LedgerRow> row = replica_.ledger().rows().find(key)) return row->version;
+  if (replica_.ledger().complete_as_of() != 0) want_saved({key, drawn_birth_});
+  return 0;
+}
+
+void CensusKeeper::want_saved(LedgerRow row) {
+  std::optional<LedgerRow> held = replica_.ledger().rows().find(row.key);
+  if (!held || merge_into(*held, row)) unsaved_.push_back(std::move(row));
+}
+
+void CensusKeeper::forget(Address asker, const AdminCommand& command) {
+  const auto reply = [this, asker, query = command.query](AdminOutcome outcome, std::string message) {
+    transport_.send(asker, AdminReply{query, outcome, std::move(message)});
+  };
+  GroupId group = 0;
+  const char* end = command.node.data() + command.node.size();
+  if (std::from_chars(command.node.data(), end, group) != std::from_chars_result{end})
+    return reply(AdminOutcome::kUnknownNode, "that is not a group's number");
+  const GroupTable table = gossiper_.table();
+  if (table.whole_at == 0) return reply(AdminOutcome::kUnavailable, kGroupsUnknown);
+  if (gossiper_.census().of(group).generation == 0)
+    return reply(AdminOutcome::kUnknownNode, fmt::format("there has never been a group {}", group));
+  const GroupNews* row = table.find(group);
+  const bool runs = row != nullptr && row->fresh();
+  if (runs && !row->standby)
+    return reply(AdminOutcome::kRefused, fmt::format("group {} is in service", group));
+  if (!runs && !gossiper_.has_listened())
+    return reply(AdminOutcome::kUnavailable, "this coordinator has only just started");
+  // One that was taken for lost counts again if it returns.
+  gossiper_.census().remove(group, runs ? row->birth : 0);
+  gossiper_.tell_api_lanes();
+  replica_.ledger().save({row_of(gossiper_.census().of(group))}, [reply, group](bool saved) {
+    if (!saved) return reply(AdminOutcome::kUnavailable, "no majority of coordinators saved it in time");
+    reply(AdminOutcome::kDone, fmt::format("group {} is forgotten", group));
+  });
+}
+
+}  // namespace moehub

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "groups/gossiper.h"
+#include "protocol/ledger.h"
+#include "streams/replica.h"
+
+namespace moehub {
+
+// Keeps the Gossiper's census and the group's ledger in step, so that every member knows of every group that
+// any has listed or heard of, also after a restart. docs/scaling.md has the rules and the rows.
+class CensusKeeper {
+ public:
+  CensusKeeper(Gossiper& gossiper, Replica& replica, const Clock& clock, Transport& transport, uint64_t seed);
+
+  // Call several times a second, with the Gossiper's table. The replica needs a poll after these two.
+  void update(const GroupTable& table);
+  // For kForgetGroup.
+  void forget(Address asker, const AdminCommand& command);
+
+ private:
+  void note_listings(const GroupTable& table);
+  void note_moving_keys(GroupId home);
+  uint64_t birth();
+  // Adds it to unsaved_ if the ledger lacks any of it.
+  void want_saved(LedgerRow row);
+
+  Gossiper& gossiper_;
+  Replica& replica_;
+  const Clock& clock_;
+  Transport& transport_;
+  const uint64_t drawn_birth_;
+  std::map<GroupId, Micros> in_service_since_;  // of removed groups
+  std::vector<LedgerRow> unsaved_;
+  bool is_saving_ = false;
+};
+
+}  // namespace moehub

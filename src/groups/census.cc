@@ -1,0 +1,60 @@
+#include "groups/census.h"
+
+#include <ranges>
+
+#include "base/probe.h"
+
+namespace moehub {
+
+// The same rule as the ledger's, where these are saved.
+void Census::merge(const GroupFact& fact) {
+  GroupFact& known = facts_.try_emplace(fact.group, fact).first->second;
+  if (fact.generation > known.generation) known = fact;
+  if (fact.generation < known.generation) return;
+  known.birth = std::max(known.birth, fact.birth);
+  known.longest_life = std::max(known.longest_life, fact.longest_life);
+  known.was_given_keys |= fact.was_given_keys;
+}
+
+void Census::merge(const std::vector<GroupFact>& facts) {
+  for (const GroupFact& fact : facts) merge(fact);
+}
+
+void Census::note_news(const GroupNews& news) {
+  const GroupFact known = of(news.group);
+  if (known.generation == 0 || (news.birth != 0 && news.birth != known.birth)) bring_back(news.group);
+}
+
+void Census::bring_back(GroupId group) {
+  const GroupFact known = of(group);
+  if (known.exists()) return;
+  if (known.generation != 0) MOEHUB_PROBE("groups.number_used_again");
+  facts_[group] = {group, known.generation + 1, 0, known.longest_life, known.was_given_keys};
+}
+
+void Census::remove(GroupId group, uint64_t birth) {
+  GroupFact fact = of(group);
+  fact.generation = std::max<uint64_t>(fact.generation + fact.generation % 2, 2);
+  fact.birth = birth;
+  merge(fact);
+}
+
+GroupFact Census::of(GroupId group) const {
+  const auto found = facts_.find(group);
+  return found != facts_.end() ? found->second : GroupFact{.group = group, .generation = 0};
+}
+
+std::vector<GroupFact> Census::facts() const {
+  const auto all = std::views::values(facts_);
+  return {all.begin(), all.end()};
+}
+
+void Census::complete(GroupTable& table) const {
+  for (const auto& [group, fact] : facts_) {
+    if (fact.exists() && table.find(group) == nullptr)
+      table.groups.insert(std::ranges::lower_bound(table.groups, group, {}, &GroupNews::group),
+                          {.group = group});
+  }
+}
+
+}  // namespace moehub

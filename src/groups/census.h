@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/groups.h"
+
+namespace moehub {
+
+// Which groups exist, as far as this node has heard. A cluster file can add one, but neither a file that
+// lacks it nor its silence takes it out: the file may be old, and the group may only be away.
+class Census {
+ public:
+  void merge(const GroupFact& fact);
+  void merge(const std::vector<GroupFact>& facts);
+  // These two overrule a removal, unless the news is of the very group that was removed.
+  void note_news(const GroupNews& news);
+  void bring_back(GroupId group);
+  void remove(GroupId group, uint64_t birth);
+
+  // Its generation is 0 if nothing is known of it.
+  GroupFact of(GroupId group) const;
+  std::vector<GroupFact> facts() const;
+  // Gives a row without coordinators to each group that exists and has none.
+  void complete(GroupTable& table) const;
+
+ private:
+  std::map<GroupId, GroupFact> facts_;
+};
+
+}  // namespace moehub
