@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "streams/erasure/erasure_log.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_targets.h"
 
@@ -67,7 +68,7 @@ void CensusKeeper::update(const GroupTable& table) {
     note_moving_keys(table.home);
   }
   gossiper_.on_ledger_read(ledger.complete_as_of(), birth());
-  for (const GroupFact& fact : census.facts()) want_saved(row_of(fact));
+  for (const GroupFact& fact : census.facts()) keep(fact);
   if (!unsaved_.empty() && !std::exchange(is_saving_, true))
     ledger.save(unsaved_, [this](bool) { is_saving_ = false; });
   unsaved_.clear();
@@ -111,6 +112,13 @@ uint64_t CensusKeeper::birth() {
   if (const std::optional<LedgerRow> row = replica_.ledger().rows().find(key)) return row->version;
   if (replica_.ledger().complete_as_of() != 0) want_saved({key, drawn_birth_});
   return 0;
+}
+
+// Without the log, a backup from before a removal would bring the group back.
+void CensusKeeper::keep(const GroupFact& fact) {
+  const LedgerRow row = row_of(fact);
+  if (fact.generation > 1 && std::exchange(logged_[fact.group], row) != row) log_ledger_row(row);
+  want_saved(row);
 }
 
 void CensusKeeper::want_saved(LedgerRow row) {

@@ -24,6 +24,7 @@ class CensusKeeper {
   void note_listings(const GroupTable& table);
   void note_moving_keys(GroupId home);
   uint64_t birth();
+  void keep(const GroupFact& fact);
   // Adds it to unsaved_ if the ledger lacks any of it.
   void want_saved(LedgerRow row);
 
@@ -33,6 +34,7 @@ class CensusKeeper {
   Transport& transport_;
   const uint64_t drawn_birth_;
   std::map<GroupId, Micros> in_service_since_;  // of removed groups
+  std::map<GroupId, LedgerRow> logged_;
   std::vector<LedgerRow> unsaved_;
   bool is_saving_ = false;
 };

@@ -109,7 +109,7 @@ void Lookout::on_news(NodeId from, NewsForGateway& news) {
   note_groups(news);
   const auto informant = std::ranges::find(informants_, from, &Informant::node);
   if (informant == informants_.end()) return;
-  *informant = {from, clock_.now(), news.health, news.table.key_holders == listed_.key_holders};
+  *informant = {from, clock_.now(), news.health, news.table.key_holders};
   if (news.health.serving) served_at_ = clock_.now();
   if (best_informant() != &*informant) return;
   told_ = std::move(news.table);
@@ -135,6 +135,7 @@ void Lookout::publish_table() {
   table_.draining = false;
   table_.whole_at = whole_at_;
   table_.groups = listed_.groups;
+  if (const Informant* best = best_informant()) table_.key_holders = best->key_holders;
   if (listed_.find(table_.home) == nullptr) table_.home = listed_.home;
   census_.complete(table_);
   for (GroupNews& row : table_.groups) {
@@ -211,8 +212,8 @@ bool Lookout::is_fresh(const Informant& informant) const {
 
 const Lookout::Informant* Lookout::best_informant() {
   const Informant& best = std::ranges::max_element(informants_, {}, [this](const Informant& one) {
-    return std::tuple(is_fresh(one), one.health.serving, one.places_keys_alike, !one.health.lags,
-                      one.node == followed_);
+    return std::tuple(is_fresh(one), one.health.serving, one.key_holders == listed_.key_holders,
+                      !one.health.lags, one.node == followed_);
   })[0];
   followed_ = best.node;
   return is_fresh(best) ? &best : nullptr;

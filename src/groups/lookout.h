@@ -37,7 +37,7 @@ class Lookout final : public Actor {
     NodeId node = 0;
     Micros heard_at = kNever;  // kNever also after its link broke
     Health health;
-    bool places_keys_alike = false;  // as this gateway's cluster file does
+    std::vector<GroupId> key_holders;
   };
   struct Sighting {
     GroupNews news;

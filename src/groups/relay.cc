@@ -349,6 +349,8 @@ void Relay::on_refused(Trip& trip, Refused refused) {
 bool Relay::wait_for_another_look(Trip& trip) {
   const bool has_waited = trip.stage() != kReading && clock_.now() - trip.round_.progress_at >= kHoldTime;
   if (has_waited || !(table().gateway || awaits_census(trip))) return false;
+  // Its lane can give it another id, but only while no copy may have been saved.
+  if (trip.is_misplaced(chooser_) && !trip.may_be_saved() && !trip.round_.left_a_copy) return false;
   MOEHUB_PROBE("groups.waited_for_a_coordinator");
   waiting_.push_back(trip.reader());
   return true;

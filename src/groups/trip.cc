@@ -36,12 +36,11 @@ void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
 // Rivals could each hold some claims for ever, so one that has met another only looks until it meets none.
 void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
   // It keeps its id if the keys' groups change while it waits.
-  const bool is_misplaced = chooser.group_for_key(search_.clues.key_hash) != id_.group();
   uint32_t& epoch = std::get<Submit>(order_).key.epoch;
-  epoch =
-      is_misplaced ? key_epoch_of({id_.group()}, search_.catalogue) : chooser.key_epoch(search_.catalogue);
+  epoch = is_misplaced(chooser) ? key_epoch_of({id_.group()}, search_.catalogue)
+                                : chooser.key_epoch(search_.catalogue);
   search_.groups = chooser.groups_to_search(id_, epoch);
-  if (is_misplaced) widen_search(chooser, {.other_groups = chooser.table().key_holders});
+  if (is_misplaced(chooser)) widen_search(chooser, {.other_groups = chooser.table().key_holders});
   search_.withdraws = search_.has_rival || search_.clues.only_joins;
   if (!search_.withdraws) search_.claimant = claimant;
   search_.began_at = now;

@@ -125,6 +125,11 @@ class Trip {
   // No other copy of its request can exist, so nothing ties it to its id.
   bool is_only_copy() const { return has<Submit>() && !has_key_ && !may_be_saved_ && !round_.left_a_copy; }
 
+  // The keys' groups have changed since it was given its id.
+  bool is_misplaced(const Chooser& chooser) const {
+    return saves() && unopened()->key.digest != 0 &&
+           chooser.group_for_key(search_.clues.key_hash) != id_.group();
+  }
   bool rests_on_a_claim() const {
     return stage_ == RequestStage::kSent && saves() && search_.began_at != kNever;
   }

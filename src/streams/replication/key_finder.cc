@@ -46,8 +46,9 @@ std::optional<KeysHeld> KeyFinder::keys_held() const {
   if (!remembers_every_key()) return std::nullopt;
   KeysHeld held = table_.index().keys().held();
   if (!table_.erasures().stored().has_unseen()) return held;
-  // Such an erasure has no mark, and may be that of any attempt which searched here.
-  for (const auto& [target, time_left] : targets())
+  // Such an erasure may lack its mark, and be that of any attempt which was to be saved here.
+  for (const auto& [target, time_left] :
+       key_targets_in(table_.ledger(), group_.time().confirmed_wall(), /*only_own=*/true))
     held = {held.epoch == 0 || held.epoch == target.epoch ? target.epoch : KeyMark::kUnknownEpoch, true};
   return held;
 }
@@ -142,8 +143,7 @@ std::optional<KeyAnswer> KeyFinder::answer(uint64_t search, const KeyQuery& quer
     answer.has_rival = true;
   }
   if (!answer.id && !query.withdraws) {
-    const bool is_kept = targets_.keep({query.target(), query.epoch},
-                                       later_by(group_.last_expiry_wall(), claims_.claim_life()));
+    const bool is_kept = targets_.keep(query, later_by(group_.last_expiry_wall(), claims_.claim_life()));
     if (query.target() == query.id.group()) {
       unsaved_.note(query.id, {query.digest, query.epoch});
     } else if (!is_kept) {

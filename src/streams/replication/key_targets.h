@@ -17,8 +17,8 @@ class KeyTargets {
  public:
   explicit KeyTargets(LedgerCopy& ledger) : ledger_(ledger) {}
 
-  // Whether this member's disk has that. If not, it soon will.
-  bool keep(const KeyTarget& target, Micros until_wall);
+  // Whether this member's disk has the query's target. If not, it soon will.
+  bool keep(const KeyQuery& query, Micros until_wall);
 
  private:
   struct Renewal {
@@ -31,6 +31,6 @@ class KeyTargets {
   std::map<KeyTarget, Renewal> renewals_;
 };
 
-std::vector<Lapsing<KeyTarget>> key_targets_in(const LedgerCopy& ledger, Micros wall);
+std::vector<Lapsing<KeyTarget>> key_targets_in(const LedgerCopy& ledger, Micros wall, bool only_own = false);
 
 }  // namespace moehub
