@@ -11,7 +11,7 @@
 namespace moehub {
 namespace {
 
-struct Census {
+struct HostCensus {
   void add(const Host& host, int count) {
     sites[host.site] += count;
     if (!host.rack.empty()) racks[host.rack] += count;
@@ -53,11 +53,11 @@ Result<std::vector<Host>> parse_hosts(std::string_view text) {
 
 std::vector<Host> spread_hosts(std::vector<Host> hosts, std::span<const uint32_t> sizes,
                                uint32_t coordinators) {
-  Census left;
+  HostCensus left;
   for (const Host& host : hosts) left.add(host, 1);
   if (left.sites.size() <= 1 && left.racks.empty()) return hosts;
   std::vector<std::vector<Host>> groups(sizes.size());
-  std::vector<Census> taken(sizes.size());
+  std::vector<HostCensus> taken(sizes.size());
   const auto add_to = [&](size_t group) {
     // Among equals, scarce sites and racks are left for other groups.
     const auto best = std::ranges::min_element(hosts, {}, [&](const Host& host) {
