@@ -134,7 +134,7 @@ def test_a_former_holder_that_starts_late_is_waited_for(start_cluster, restored)
     if restored:
         backup = first.data_dir.rename(cluster.dir / "backup")
         options = ("--config", cluster.dir / "cluster.toml", "--name", first.name, "--from", backup)
-        moehub("restore", "--logs", *options, input="")
+        moehub("restore", "--logs", "--accept-undone-erasures", *options, input="")
     first.restart()
     wait_until(first.healthy, "the first group")
     assert send(first, KEY_OF_SECOND_GROUP).status == 503
