@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/address.hpp>
@@ -217,6 +218,18 @@ Result<> check_certificate(const ClusterConfig& config, const NodeConfig& coordi
   return fail(fmt::format(
       "{} does not name {}, so clients and `moehub status` cannot call it there: run `moehub certify`",
       config.tls_certificate, coordinator.link.host));
+}
+
+Result<> check_authority(const ClusterConfig& config) {
+  if (config.tls_ca.empty()) return {};
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  if (SSL_CTX_load_verify_file(context.get(), config.tls_ca.c_str()) == 1 &&
+      SSL_CTX_use_certificate_chain_file(context.get(), config.tls_certificate.c_str()) == 1 &&
+      SSL_CTX_build_cert_chain(context.get(), SSL_BUILD_CHAIN_FLAG_UNTRUSTED) == 1)
+    return {};
+  return fail(
+      fmt::format("{} cannot be read or does not vouch for {}, so `moehub status` will not trust this node",
+                  config.tls_ca, config.tls_certificate));
 }
 
 }  // namespace moehub

@@ -28,4 +28,7 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
 // Whether `tls_certificate` is still valid, and names the host at which this coordinator's API is reached.
 Result<> check_certificate(const ClusterConfig& config, const NodeConfig& coordinator);
 
+// Fails if `tls_ca` is set, but would not make a client trust the certificate.
+Result<> check_authority(const ClusterConfig& config);
+
 }  // namespace moehub

@@ -1,5 +1,6 @@
 #include "admin/preflight.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,6 +23,7 @@
 #include "net/network.h"
 #include "node/descriptor_budget.h"
 #include "node/link_setup.h"
+#include "node/takeovers.h"
 #include "plan/offers.h"
 #include "plan/pools.h"
 
@@ -39,16 +41,20 @@ class Preflight {
  public:
   explicit Preflight(NodeSpec spec) : spec_(std::move(spec)), self_(spec_.self()) {}
 
-  std::vector<Finding> run(Micros wait) {
+  std::vector<Finding> run(const std::string& cluster_file, Micros wait) {
     note("arithmetic", arithmetic_self_test(), "the self-test passes");
     note("kernel", check_kernel(), "it has the system calls that links need");
     const bool planned = check_model();
     check_cores();
     check_memory();
     check_disk();
+    check_own_folder(self_.data_dir);
     const Result<std::string> secret = read_secret(spec_.config.secret_file);
     check_private("secret", spec_.config.secret_file, secret.map([](const std::string&) {}));
     if (self_.role == Role::kCoordinator) {
+      check_store();
+      if (const auto takeover = read_takeover(cluster_file, self_.group); !takeover)
+        note("takeover", takeover, "");
       check_descriptors();
       check_api_files();
       check_other_models();
@@ -144,6 +150,24 @@ class Preflight {
     findings_.push_back({level, "disk", fmt::format("{} free in {}", format_bytes(free), folder.string())});
   }
 
+  // A node sets its folders' modes. Returns whether it is there and can be used.
+  bool check_own_folder(const fs::path& folder) {
+    if (is_absent(folder)) return false;
+    struct stat found{};
+    if (stat(folder.c_str(), &found) != 0) return note("disk", Result<>(fail_to("use", folder)), "");
+    if (S_ISDIR(found.st_mode) && (geteuid() == 0 || found.st_uid == geteuid())) return true;
+    return note("disk", Result<>(fail(folder.string() + " is not a folder that this user owns")), "");
+  }
+
+  void check_store() {
+    const fs::path folder = fs::path(self_.data_dir) / "records";
+    if (!check_own_folder(folder)) return;
+    for (const char* name : {"LOCK", "CURRENT", "WITNESS"}) {
+      if (!is_absent(folder / name) && access((folder / name).c_str(), R_OK | W_OK) != 0)
+        note("disk", Result<>(fail_to("use", folder / name)), "");
+    }
+  }
+
   void check_descriptors() {
     const Result<DescriptorBudget> budget = budget_descriptors(spec_.config, self_);
     if (!budget) return void(note("descriptors", budget, ""));
@@ -166,6 +190,8 @@ class Preflight {
       note("tls", load_server_tls(config.tls_certificate, config.tls_key), config.tls_certificate);
       if (const Result<> named = check_certificate(config, self_); !named)
         findings_.push_back({Level::kWarning, "tls", named.error().message});
+      if (const Result<> trusted = check_authority(config); !trusted)
+        findings_.push_back({Level::kWarning, "tls", trusted.error().message});
       check_private("tls", config.tls_key, readable(read_file(config.tls_key)));
     } else if (!self_.api.is_loopback()) {
       findings_.push_back(
@@ -267,7 +293,7 @@ Result<std::vector<Finding>> run_preflight(const std::string& cluster_file, cons
   return read_cluster_config(cluster_file)
       .and_then([&](const ClusterConfig& config) -> Result<std::vector<Finding>> {
         if (!config.find(name)) return fail(fmt::format("{} has no node called {}", cluster_file, name));
-        return Preflight({.config = config, .name = name}).run(wait);
+        return Preflight({.config = config, .name = name}).run(cluster_file, wait);
       });
 }
 

@@ -2,11 +2,14 @@
 
 #include <unistd.h>
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "base/files.h"
 #include "coordinator/replica_options.h"
+#include "node/cluster_marks.h"
 #include "node/key_holders.h"
+#include "node/link_setup.h"
 #include "node/old_usage_files.h"
 #include "node/process.h"
 #include "streams/store/backup.h"
@@ -39,14 +42,11 @@ class WorkingCopy {
   }
 
   // Returns the number of streams.
-  Result<uint64_t> make_and_check(const ClusterConfig& config, const std::string& name) {
-    const NodeConfig* node = config.find(name);
-    if (!node || node->role != Role::kCoordinator)
-      return fail("the cluster file has no coordinator called " + name);
+  Result<uint64_t> make_and_check(const ClusterConfig& config, const NodeConfig& node) {
     return make().and_then([&] {
-      return check_backup(records_, options_of(config, *node), node->id(), node->group)
+      return check_backup(records_, options_of(config, node), node.id(), node.group)
           .map_error([&](const Error& error) {
-            return Error{fmt::format("this is not a whole backup of {}: {}", name,
+            return Error{fmt::format("this is not a whole backup of {}: {}", node.name,
                                      boost::replace_all_copy(error.message, kWorkingCopy, kRecords))};
           });
     });
@@ -68,32 +68,85 @@ class WorkingCopy {
   Descriptor lock_;
 };
 
-}  // namespace
-
-Result<uint64_t> check_data_folder(const ClusterConfig& config, const std::string& name,
-                                   const fs::path& backup) {
-  return WorkingCopy(backup).make_and_check(config, name);
+Result<> restore_cluster_note(const fs::path& backup, const fs::path& folder,
+                              const std::set<ClusterMark>& marks) {
+  return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) -> Result<> {
+    if (!note) return {};
+    ClusterNote restored{note->wall, {marks.begin(), marks.end()}};
+    restored.add(note->marks.back());
+    return write_cluster_note(folder, restored);
+  });
 }
 
-Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config, const std::string& name,
-                                                    const fs::path& backup, const Logged& logged) {
+}  // namespace
+
+Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const NodeConfig& node,
+                                            const fs::path& backup, std::set<ClusterMark> vouched) {
+  return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) {
+    return read_secret(config.secret_file)
+        .and_then([&](const std::string& secret) -> Result<std::set<ClusterMark>> {
+          vouched.insert(cluster_mark_of(secret));
+          // The folder may be damaged, or on another host.
+          if (const auto own = read_cluster_note(node.data_dir).value_or(std::nullopt))
+            vouched.insert(own->marks.begin(), own->marks.end());
+          if (!note) return vouched;
+          if (!vouched.contains(note->marks.back())) {
+            return fail(
+                fmt::format("this is a backup of a cluster with another secret; if that was this cluster's, "
+                            "add --former-mark {:08x}",
+                            note->marks.back()));
+          }
+          vouched.insert(note->marks.begin(), note->marks.end());
+          return vouched;
+        });
+  });
+}
+
+Result<> check_logs(const ClusterConfig& config, const NodeConfig& node, const fs::path& backup,
+                    const ClusterLogs& logs) {
+  return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) -> Result<> {
+    if (!note) return {};
+    std::vector<std::string> whole;
+    for (const auto& [name, chain] : logs.chains) {
+      const NodeConfig* writer = config.find(name);
+      if ((writer == nullptr || writer->group == node.group) && logs.is_whole_since(name, note->wall))
+        whole.push_back(name);
+    }
+    // So many have one in common with any majority.
+    const size_t needed = (config.coordinators(node.group).size() + 1) / 2;
+    if (whole.size() >= needed) return {};
+    return fail(fmt::format(
+        "{} of the coordinators' logs must go back to the backup without a gap, but those that do are {}",
+        needed, whole));
+  });
+}
+
+Result<uint64_t> check_data_folder(const ClusterConfig& config, const NodeConfig& node,
+                                   const fs::path& backup) {
+  return WorkingCopy(backup).make_and_check(config, node);
+}
+
+Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config, const NodeConfig& node,
+                                                    const fs::path& backup, const ClusterLogs& logs,
+                                                    bool accept_loss) {
   WorkingCopy copy(backup);
-  if (const auto checked = copy.make_and_check(config, name); !checked)
+  if (const auto checked = copy.make_and_check(config, node); !checked)
     return tl::unexpected(checked.error());
-  const NodeConfig& node = *config.find(name);
   const fs::path folder = node.data_dir;
   const Result<Descriptor> lock = lock_folder(folder);
   if (!lock) return tl::unexpected(lock.error());
   const fs::path aside = folder / fmt::format("damaged-{}", SystemClock().wall() / kSecond);
-  return merge_backup(copy.records(), folder / kRecords, aside, logged, options_of(config, node), node.id())
-      .and_then([&] { return restore_old_usage(backup, folder, name); })
+  return merge_backup(copy.records(), folder / kRecords, aside, logs, options_of(config, node), node.id(),
+                      {accept_loss})
+      .and_then([&] { return restore_old_usage(backup, folder, node.name); })
       .and_then([&] { return restore_key_holders(backup, folder); })
-      .map([&] {
+      .and_then([&] { return restore_cluster_note(backup, folder, logs.marks); })
+      .and_then([&]() -> Result<std::optional<fs::path>> {
         if (fs::exists(backup / kTokenizerNotes)) {
           fs::copy(backup / kTokenizerNotes, folder / kTokenizerNotes,
                    fs::copy_options::recursive | fs::copy_options::skip_existing);
         }
-        syncfs(lock->get());
+        if (syncfs(lock->get()) != 0) return fail_to("sync", folder);
         return fs::exists(aside) ? std::optional(aside) : std::nullopt;
       });
 }

@@ -48,6 +48,11 @@ tl::unexpected<Error> fail_to(std::string_view verb, const std::filesystem::path
   return fail(fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(errno)));
 }
 
+bool is_absent(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::symlink_status(path, error).type() == std::filesystem::file_type::not_found;
+}
+
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
   const File file(std::fopen(path.c_str(), "re"));
   if (!file) return fail_to("read", path);

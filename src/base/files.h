@@ -16,7 +16,13 @@ namespace moehub {
 // "cannot VERB PATH: " and what errno says.
 tl::unexpected<Error> fail_to(std::string_view verb, const std::filesystem::path& path);
 
+// Known not to be there. A broken link, or a name that cannot be looked up, is not.
+bool is_absent(const std::filesystem::path& path);
+
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = size_t{64} << 20);
+
+// Whether read_file() gave this, so that the same file may do better at the next try.
+inline bool is_failure_to_read(const Error& error) { return error.message.starts_with("cannot read "); }
 
 // Fills `out` from `offset`, or fails.
 Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std::span<uint8_t> out);

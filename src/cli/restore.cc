@@ -11,11 +11,13 @@
 #include "admin/restore.h"
 #include "base/files.h"
 #include "cli/command.h"
-#include "streams/erasure/erasure_log.h"
+#include "node/process.h"
 #include "streams/erasure/log_reader.h"
 
 namespace moehub {
 namespace {
+
+namespace fs = std::filesystem;
 
 struct RestoreArguments {
   std::string config = "/etc/moehub/cluster.toml";
@@ -24,40 +26,117 @@ struct RestoreArguments {
   bool check = false;
   bool logs = false;
   bool accept_undone_erasures = false;
+  bool accept_loss = false;
+  std::vector<std::string> former_marks;
 };
 
-// The service could not open files that root had written.
-Result<> become_owner_of(const std::string& folder) {
+struct Owner {
+  uid_t user = 0;
+  gid_t group = 0;
+};
+
+// Of the path, or of the nearest folder above it that is there.
+Result<Owner> owner_of(fs::path path) {
+  for (path = fs::absolute(path); is_absent(path);) path = path.parent_path();
   struct stat status{};
-  if (stat(folder.c_str(), &status) != 0) return fail_to("read", folder);
-  if (geteuid() != 0 || status.st_uid == 0) return {};
-  if (setgroups(0, nullptr) == 0 && setgid(status.st_gid) == 0 && setuid(status.st_uid) == 0) return {};
-  return fail_to("become the owner of", folder);
+  if (stat(path.c_str(), &status) != 0) return fail_to("read", path);
+  return Owner{status.st_uid, status.st_gid};
 }
 
-Result<> restore(const ClusterConfig& config, const RestoreArguments& arguments) {
-  if (arguments.check) {
-    return check_data_folder(config, arguments.name, arguments.from).map([&](uint64_t streams) {
-      fmt::print("the backup of {} is whole, and holds {} streams\n", arguments.name, streams);
-    });
-  }
-  if (!arguments.logs && !arguments.accept_undone_erasures) {
-    return fail(
-        "a stream that was erased or cancelled after the backup would come back, and so would a revoked key, "
-        "unless a disk that is left knows better. Give the coordinators' logs on standard input with --logs, "
-        "or add "
-        "--accept-undone-erasures if there are none");
-  }
-  const Result<Logged> read = arguments.logs ? read_logs(std::cin) : Logged{};
-  if (!read) return tl::unexpected(read.error());
-  const Logged& logged = *read;
-  if (arguments.logs)
-    fmt::print("the logs have {} lines on erasures, {} on cancels and {} on keys\n", logged.erasures.size(),
-               logged.cancels.size(), logged.rows.size());
-  return restore_data_folder(config, arguments.name, arguments.from, logged).map([&](const auto& aside) {
-    if (aside) fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());
-    fmt::print("{} now has the backup's streams\n", arguments.name);
+Result<> copy_for(Owner owner, const fs::path& backup, const fs::path& copy) {
+  return lock_folder(copy.parent_path()).and_then([&](const Descriptor& lock) -> Result<> {
+    if (fchown(lock.get(), owner.user, owner.group) != 0)
+      return fail_to("change the owner of", copy.parent_path());
+    fs::remove_all(copy);
+    fs::copy(backup, copy, fs::copy_options::recursive);
+    const auto give = [&](const fs::path& path) {
+      return lchown(path.c_str(), owner.user, owner.group) == 0;
+    };
+    if (std::ranges::all_of(fs::recursive_directory_iterator(copy), give) && give(copy)) return {};
+    return fail_to("change the owner of", copy);
   });
+}
+
+Result<> become(Owner owner) {
+  if (setgroups(0, nullptr) == 0 && setgid(owner.group) == 0 && setuid(owner.user) == 0) return {};
+  return fail_to("become user", std::to_string(owner.user));
+}
+
+// The service could not open files that root had written, and may not be able to read the backup. So `work`
+// runs as the service, and if need be on a copy.
+Result<> as_the_service(const fs::path& backup, const fs::path& folder,
+                        const std::function<Result<>(const fs::path&)>& work) {
+  if (geteuid() != 0) return work(backup);
+  const Result<Owner> of_backup = owner_of(backup);
+  const Result<Owner> service = of_backup.and_then([&](Owner) { return owner_of(folder); });
+  if (!service) return tl::unexpected(service.error());
+  if (service->user == 0 || service->user == of_backup->user)
+    return (of_backup->user == 0 ? Result<>() : become(*of_backup)).and_then([&] { return work(backup); });
+  const fs::path copy = folder / "backup.working-copy";
+  Result<> done = copy_for(*service, backup, copy).and_then([&] { return become(*service); }).and_then([&] {
+    return work(copy);
+  });
+  std::error_code ignored;
+  fs::remove_all(copy, ignored);
+  return done;
+}
+
+Result<ClusterLogs> read_given_logs(const std::set<ClusterMark>& marks) {
+  Result<ClusterLogs> logs = read_logs(std::cin, marks);
+  // std::cin reads through stdio, and takes its errors for the end.
+  if (std::ferror(stdin) != 0) return fail("the logs could not be read to their end");
+  if (!logs) return logs;
+  fmt::print("the logs have {} lines on erasures, {} on cancels and {} on keys\n", logs->erasures.size(),
+             logs->cancels.size(), logs->rows.size());
+  for (const auto& [mark, lines] : logs->other_clusters_lines)
+    fmt::print("left out {} lines of a cluster with another secret, whose mark is {:08x}\n", lines, mark);
+  return logs;
+}
+
+Result<> restore(const ClusterConfig& config, const NodeConfig& node, const RestoreArguments& arguments,
+                 const std::set<ClusterMark>& marks) {
+  const Result<ClusterLogs> logs = arguments.logs ? read_given_logs(marks) : ClusterLogs{{}, marks};
+  if (!logs) return tl::unexpected(logs.error());
+  const Result<> whole =
+      arguments.logs ? check_logs(config, node, arguments.from, *logs) : fail("there are no logs");
+  if (!whole && !arguments.accept_undone_erasures) {
+    return fail(
+        whole.error().message +
+        ". A stream that was erased or cancelled after the backup would come back, and so would a revoked "
+        "key, "
+        "unless a disk that is left knows better. Give the coordinators' logs on standard input with --logs, "
+        "or add --accept-undone-erasures if there are no more");
+  }
+  return as_the_service(arguments.from, node.data_dir, [&](const fs::path& backup) {
+    return restore_data_folder(config, node, backup, *logs, arguments.accept_loss)
+        .map([&](const auto& aside) {
+          if (aside)
+            fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());
+          fmt::print("{} now has the backup's streams\n", node.name);
+        });
+  });
+}
+
+Result<> check_or_restore(const ClusterConfig& config, const RestoreArguments& arguments) {
+  const NodeConfig* node = config.find(arguments.name);
+  if (!node || node->role != Role::kCoordinator)
+    return fail("the cluster file has no coordinator called " + arguments.name);
+  std::set<ClusterMark> former;
+  for (const std::string& mark : arguments.former_marks) {
+    if (mark.size() != 2 * sizeof(ClusterMark) ||
+        mark.find_first_not_of("0123456789abcdef") != std::string::npos)
+      return fail("--former-mark takes eight hexadecimal digits");
+    former.insert(std::stoul(mark, nullptr, 16));
+  }
+  return check_cluster(config, *node, arguments.from, former)
+      .and_then([&](const std::set<ClusterMark>& marks) {
+        if (!arguments.check) return restore(config, *node, arguments, marks);
+        return as_the_service(arguments.from, arguments.from, [&](const fs::path& backup) {
+          return check_data_folder(config, *node, backup).map([&](uint64_t streams) {
+            fmt::print("the backup of {} is whole, and holds {} streams\n", node->name, streams);
+          });
+        });
+      });
 }
 
 CommandAction declare(CLI::App& app) {
@@ -76,12 +155,17 @@ CommandAction declare(CLI::App& app) {
   app.add_flag(
       "--accept-undone-erasures", arguments->accept_undone_erasures,
       "Restore without --logs, though that undoes the erasures, cancels and revocations that no disk has");
+  app.add_flag("--accept-loss", arguments->accept_loss,
+               "Give up what the coordinator's own disk cannot read");
+  app.add_option(
+      "--former-mark", arguments->former_marks,
+      "Take a backup or log lines with this mark, which is of a secret that this cluster once had");
   app.footer(
-      "What the folder still holds is kept, erasures and endings too. Run as root, it acts as the backup's "
-      "owner.");
+      "What the folder still holds is kept, erasures and endings too. Run as root, it acts as the owner of "
+      "the folder, or else of the backup.");
   return [=] {
     return read_cluster_config(arguments->config).and_then([&](const ClusterConfig& config) {
-      return become_owner_of(arguments->from).and_then([&] { return restore(config, *arguments); });
+      return check_or_restore(config, *arguments);
     });
   };
 }

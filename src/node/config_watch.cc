@@ -35,7 +35,9 @@ Result<Cut> cut_at_next_start(ClusterConfig pool, const NodeSpec& spec) {
 
 Result<ClusterConfig> ConfigWatch::read() {
   version_ = file_version(file_);
-  return read_cluster_config(file_);
+  Result<ClusterConfig> config = read_cluster_config(file_);
+  if (!config && is_failure_to_read(config.error())) version_ = {};
+  return config;
 }
 
 Result<ClusterConfig> ConfigWatch::read_at_start() {

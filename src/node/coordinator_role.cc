@@ -4,11 +4,13 @@
 
 #include "api/keys/counter.h"
 #include "api/service.h"
+#include "base/files.h"
 #include "base/parallel.h"
 #include "coordinator/usage_desk.h"
 #include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
+#include "node/cluster_marks.h"
 #include "node/hub_disk.h"
 #include "node/key_holders.h"
 #include "node/key_host.h"
@@ -60,6 +62,7 @@ class CoordinatorRole final : public NodeRole {
               with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "records");
           ApiOptions options = api_options(spec_.config, spec_.self(), *budget);
           return read_secret(spec_.config.secret_file).and_then([&](const std::string& secret) {
+            cluster_mark_ = cluster_mark_of(secret);
             options.operators_key_hash = hash_key(operators_key_of(secret));
             return ApiService::open(std::move(options), *models);
           });
@@ -95,6 +98,9 @@ class CoordinatorRole final : public NodeRole {
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
     control_.emplace(spec_, clock_, control, *store_);
+    cluster_marker_ = make_cluster_marker(spec_.self().data_dir, folder_is_new_, cluster_mark_,
+                                          control_->coordinator().replica(), clock_);
+    control.add(*cluster_marker_);
     std::vector<OldUsage> old_usage = read_old_usage(spec_.self().data_dir, spec_.self().name);
     key_host_ = make_key_host(control_->coordinator(), control_->membership(), old_usage);
     control.add(key_keeper_.emplace(api_->key_facts(), *key_host_, table_of(spec_.config, spec_.self().group),
@@ -124,6 +130,8 @@ class CoordinatorRole final : public NodeRole {
   }
 
   const NodeSpec& spec_;
+  const bool folder_is_new_ = is_absent(std::filesystem::path(spec_.self().data_dir) / "records");
+  ClusterMark cluster_mark_ = 0;
   const std::shared_ptr<const Tokenizer> tokenizer_;
   ModelShelf shelf_;
   SystemClock clock_;
@@ -133,6 +141,7 @@ class CoordinatorRole final : public NodeRole {
   std::unique_ptr<ApiService> api_;
   LaneHost* control_lane_ = nullptr;
   std::optional<ControlActors> control_;
+  std::unique_ptr<Actor> cluster_marker_;
   std::unique_ptr<KeyHost> key_host_;
   std::optional<KeyKeeper> key_keeper_;
   std::unique_ptr<Actor> key_holder_listener_;

@@ -153,6 +153,7 @@ class Gateway {
     Result<ClusterConfig> config = read_cluster_config(options_.cluster_file);
     const auto models =
         config.and_then([this](const ClusterConfig& read) { return shelf_->catalogue_for(read); });
+    if (!config && is_failure_to_read(config.error())) file_version_ = {};
     if (config && !models) file_version_ = {};  // the folder may yet arrive
     const std::string error = models ? "" : models.error().message;
     if (std::exchange(file_error_, error) != error && !models)

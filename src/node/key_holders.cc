@@ -18,25 +18,29 @@ namespace {
 
 constexpr const char* kFile = "key-holders";
 
-std::set<GroupId> noted_in(const std::filesystem::path& data_dir) {
-  std::set<GroupId> groups;
-  std::istringstream noted(read_file(data_dir / kFile).value_or(""));
-  for (GroupId group = 0; noted >> group;) groups.insert(group);
-  return groups;
+Result<std::set<GroupId>> noted_in(const std::filesystem::path& data_dir) {
+  if (is_absent(data_dir / kFile)) return {};
+  return read_file(data_dir / kFile).map([](const std::string& text) {
+    std::set<GroupId> groups;
+    std::istringstream noted(text);
+    for (GroupId group = 0; noted >> group;) groups.insert(group);
+    return groups;
+  });
 }
 
 // Leaves all that are then noted in `groups`.
 Result<> add_to_note(const std::filesystem::path& data_dir, std::set<GroupId>& groups) {
   static std::mutex one_at_a_time;
   const std::lock_guard lock(one_at_a_time);
-  const std::set<GroupId> known = noted_in(data_dir);
-  groups.insert(known.begin(), known.end());
-  if (groups == known) return {};
-  return write_file_atomically(data_dir / kFile, fmt::format("{}\n", fmt::join(groups, " ")));
+  return noted_in(data_dir).and_then([&](const std::set<GroupId>& known) -> Result<> {
+    groups.insert(known.begin(), known.end());
+    if (groups == known) return {};
+    return write_file_atomically(data_dir / kFile, fmt::format("{}\n", fmt::join(groups, " ")));
+  });
 }
 
 PastKeyHolders note(const std::filesystem::path& data_dir, const std::vector<GroupId>& holders) {
-  const bool had_none = noted_in(data_dir).empty();
+  const bool had_none = noted_in(data_dir).value_or(std::set<GroupId>{}).empty();
   std::set<GroupId> groups(holders.begin(), holders.end());
   if (const Result<> saved = add_to_note(data_dir, groups); !saved)
     spdlog::warn("a restart may forget which groups have held keys: {}", saved.error().message);
@@ -66,8 +70,7 @@ class KeyHolderListener final : public Actor {
 }  // namespace
 
 Result<> restore_key_holders(const std::filesystem::path& backup, const std::filesystem::path& data_dir) {
-  std::set<GroupId> groups = noted_in(backup);
-  return add_to_note(data_dir, groups);
+  return noted_in(backup).and_then([&](std::set<GroupId> groups) { return add_to_note(data_dir, groups); });
 }
 
 PastKeyHolders note_key_holders(const std::filesystem::path& data_dir, const ClusterConfig& config) {

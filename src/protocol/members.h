@@ -66,6 +66,7 @@ struct MemberStatus {
   std::optional<OldRetention> old_retention;
   Micros life = 0;  // the longest deadline plus the retention that it gives new records
   StoreFormats formats;
+  bool disk_seems_intact = false;  // whether or not the receiver has said what it remembers
 };
 
 }  // namespace moehub

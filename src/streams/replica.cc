@@ -10,6 +10,7 @@
 #include "streams/erasure/follow_up_finder.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage.h"
+#include "streams/replication/damage_watch.h"
 #include "streams/replication/exchange.h"
 #include "streams/replication/key_finder.h"
 #include "streams/replication/quorum.h"
@@ -357,36 +358,43 @@ ReplicaHealth Replica::health() const {
 }
 
 Result<> Replica::declare_lost(NodeId member, bool accept_loss) {
-  if (!damage_noted_ || member != transport_.self().node())
+  if (!damage_watch_ || member != transport_.self().node())
     return parts_->group.declare_lost(member, accept_loss);
-  loss_accepted_ = true;
+  damage_watch_->accept_loss();
   return {};
 }
 
-void Replica::on_message(const Envelope& envelope) { parts_->on_message(envelope); }
+void Replica::on_message(const Envelope& envelope) {
+  if (MemberStatus status; damage_watch_ && envelope.read(status))
+    damage_watch_->hear(envelope.from.node(), status, clock_.now());
+  parts_->on_message(envelope);
+}
 
 void Replica::on_link_down(Address peer) { parts_->group.on_link_down(peer); }
 
 Micros Replica::poll() {
   const Micros next = parts_->poll();
-  if (parts_->table.damage().empty()) return next;
-  const bool alone = parts_->group.size() == 1;
-  if (!std::exchange(damage_noted_, true)) {
-    MOEHUB_PROBE("records.damage_found");
-    damage_ = parts_->table.damage();
-    damaged_wall_ = clock_.wall();
-    spdlog::error("{}; {}", damage_,
-                  alone ? "restore a backup, or give up what is lost with `moehub declare-lost`"
-                        : "repairing it from the other coordinators");
+  const std::string& damage = parts_->table.damage();
+  if (damage.empty()) {
+    if (damage_watch_) spdlog::info("the stream store can be read again, and is whole");
+    damage_watch_.reset();
+    return next;
   }
-  if (alone && !loss_accepted_) return next;
+  if (!damage_watch_ || damage != damage_) {
+    MOEHUB_PROBE("records.damage_found");
+    damage_watch_ = std::make_unique<DamageWatch>(options_.members, store_.damage_may_pass(), clock_.now());
+    damage_ = damage;
+    damaged_wall_ = clock_.wall();
+    spdlog::error("{}; {}", damage_, damage_watch_->outlook());
+  }
+  if (!damage_watch_->may_salvage(clock_.now())) return next;
   restart_on_salvaged_store();
   return clock_.now();
 }
 
 // To its peers and to itself, this is a member that has started again on an older disk.
 void Replica::restart_on_salvaged_store() {
-  damage_noted_ = loss_accepted_ = false;
+  damage_watch_.reset();
   parts_->eraser.fail_all();
   parts_->key_finder.fail_all();
   parts_->follow_up_finder.fail_all();

@@ -21,6 +21,7 @@ namespace moehub {
 
 class Bars;
 class CopyMarks;
+class DamageWatch;
 class LedgerExchange;
 class Usage;
 
@@ -287,8 +288,7 @@ class Replica : public Actor {
   std::unique_ptr<Parts> parts_;
   std::string damage_;
   Micros damaged_wall_ = 0;
-  bool damage_noted_ = false;  // that of the present parts
-  bool loss_accepted_ = false;
+  std::unique_ptr<DamageWatch> damage_watch_;  // while the present parts have damage
 };
 
 }  // namespace moehub

@@ -21,8 +21,9 @@ struct MemoryDisk {
   Micros max_latency = 1500;
   uint64_t place = 0;  // change it with `contents` for a copy of files, but not for a snapshot of blocks
   bool low = false;
-  bool full = false;  // writes fail
-  bool hung = false;  // nothing finishes
+  bool full = false;        // writes fail
+  bool hung = false;        // nothing finishes
+  bool unreadable = false;  // for as long as it is set. The next start or the scan finds that out
   // These cannot be read. A read finds that out, or else the next start or the scan.
   std::set<std::string> bad_keys;
   // What is left of a log that has lost its end. Only opening the store again shows that.
@@ -33,6 +34,7 @@ struct MemoryDisk {
   // As a start leaves it.
   std::map<std::string, Bytes> salvaged() const {
     std::map<std::string, Bytes> left = left_at_reopening.value_or(contents);
+    if (unreadable) left.clear();
     for (const std::string& key : bad_keys) left.erase(key);
     left[Store::kSalvagedKey] = {};
     return left;
@@ -47,6 +49,7 @@ class MemoryStore final : public Store {
   MemoryStore(MemoryDisk& disk, const Clock& clock, uint64_t seed)
       : disk_(disk), clock_(clock), random_(seed) {
     if (disk.is_damaged()) damage_ = "the simulated disk was damaged before the start";
+    if (disk.unreadable) damage_ = kReadError;
   }
 
   void write(Entries batch, WriteDone done) override {
@@ -95,11 +98,13 @@ class MemoryStore final : public Store {
   void guard_end_of_log(bool guarded) override { disk_.end_of_log_guarded = guarded; }
   void purge() override { disk_.erasures_since_purge = 0; }
   const std::string& damage() const override { return damage_; }
+  bool damage_may_pass() const override { return damage_ == kReadError; }
 
   void salvage() override {
     steps_.clear();
     damage_.clear();
     disk_.contents = disk_.salvaged();
+    disk_.unreadable = false;
     disk_.bad_keys.clear();
     disk_.left_at_reopening.reset();
   }
@@ -107,12 +112,14 @@ class MemoryStore final : public Store {
   // The background scan comes to the damage.
   void scan_for_damage() {
     if (disk_.is_damaged()) damage_ = "the scan found damage on the simulated disk";
+    if (disk_.unreadable) damage_ = kReadError;
   }
 
   uint64_t place() const override { return disk_.place; }
   bool low_on_space() const override { return disk_.low || disk_.full; }
 
   void poll() override {
+    if (damage_may_pass() && !disk_.unreadable) damage_.clear();
     while (due_at() <= clock_.now()) {
       const auto step = std::move(steps_.front().second);
       steps_.pop_front();
@@ -123,6 +130,8 @@ class MemoryStore final : public Store {
   Micros due_at() const override { return steps_.empty() || disk_.hung ? kNever : steps_.front().first; }
 
  private:
+  static constexpr const char* kReadError = "the simulated disk gives read errors";
+
   void finish_read(Entries entries, const ReadDone& done) {
     for (const Entry& entry : entries) {
       if (disk_.bad_keys.contains(entry.key)) damage_ = "a simulated block is damaged";

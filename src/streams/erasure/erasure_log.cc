@@ -1,5 +1,7 @@
 #include "streams/erasure/erasure_log.h"
 
+#include <mutex>
+
 #include <fmt/ranges.h>
 #include <spdlog/async.h>
 #include <spdlog/spdlog.h>
@@ -15,9 +17,23 @@ using Cause = Erasure::Cause;
 // Each takes 400 bytes from the first use.
 constexpr size_t kQueuedLines = 16384;
 
+struct Chain {
+  std::recursive_mutex mutex;
+  std::optional<ClusterMark> mark;
+  Micros last_wall = 0;
+} chain;
+
+std::string marked(const std::string& message) {
+  const std::lock_guard lock(chain.mutex);
+  if (!chain.mark) return message;
+  const Micros after = std::exchange(chain.last_wall, std::max(SystemClock().wall(), chain.last_wall + 1));
+  return fmt::format("{} cluster={:08x} at={} after={}", message, *chain.mark, chain.last_wall, after);
+}
+
 // A restore needs these lines. So only the level `off` leaves them out, and no other line pushes them out of
 // a log that is held up. A line is dropped if `most_ahead` are still waiting.
-void log_for_a_restore(const std::string& line, size_t most_ahead = kQueuedLines) {
+void log_for_a_restore(const std::string& message, size_t most_ahead = kQueuedLines) {
+  const std::string line = marked(message);
   spdlog::logger& usual = *spdlog::default_logger_raw();
   if (usual.level() == spdlog::level::off) return;
   const std::vector<spdlog::sink_ptr>& sinks = usual.sinks();
@@ -36,6 +52,13 @@ std::string line_of(const char* event, const LoggedCancel& logged) {
 }
 
 }  // namespace
+
+Micros log_cluster_marks(const std::vector<ClusterMark>& marks) {
+  const std::lock_guard lock(chain.mutex);
+  chain.mark = marks.back();
+  log_for_a_restore(fmt::format("cluster marks={:08x}", fmt::join(marks, ",")));
+  return chain.last_wall;
+}
 
 void log_erasure(const Erasure& erasure) {
   // No user asked for these. What expiry left does come here from a DELETE, and a backup's copy may outlast

@@ -27,6 +27,12 @@ struct Logged {
   std::vector<LedgerRow> rows;
 };
 
+// As in node/cluster_marks.h.
+using ClusterMark = uint32_t;
+
+// Every line of this process then bears the last of these, its own time, and that of the line before it.
+// Returns this line's time.
+Micros log_cluster_marks(const std::vector<ClusterMark>& marks);
 void log_erasure(const Erasure& erasure);
 // Only for a small row that changes seldom, and holds no secret.
 void log_ledger_row(const LedgerRow& row);

@@ -24,7 +24,7 @@ class LogReader {
   bool take_line(const std::string& line) {
     const auto has = [&](const char* text) { return line.find(text) != std::string::npos; };
     if (!has("erased stream") && !has("cancelled stream") && !has("saved stream") && !has("ledger row") &&
-        !has("\\u00"))
+        !has("cluster marks") && !has("\\u00"))
       return true;
     const Entries entries = entries_in(line);
     // A collector may have made a field of what a message quotes.
@@ -37,7 +37,27 @@ class LogReader {
     return std::ranges::all_of(entries, [&](const std::string& entry) { return take_entry(entry, quoted); });
   }
 
-  Logged& logged() { return logged_; }
+  ClusterLogs logs_of(std::set<ClusterMark> marks) {
+    for (size_t known = 0; std::exchange(known, marks.size()) < marks.size();) {
+      for (const auto& [mark, part] : by_mark_) {
+        if (mark && marks.contains(*mark)) marks.insert(part.marks.begin(), part.marks.end());
+      }
+    }
+    ClusterLogs logs;
+    for (auto& [mark, part] : by_mark_) {
+      if (mark && !marks.contains(*mark)) {
+        for (const auto& [name, chain] : part.chains) logs.other_clusters_lines[*mark] += chain.size();
+        continue;
+      }
+      std::ranges::move(part.erasures, std::back_inserter(logs.erasures));
+      std::ranges::move(part.cancels, std::back_inserter(logs.cancels));
+      std::ranges::move(part.lengths, std::back_inserter(logs.lengths));
+      std::ranges::move(part.rows, std::back_inserter(logs.rows));
+      for (auto& [name, chain] : part.chains) logs.chains[name].merge(chain);
+    }
+    logs.marks = std::move(marks);
+    return logs;
+  }
 
  private:
   using Place = std::string::const_iterator;
@@ -67,17 +87,31 @@ class LogReader {
     if (!std::regex_search(entry, start, start_)) return true;
     if (!std::regex_search(entry, head, head_) || start[0].first < head[0].second) return false;
     if (start[0].first > head[0].second) return std::count(head[0].second, start[0].first, '"') > 0;
-    return !quoted.contains(head.str()) && take_message(start[0].first, entry.end()) &&
+    return !quoted.contains(head.str()) && take_message(head[1], start[0].first, entry.end()) &&
            !std::regex_search(start[0].second, entry.end(), start_);
   }
 
-  bool take_message(Place first, Place last) {
+  bool take_message(const std::string& coordinator, Place first, Place last) {
     std::smatch parts;
     const auto has_form = [&](const std::regex& form) {
       return std::regex_search(first, last, parts, form, std::regex_constants::match_continuous);
     };
+    // Every form ends with the groups of end_.
+    const auto its_cluster = [&]() -> ClusterLogs& {
+      const size_t mark = parts.size() - 3;
+      if (!parts[mark].matched) return by_mark_[std::nullopt];
+      ClusterLogs& logs = by_mark_[std::stoul(parts[mark], nullptr, 16)];
+      logs.chains[coordinator][std::stoll(parts[mark + 1])] = std::stoll(parts[mark + 2]);
+      return logs;
+    };
+    if (has_form(marks_)) {
+      std::istringstream list(parts[1]);
+      for (std::string mark; std::getline(list, mark, ',');)
+        its_cluster().marks.insert(std::stoul(mark, nullptr, 16));
+      return true;
+    }
     if (has_form(with_length_)) {
-      (parts[1] == "saved" ? logged_.lengths : logged_.cancels)
+      (parts[1] == "saved" ? its_cluster().lengths : its_cluster().cancels)
           .push_back({StreamId::parse(parts.str(2)).value_or(StreamId()), std::stoll(parts[3]),
                       static_cast<uint32_t>(std::stoul(parts[4])),
                       parts[5].matched ? std::stoull(parts[5]) : 0});
@@ -88,8 +122,9 @@ class LogReader {
       const OwnerId owner = std::stoull(parts[2], nullptr, 16);
       const Micros wall = std::stoll(parts[3]);
       const Cause cause = parts[4] == "yes" ? Cause::kErased : Cause::kErasedUnseen;
-      logged_.erasures.push_back(id ? Erasure{*id, owner, wall, cause} : Erasure::of_owner(owner, wall));
-      logged_.erasures.back().with_follow_ups = parts[5].matched;
+      its_cluster().erasures.push_back(id ? Erasure{*id, owner, wall, cause}
+                                          : Erasure::of_owner(owner, wall));
+      its_cluster().erasures.back().with_follow_ups = parts[5].matched;
       return true;
     }
     if (!has_form(row_)) return false;
@@ -98,15 +133,16 @@ class LogReader {
     if (first == digits || (first - digits) % 2 != 0 || !has_form(only_end_)) return false;
     Bytes bytes;
     boost::algorithm::unhex(digits, first, std::back_inserter(bytes));
-    return tagged::decode(bytes, logged_.rows.emplace_back());
+    return tagged::decode(bytes, its_cluster().rows.emplace_back());
   }
 
   const std::regex head_{
-      R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} \S{1,256} (?:trace|debug|info|warning|error|critical): )"};
+      R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} (\S{1,256}) (?:trace|debug|info|warning|error|critical): )"};
   const std::regex start_{
-      R"((?:(?:erased|cancelled|saved) stream|ledger row)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
+      R"((?:(?:erased|cancelled|saved) stream|ledger row|cluster marks)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
   // Of the line, or of a collector's quoted field.
-  const std::string end_ = R"((?:\s{0,64}$|(?:\\r)?(?:\\n)?"(?:\s{0,64}(?:[,}]|$)|\s{1,64}[\w.-]{1,256}=)))";
+  const std::string end_ = R"((?: cluster=([\da-f]{8}) at=(\d{1,18}) after=(\d{1,18}))?)"
+                           R"((?:\s{0,64}$|(?:\\r)?(?:\\n)?"(?:\s{0,64}(?:[,}]|$)|\s{1,64}[\w.-]{1,256}=)))";
   const std::regex only_end_{end_};
   const std::regex erased_{
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
@@ -116,12 +152,21 @@ class LogReader {
       R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9})(?: restore=(\d{1,18}))?)" +
       end_};
   const std::regex row_{"ledger row="};
-  Logged logged_;
+  const std::regex marks_{R"(cluster marks=((?:[\da-f]{8},){0,200}[\da-f]{8}))" + end_};
+  std::map<std::optional<ClusterMark>, ClusterLogs> by_mark_;
 };
 
 }  // namespace
 
-Result<Logged> read_logs(std::istream& log) {
+bool ClusterLogs::is_whole_since(const std::string& coordinator, Micros wall) const {
+  const std::map<Micros, Micros>& chain = chains.at(coordinator);
+  const auto [first, before_first] = *chain.begin();
+  return (before_first == 0 ? first : before_first) <= wall &&
+         std::ranges::all_of(
+             chain, [&](const auto& line) { return line.second <= wall || chain.contains(line.second); });
+}
+
+Result<ClusterLogs> read_logs(std::istream& log, std::set<ClusterMark> marks) {
   LogReader reader;
   size_t number = 0;
   for (std::string line; std::getline(log, line);) {
@@ -135,7 +180,7 @@ Result<Logged> read_logs(std::istream& log) {
         number));
   }
   if (log.bad()) return fail(fmt::format("the logs cannot be read after line {}", number));
-  return std::move(reader.logged());
+  return reader.logs_of(std::move(marks));
 }
 
 }  // namespace moehub

@@ -43,10 +43,10 @@ void RecordTable::read_disk() {
   const UpgradeOptions upgrade{options_.retention, options_.newest_format};
   recover(store_, upgrade, [this](Result<Recovered> recovered) {
     if (recovered) damage_ = recovered->damage;
+    // A full disk may get room, and read errors may pass.
+    if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     if (!damage().empty()) return;
     if (options_.distrusts_restarts && recovered && recovered->header) suspect(recovered->header->standing);
-    // A full disk may get room.
-    if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     const Result<> started = recovered.and_then([this](const Recovered& found) {
       return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt, found.salvaged,
                           store_.place(), options_.takeover, {found.format, options_.newest_format});

@@ -274,7 +274,8 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
                                .head = condition_.head,
                                .old_retention = condition_.old_retention,
                                .life = condition_.life,
-                               .formats = formats_});
+                               .formats = formats_,
+                               .disk_seems_intact = standing_.disk == DiskState::kIntact});
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {

@@ -11,6 +11,7 @@
 #include "streams/records/record_table.h"
 #include "streams/store/rocks_store.h"
 #include "streams/store/spare_names.h"
+#include "streams/store/two_histories.h"
 
 namespace moehub {
 namespace {
@@ -34,6 +35,8 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
   }
 
   RecordTable& table() { return *table_; }
+  const ReplicaOptions& options() const { return options_; }
+  bool damage_may_pass() const { return store_->damage_may_pass(); }
   bool is_new() {
     return group_->disk() == DiskState::kEmpty && table_->head() == ChangeCursor{} &&
            table_->ledger().size() == 0;
@@ -140,8 +143,30 @@ Result<> read_records(StoppedMember& source, const TakeRecords& take) {
   return {};
 }
 
-Result<> merge_records(StoppedMember& target, const std::vector<Erasure>& erasures,
-                       std::vector<RecordCopy> copies) {
+Result<> fit_to_what_is_held(StoppedMember& target, std::vector<Erasure>& erasures,
+                             std::vector<RecordCopy>& copies, Micros wall) {
+  std::vector<StreamId> ids;
+  std::ranges::transform(erasures, std::back_inserter(ids), &Erasure::id);
+  std::ranges::transform(copies, std::back_inserter(ids), &RecordCopy::id);
+  return target.read(ids).map([&](const std::vector<RecordCopy>& found) {
+    std::map<StreamId, const RecordCopy*> held;
+    for (const RecordCopy& copy : found) held[copy.id] = &copy;
+    for (Erasure& erasure : erasures) {
+      if (const RecordCopy* own = held[erasure.id])
+        spare_later_stream(*own, erasure, target.options().erasure_margin());
+    }
+    for (RecordCopy& copy : std::exchange(copies, {})) {
+      const RecordCopy* own = held[copy.id];
+      std::optional fitted = std::move(copy);
+      if (own != nullptr) fitted = fit_to(*own, std::move(*fitted), wall);
+      if (fitted) copies.push_back(std::move(*fitted));
+    }
+  });
+}
+
+Result<> merge_records(StoppedMember& target, std::vector<Erasure> erasures, std::vector<RecordCopy> copies,
+                       Micros wall) {
+  if (Result<> fitted = fit_to_what_is_held(target, erasures, copies, wall); !fitted) return fitted;
   for (const Erasure& erasure : erasures) target.table().erase(erasure);
   for (const RecordCopy& copy : copies) target.table().absorb(copy);
   // An earlier stream of the same key makes way only with a commit.
@@ -185,9 +210,7 @@ Result<> take_names(const fs::path& backup, StoppedMember& target, const Replica
       .and_then([&] { return source.read_entries({key_of(KeyKind::kHeader)}); })
       .and_then([&](const Store::Entries& found) -> Result<> {
         StoredHeader header;
-        if (found.empty() || !decode_entry(found[0], header) ||
-            std::ranges::is_permutation(header.standing.members, options.members))
-          return {};
+        if (found.empty() || !decode_entry(found[0], header)) return {};
         const StoredHeader names{blank_standing(header.standing.members, header.standing.self)};
         return target.write_entries({version_entry(), entry_of(key_of(KeyKind::kHeader), names)});
       });
@@ -259,7 +282,8 @@ Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& opti
 }
 
 Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
-                      const Logged& logged, const ReplicaOptions& options, NodeId self) {
+                      const Logged& logged, const ReplicaOptions& options, NodeId self,
+                      const MergeTerms& terms) {
   // Until the salvage is done the folder is as it was, so each try may replace the last one's copy.
   const fs::path unfinished_aside = aside.parent_path() / "damaged-unfinished";
   StoppedMember target(options, self);
@@ -271,7 +295,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
       if (copy.progress.ending == Finish::kNone)
         lengths_in_backup[{copy.id, copy.origin.request.created_wall}] = copy.progress.tokens.size();
     }
-    return merge_records(target, erasures, std::move(copies));
+    return merge_records(target, erasures, std::move(copies), terms.wall);
   };
   return target.open(folder)
       .and_then([&] {
@@ -279,9 +303,14 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
           return target.condition()
               .and_then([&] { return take_names(backup, target, options, self); })
               .and_then([&] { return target.distrust(); });
+        if (target.damage_may_pass() && !terms.accept_loss) {
+          return Result<>(
+              fail(target.table().damage() +
+                   "; try again once the disk works, or give up what it cannot read with --accept-loss"));
+        }
         return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(folder); });
       })
-      .and_then([&] { return merge_records(target, logged.erasures, {}); })
+      .and_then([&] { return merge_records(target, logged.erasures, {}, terms.wall); })
       .and_then([&] {
         if (const auto& old = target.table().old_retention()) source_options.retention = old->retention;
         return open_backup(source, backup);

@@ -16,11 +16,16 @@ namespace moehub {
 Result<uint64_t> check_backup(const std::filesystem::path& backup, const ReplicaOptions& options, NodeId self,
                               GroupId group);
 
+struct MergeTerms {
+  bool accept_loss = false;  // of what the folder's disk cannot read at present
+  Micros wall = SystemClock().wall();
+};
+
 // Merges `backup` into `folder` as a peer's records would be, so the tokens, endings and erasures of both
 // hold. The disk then counts as an older copy. A damaged `folder` is copied to `aside` and salvaged first.
 // The `logged` erasures, cancels and rows hold too. It can be interrupted and run again.
 Result<> merge_backup(const std::filesystem::path& backup, const std::filesystem::path& folder,
                       const std::filesystem::path& aside, const Logged& logged, const ReplicaOptions& options,
-                      NodeId self);
+                      NodeId self, const MergeTerms& terms = {});
 
 }  // namespace moehub

@@ -62,6 +62,7 @@ class StoreWithSpareNames final : public Store {
   }
   void purge() override { store_->purge(); }
   const std::string& damage() const override { return store_->damage(); }
+  bool damage_may_pass() const override { return store_->damage_may_pass(); }
   void salvage() override { store_->salvage(); }
   uint64_t place() const override { return store_->place(); }
   bool low_on_space() const override { return store_->low_on_space(); }

@@ -41,6 +41,9 @@ class Store {
   virtual void purge() = 0;
   // Empty, or which file is damaged. Then every read and write fails, so nothing is lost unnoticed.
   virtual const std::string& damage() const = 0;
+  // The disk gave a read error, and no wrong byte has been seen. damage() is empty again once all can be
+  // read.
+  virtual bool damage_may_pass() const = 0;
   // Goes on with what can still be read, in which any key may be missing or have an earlier value. No
   // callback of an earlier call runs.
   virtual void salvage() = 0;

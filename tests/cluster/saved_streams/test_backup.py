@@ -10,6 +10,7 @@ from harness import completion, moehub, wait_until
 from procedures import commands_of, follow
 
 BACK_UP, RESTORE = commands_of("backup.md")
+NO_LOGS = "journalctl() { return 1; }\nRESTORE_OPTIONS=--accept-undone-erasures\n"
 LONG = completion(2, max_tokens=600)
 
 
@@ -33,7 +34,7 @@ class Operator:
         self.follow(fault + "\n" + "".join(lines), succeeds)
 
     def restore(self, succeeds=True, logs=False):
-        self.follow(RESTORE if logs else "journalctl() { return 1; }\n" + RESTORE, succeeds)
+        self.follow(RESTORE if logs else NO_LOGS + RESTORE, succeeds)
 
     def lose_disks(self, *names):
         """Stops every coordinator first, so that none is refilled."""

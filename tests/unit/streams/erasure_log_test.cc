@@ -138,6 +138,37 @@ TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
   EXPECT_EQ(log.read().erasures.size(), 1);
 }
 
+std::string marked_line(const std::string& message, ClusterMark mark, Micros at, Micros after) {
+  return fmt::format("2026-01-02 03:04:05.678 c0 info: {} cluster={:08x} at={} after={}\n", message, mark, at,
+                     after);
+}
+
+TEST(ErasureLog, CountsOnlyLinesOfThisSecretAndOfThoseBeforeIt) {
+  std::string text = marked_line("cluster marks=00000002,00000003", 3, 1, 0) +
+                     marked_line("cluster marks=00000001,00000002", 2, 1, 0) +
+                     marked_line("cluster marks=00000003,00000004", 4, 1, 0);
+  for (ClusterMark mark = 1; mark <= 5; ++mark)
+    text += marked_line(fmt::format("erased stream=all owner={:016x} before=1", mark), mark, 2, 1);
+  std::istringstream log(text);
+  const ClusterLogs logs = read_logs(log, {3}).value();
+  ASSERT_EQ(logs.erasures.size(), 3);
+  EXPECT_EQ(logs.erasures.back().owner, 3);
+  EXPECT_EQ(logs.other_clusters_lines, (std::map<ClusterMark, size_t>{{4, 2}, {5, 1}}));
+}
+
+TEST(ErasureLog, IsNotWholeIfALineSinceTheBackupIsMissingBeforeTheLast) {
+  constexpr Micros kLines = 7;
+  constexpr Micros kBackup = 3;
+  for (uint32_t missing = 0; missing < 1U << (kLines - 1); ++missing) {
+    std::string text;
+    for (Micros at = 1; at <= kLines; ++at) {
+      if ((missing >> (at - 1) & 1) == 0) text += marked_line("cluster marks=00000001", 1, at, at - 1);
+    }
+    std::istringstream log(text);
+    EXPECT_EQ(read_logs(log, {1}).value().is_whole_since("c0", kBackup), missing >> kBackup == 0) << text;
+  }
+}
+
 // Takes no line until it is let go.
 struct HeldUpSink : spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {

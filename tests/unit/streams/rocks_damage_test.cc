@@ -202,6 +202,17 @@ TEST_F(RocksDamage, AnEarlierLogIsNoticedWithoutTheWitness) {
   expect_salvage(folder, ".log", 305);
 }
 
+TEST_F(RocksDamage, ALogThatWentWithTheWitnessIsMissed) {
+  for (const bool emptied : {false, true}) {
+    for (const fs::path& file : {copy_and_find(".log"), copy_ / "WITNESS"}) {
+      fs::resize_file(file, 0);
+      if (!emptied) fs::remove(file);
+    }
+    Folder folder(copy_);
+    expect_salvage(folder, "WITNESS");
+  }
+}
+
 // The two stores have files of the same names, sizes and sequence numbers.
 TEST_F(RocksDamage, AnotherStoresFileIsNoticed) {
   const fs::path other = dir_.path() / "other";

@@ -111,6 +111,8 @@ bool is_damage(const Status& status) {
          std::ranges::any_of(std::array{EIO, ENOENT, ENOTDIR, EBADMSG, EUCLEAN}, is_cause);
 }
 
+bool tells_of_read_error(std::string_view damage) { return mentions(Status::IOError(damage), EIO); }
+
 bool is_lack_of_space(const Status& status) {
   return std::ranges::any_of(std::array{ENOSPC, EDQUOT, EFBIG},
                              [&](int error) { return mentions(status, error); });

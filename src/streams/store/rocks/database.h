@@ -50,6 +50,7 @@ class WithoutLogs final : public rocksdb::EnvWrapper {
 // Whether a file is wrong, unreadable or missing. Lack of space, descriptors or rights is not damage, nor is
 // anything that has been reworded by not_damage().
 bool is_damage(const Status& status);
+bool tells_of_read_error(std::string_view damage);
 inline Status not_damage(const Status& status) {
   return status.ok() || status.IsAborted() ? status : Status::Aborted(status.ToString());
 }

@@ -13,6 +13,14 @@ namespace {
 
 constexpr uint64_t kScannedBytesPerSecond = 8 << 20;
 constexpr Micros kRestBetweenScans = 5 * kSecond;
+constexpr Micros kRestAfterReadError = kSecond;
+
+std::string describe_damage(const std::filesystem::path& folder, const Status& status) {
+  // RocksDB looks for a missing table under LevelDB's name too, and reports that.
+  const std::string cause = boost::replace_all_copy(status.ToString(), ".ldb", ".sst");
+  return fmt::format("{} {}: {}", folder.string(),
+                     tells_of_read_error(cause) ? "cannot be read" : "is damaged", cause);
+}
 
 }  // namespace
 
@@ -70,7 +78,7 @@ Status Folder::compact() {
 Micros Folder::scan_a_file() {
   Micros rest = kRestBetweenScans;
   if (usable_) use([&](rocksdb::DB& db) { return check_next_file(db, rest); }).PermitUncheckedError();
-  return rest;
+  return tells_of_read_error(damage()) ? kRestAfterReadError : rest;
 }
 
 Status Folder::check_next_file(rocksdb::DB& db, Micros& rest) {
@@ -132,7 +140,7 @@ rocksdb::Options Folder::options_for_disk() const {
       std::max<uint64_t>(reserve_bytes_, std::filesystem::space(path_, ignored).capacity / 16));
 }
 
-Status Folder::open_if_whole() {
+Status Folder::inspect_files() {
   if (Status made = make_private_folder(path_); !made.ok()) return made;
   // Another process's writes would look like damage.
   rocksdb::Env& env = *rocksdb::Env::Default();
@@ -140,15 +148,19 @@ Status Folder::open_if_whole() {
   if (Status locked = env.LockFile(path_ / "LOCK", &file_lock); !locked.ok()) return locked;
   Status status = not_damage(finish_salvage(path_));
   // Both outlast a reopening: a full disk leads here twice a second, which is too often to read everything.
-  if (status.ok() && !witness_) {
+  if (status.ok() && (!witness_ || !witness_->read_error().ok())) {
     witness_ = std::make_shared<Witness>(path_);
     guard_ = std::make_shared<TableGuard>();
     guarded_env_ = rocksdb::NewCompositeEnv(guard_);
   }
   if (status.ok()) status = inspect(path_, *witness_, *guard_);
   env.UnlockFile(file_lock).PermitUncheckedError();
-  if (!status.ok()) return status;
+  return status;
+}
 
+Status Folder::open_if_whole() {
+  Status status = inspect_files();
+  if (!status.ok()) return status;
   rocksdb::Options options = options_for_disk();
   options.env = guarded_env_.get();
   options.listeners = {witness_};
@@ -164,15 +176,28 @@ Status Folder::open_if_whole() {
 void Folder::note(const Status& status) {
   if (!is_damage(status)) return;
   const std::lock_guard lock(damage_mutex_);
-  if (damage_.empty()) damage_ = fmt::format("{} is damaged: {}", path_.string(), status.ToString());
-  // RocksDB looks for a missing table under LevelDB's name too, and reports that.
-  boost::replace_all(damage_, ".ldb", ".sst");
+  if (damage_.empty()) damage_ = describe_damage(path_, status);
   close_soon();
 }
 
 std::string Folder::damage() const {
   const std::lock_guard lock(damage_mutex_);
   return salvage_wanted_ ? std::string() : damage_;
+}
+
+bool Folder::look_again() {
+  if (!tells_of_read_error(damage())) return false;
+  const std::unique_lock lock(db_mutex_);
+  // A salvage may have had the lock.
+  if (!tells_of_read_error(damage())) return false;
+  usable_ = false;
+  db_.reset();
+  if (guard_) guard_->forget_tables();
+  const Status status = inspect_files();
+  if (!status.ok() && (!is_damage(status) || tells_of_read_error(status.ToString()))) return false;
+  const std::lock_guard damage_lock(damage_mutex_);
+  damage_ = status.ok() ? "" : describe_damage(path_, status);
+  return true;
 }
 
 void Folder::ask_for_salvage() {

@@ -32,6 +32,8 @@ class Folder {
 
   // What is damaged, or empty. While it is not, every call fails.
   std::string damage() const;
+  // Forgets damage that was a read error, if the folder now proves whole. Returns whether damage() changed.
+  bool look_again();
   // The next call salvages the folder first. This one does not block.
   void ask_for_salvage();
   // Counts those requests.
@@ -45,6 +47,7 @@ class Folder {
  private:
   Status open();
   rocksdb::Options options_for_disk() const;
+  Status inspect_files();
   Status open_if_whole();
   Status check_next_file(rocksdb::DB& db, Micros& rest);
   void note(const Status& status);

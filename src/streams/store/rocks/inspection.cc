@@ -57,6 +57,7 @@ struct ListedTable {
 struct Findings {
   Stamp stamp;
   bool ends_torn = false;
+  uint64_t logged_commits = 0;
   std::vector<ListedTable> tables;
 };
 
@@ -71,7 +72,7 @@ struct Replay {
     if (status.ok()) status = read_stamp(*db, found.stamp);
     if (!status.ok()) return;
     has_gap = counter.has_gap;
-    logged_commits = counter.commits;
+    found.logged_commits = counter.commits;
     sequence = db->GetLatestSequenceNumber();
     std::vector<rocksdb::LiveFileMetaData> tables;
     db->GetLiveFilesMetaData(&tables);
@@ -80,7 +81,6 @@ struct Replay {
 
   Status status;
   bool has_gap = false;
-  uint64_t logged_commits = 0;
   uint64_t sequence = 0;
   Findings found;
 };
@@ -111,7 +111,7 @@ Status replay_logs(const fs::path& folder, const rocksdb::Options& options, cons
   const Stamp& first = flushed.found.stamp;
   const Stamp& last = replay.found.stamp;
   // Format 1 has no stamps.
-  const bool adds_up = last.store == 0 || last.commits == first.commits + replay.logged_commits;
+  const bool adds_up = last.store == 0 || last.commits == first.commits + replay.found.logged_commits;
   if (replay.has_gap || !follows(last, first) || !adds_up) return log_damaged(folder);
   Bytes findings;
   wire::encode(replay.found, findings);
@@ -171,6 +171,7 @@ bool is_new(const fs::path& folder, const Witness& witness) {
 
 Status inspect(const fs::path& folder, const Witness& witness, TableGuard& guard) {
   if (!names_ending_in(folder, kSalvageFlag).empty()) return Status::Corruption("a salvage was interrupted");
+  if (!witness.read_error().ok()) return witness.read_error();
   if (is_new(folder, witness)) return Status::OK();
   if (Status status = check_catalogue(folder, witness); !status.ok()) return status;
 
@@ -181,6 +182,8 @@ Status inspect(const fs::path& folder, const Witness& witness, TableGuard& guard
   if (!replayed.ok()) return naming_the_table(folder, replayed);
   const std::optional<Stamp> synced = witness.stamp();
   if (synced ? !follows(found.stamp, *synced) : found.ends_torn) return log_damaged(folder);
+  if (!synced && found.stamp.store != 0 && found.logged_commits == 0)
+    return Status::Corruption("WITNESS is missing or damaged, and no *.log file holds a write");
   return admit_all(folder, found.tables, guard);
 }
 

@@ -110,6 +110,7 @@ class RocksStore final : public Store {
   }
 
   const std::string& damage() const override { return damage_; }
+  bool damage_may_pass() const override { return rocks::tells_of_read_error(damage_); }
 
   void salvage() override {
     damage_.clear();
@@ -191,6 +192,7 @@ class RocksStore final : public Store {
     scan_timer_.expires_after(std::chrono::microseconds(rest));
     scan_timer_.async_wait([this](boost::system::error_code stopped) {
       if (stopped) return;
+      if (folder_.look_again()) complete(folder_.life(), [this] { damage_ = folder_.damage(); });
       scan_after(folder_.scan_a_file());
       report_damage();
     });

@@ -151,6 +151,11 @@ Status TableGuard::check(const fs::path& table) const {
   return known && *known == found ? IOStatus::OK() : not_as_written(table);
 }
 
+void TableGuard::forget_tables() {
+  const std::lock_guard lock(mutex_);
+  by_name_.clear();
+}
+
 IOStatus TableGuard::NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                      std::unique_ptr<rocksdb::FSWritableFile>* file,
                                      rocksdb::IODebugContext* debug) {

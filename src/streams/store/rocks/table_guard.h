@@ -20,6 +20,8 @@ class TableGuard final : public OwnFiles {
   Status admit(const std::filesystem::path& table, const std::string& checksum);
   // Reads all of it from the disk, whatever the page cache holds.
   Status check(const std::filesystem::path& table) const;
+  // So that admit() reads each again.
+  void forget_tables();
 
   const char* Name() const override { return "TableGuard"; }
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,

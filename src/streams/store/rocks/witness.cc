@@ -14,7 +14,9 @@ uint64_t hash_of(const void* data, size_t size) { return XXH3_64bits(data, size)
 }  // namespace
 
 Witness::Witness(std::filesystem::path folder) : folder_(std::move(folder)) {
-  const std::string stored = read_file(folder_ / kFileName).value_or("");
+  const Result<std::string> read = read_file(folder_ / kFileName);
+  if (!read && tells_of_read_error(read.error().message)) read_error_ = Status::IOError(read.error().message);
+  const std::string stored = read.value_or("");
   ByteView rest(reinterpret_cast<const uint8_t*>(stored.data()), stored.size());
   Seen seen;
   uint64_t hash = 0;

@@ -20,6 +20,7 @@ class Witness final : public rocksdb::EventListener {
 
   explicit Witness(std::filesystem::path folder);
 
+  const Status& read_error() const { return read_error_; }
   // That of the last synced write. Empty if the file was missing or damaged.
   std::optional<Stamp> stamp() const;
   Status check_manifest() const;
@@ -50,6 +51,7 @@ class Witness final : public rocksdb::EventListener {
   Status save();
 
   const std::filesystem::path folder_;
+  Status read_error_;
   std::mutex manifest_mutex_;  // held while one is hashed, which no commit may wait for
   mutable std::mutex mutex_;
   std::optional<Seen> seen_;

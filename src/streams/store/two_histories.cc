@@ -1,0 +1,73 @@
+#include "streams/store/two_histories.h"
+
+#include "streams/store/disk_format.h"
+
+namespace moehub {
+namespace {
+
+bool has_ended(const RecordCopy& copy) { return copy.progress.ending != Finish::kNone; }
+
+auto place_in_time(const RecordCopy& copy) {
+  return std::pair(copy.origin.request.created_wall, copy.origin.restore);
+}
+
+// The date in a prompt can give one key two answers.
+bool is_one_answer(const RecordCopy& one, const RecordCopy& other) {
+  const auto [left, right] = std::ranges::mismatch(one.progress.tokens, other.progress.tokens);
+  return (left == one.progress.tokens.end() || right == other.progress.tokens.end()) &&
+         one.origin.request.generation.prompt == other.origin.request.generation.prompt;
+}
+
+// A disk does not say how many of its tokens were saved, so any may have been delivered.
+RecordProgress only_tokens_of(RecordProgress progress) {
+  const auto length = static_cast<uint32_t>(progress.tokens.size());
+  return {.tokens = std::move(progress.tokens), .complete = progress.complete, .saved = length};
+}
+
+}  // namespace
+
+std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, Micros wall) {
+  if (place_in_time(held) == place_in_time(backed_up) || !may_have_been_shown(held.progress))
+    return backed_up;
+  RecordProgress& progress = backed_up.progress;
+  const Micros held_created_wall = held.origin.request.created_wall;
+  const Micros held_expires_wall = expiry_of(held.origin, held.progress);
+  if (is_later_stream(backed_up.origin.request.created_wall, held_created_wall, held_expires_wall))
+    return backed_up;
+  const bool is_retry = held_created_wall > backed_up.origin.request.created_wall;
+  if (!is_one_answer(held, backed_up) ||
+      (is_retry && expiry_of(backed_up.origin, progress) <= std::max(wall, held_created_wall)))
+    return std::nullopt;
+
+  const bool is_cut = progress.ending >= Finish::kCancelled;
+  const bool is_longer = progress.tokens.size() > held.progress.tokens.size();
+  if (has_ended(held)) {
+    if (!has_ended(backed_up) && is_longer) progress = only_tokens_of(std::move(progress));
+  } else if (is_retry) {
+    // Nobody has called for an end to the retry.
+    if (is_cut || !has_ended(backed_up)) progress = only_tokens_of(std::move(progress));
+  } else if (is_cut && progress.tokens.size() < held.progress.tokens.size()) {
+    if (progress.ending == Finish::kCancelled) backed_up.origin.cancelled_at = progress.tokens.size();
+    progress = only_tokens_of(std::move(progress));
+  }
+  if (!is_retry) return backed_up;
+
+  backed_up.origin = held.origin;
+  if (has_ended(backed_up)) {
+    const Micros if_it_ends_now = std::min(held_expires_wall, later_by(wall, held.origin.retention));
+    progress.expires_wall = std::max(progress.expires_wall, if_it_ends_now);
+  }
+  return backed_up;
+}
+
+void spare_later_stream(const RecordCopy& held, Erasure& erasure, Micros margin) {
+  const bool is_of_one_id = erasure.is_of_a_record() || erasure.cause == Erasure::Cause::kErasedUnseen;
+  // The oldest formats saved no lifetimes to go by.
+  if (!is_of_one_id || !held.origin.keyed || is_of_old_format(held.origin.key)) return;
+  // It was made to outlast every copy that there was.
+  const bool came_later = later_by(last_expiry_of(held.origin, held.progress), margin) > erasure.lapses_wall;
+  if (came_later && may_have_been_shown(held.progress))
+    erasure.before_wall = std::min(erasure.before_wall, held.origin.request.created_wall);
+}
+
+}  // namespace moehub

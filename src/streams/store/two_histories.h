@@ -1,0 +1,19 @@
+#pragma once
+
+// A group that has lost every disk goes on knowing nothing of its backup, and may compute one of the backup's
+// streams again. Neither side's majorities knew of the other's tokens, so the two are not peers' copies.
+
+#include <optional>
+
+#include "protocol/records.h"
+
+namespace moehub {
+
+// The backup's copy in a form that cuts neither side's tokens, nor the life of `held`, when it is merged into
+// that. Empty if it must stay out.
+std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, Micros wall);
+
+// Narrows the erasure if `held` came from sending its key again afterwards. `margin` is the erasure margin.
+void spare_later_stream(const RecordCopy& held, Erasure& erasure, Micros margin);
+
+}  // namespace moehub

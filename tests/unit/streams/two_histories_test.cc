@@ -1,0 +1,135 @@
+// A backup has a keyed stream. Then every disk is lost, and the empty group serves a retry of that key.
+
+#include <gtest/gtest-spi.h>
+
+#include "unit/streams/group_fixture.h"
+#include "unit/streams/restored_disk.h"
+
+namespace moehub {
+namespace {
+
+enum class Fate : uint8_t { kRunning, kCancelled, kFinished, kErased };
+
+struct Serving {
+  uint32_t length;
+  Fate fate;
+};
+
+class TwoHistories : public GroupFixture {
+ protected:
+  static constexpr Micros kRetention = 60 * kSecond;
+
+  TwoHistories() : GroupFixture({.retention = kRetention}) {}
+
+  void serve(Serving run) {
+    create(b_, kId, true);
+    drive(b_, run.length);
+    if (run.fate == Fate::kCancelled) cancel(b_);
+    if (run.fate == Fate::kErased) b_->erase(0, kId, [](const auto&...) {});
+    wait();
+    b_->close(kId);
+  }
+
+  void restart_all(const std::function<void()>& meanwhile) {
+    for (const auto& member : members_) member->crash();
+    meanwhile();
+    for (const auto& member : members_) member->start();
+    wait(4 * kSecond);
+  }
+
+  void clear_disks() {
+    for (const auto& member : members_) member->disk.contents.clear();
+  }
+
+  void back_up_and_lose_every_disk() {
+    backup_ = a_.disk.contents;
+    restart_all([this] { clear_disks(); });
+  }
+
+  void restore_backup() {
+    const Micros wall = b_->wall();
+    restart_all([&] { restore(a_, backup_, {}, wall); });
+  }
+
+  void expect_everywhere(uint32_t length, Finish finish) {
+    for (const auto& member : members_) {
+      ASSERT_EQ(open(*member), std::nullopt);
+      wait(200 * kMillisecond);
+      EXPECT_EQ(saved(*member), length);
+      EXPECT_EQ(ending(*member), finish);
+    }
+  }
+
+  DiskContents backup_;
+};
+
+struct AnyTwoHistories : TwoHistories, testing::WithParamInterface<std::tuple<Serving, Serving, bool>> {};
+
+TEST_P(AnyTwoHistories, KeepTheRetryAndEveryTokenThatIsNeitherErasedNorExpired) {
+  const auto [first, retry, is_late] = GetParam();
+  serve(first);
+  back_up_and_lose_every_disk();
+  wait(kRetention / 2);
+  serve(retry);
+  if (is_late) wait(kRetention / 2);
+  const bool first_is_gone = first.fate == Fate::kErased || (is_late && first.fate != Fate::kRunning);
+  const uint32_t length = first_is_gone ? retry.length : std::max(first.length, retry.length);
+  const Finish if_cut_short = retry.fate == Fate::kCancelled ? Finish::kCancelled : Finish::kNone;
+  for (int time = 0; time < 2; ++time) {
+    restore_backup();
+    expect_everywhere(length, length == kMaxTokens ? Finish::kLength : if_cut_short);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Restore, AnyTwoHistories,
+    testing::Combine(testing::Values(Serving{40, Fate::kRunning}, Serving{40, Fate::kCancelled},
+                                     Serving{40, Fate::kErased}, Serving{100, Fate::kFinished}),
+                     testing::Values(Serving{10, Fate::kRunning}, Serving{70, Fate::kRunning},
+                                     Serving{10, Fate::kCancelled}, Serving{70, Fate::kCancelled},
+                                     Serving{100, Fate::kFinished}),
+                     testing::Bool()));
+
+TEST_F(TwoHistories, WhatExpiryLeftInTheBackupSparesTheRetry) {
+  serve({kMaxTokens, Fate::kFinished});
+  wait(2 * kRetention);
+  back_up_and_lose_every_disk();
+  serve({10, Fate::kRunning});
+  restore_backup();
+  expect_everywhere(10, Finish::kNone);
+}
+
+TEST_F(TwoHistories, ANewerBackupsCancelCutsNothingThatRanOnAfterAnOlderOne) {
+  create(b_);
+  drive(b_, 10);
+  const DiskContents older = a_.disk.contents;
+  cancel(b_);
+  back_up_and_lose_every_disk();
+  restart_all([&] { restore(a_, older); });
+  ASSERT_EQ(open(b_), std::nullopt);
+  wait();
+  drive(b_, 70);
+  restore_backup();
+  for (const auto& member : members_) {
+    ASSERT_EQ(open(*member), std::nullopt);
+    wait();
+    EXPECT_EQ(saved(*member), 70);
+  }
+}
+
+// Expected to fail: a restore sees only its own folder, and the peers then merge as usual.
+TEST_F(TwoHistories, ARetryThatOnlyThePeersHoldShouldKeepItsTokens) {
+  serve({40, Fate::kCancelled});
+  back_up_and_lose_every_disk();
+  serve({70, Fate::kRunning});
+  restart_all([&] {
+    a_.disk.contents.clear();
+    restore(a_, backup_);
+  });
+  ASSERT_EQ(open(b_), std::nullopt);
+  wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved(b_), 70), "saved");
+}
+
+}  // namespace
+}  // namespace moehub
