@@ -1,6 +1,6 @@
 # A restore made an erased stream readable, and undid a cancel
 
-Rank 1, fixed as far as anything is left to know it by.
+Rank 1, partly fixed.
 
 The manual admitted it, and a check by a model showed it. The restore emptied every coordinator's folder,
 intact ones too, and with them every later erasure and ending.
@@ -17,8 +17,12 @@ again once it has been computed that far. That costs a log line for each cancel,
 That at first missed [a disk that survived](logged-cancel-misses-surviving-coordinator.md), and [a deadline or a second cancel](restored-cancel-loses-to-deadline-or-second-cancel.md) that comes first.
 
 One more case has no cure: an erasure or a cancel that is on no disk and in no log cannot be known. So a restore without `--logs` is
-refused, unless it has `--accept-undone-erasures`. Empty logs are taken at their word. Refusing them would stop the manual's block
-with every coordinator down, also where intact disks know everything, and would still pass logs that have been rotated.
+refused, unless it has `--accept-undone-erasures`.
+
+Empty or rotated logs were at first taken at their word. Now each line names the time of the one before it, a coordinator logs one at each start and every hour, and the backup has the time of the last.
+The same option is needed unless the logs of enough coordinators to meet any majority go back that far without a gap. That can stop the manual's block with every coordinator down, even where intact disks know everything.
+A log that has lost its end still passes, and so does any log with a backup of 0.12.0 or earlier. `test_logs_that_are_empty_rotated_or_have_a_gap_are_refused` and
+`ErasureLog.IsNotWholeIfALineSinceTheBackupIsMissingBeforeTheLast` show this.
 
 Tests, in `tests/cluster/saved_streams/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
 `test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk` and

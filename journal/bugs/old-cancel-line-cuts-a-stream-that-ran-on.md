@@ -1,6 +1,6 @@
 # A second restore applies an old cancel to a stream that ran on after the first
 
-Rank 2, fixed as long as the newer log lines are left.
+Rank 2, partly fixed.
 
 **Found in** a check by a model, from the code. It was then shown on real processes.
 
@@ -21,6 +21,8 @@ A cancel's line has its record's number. A restored stream that knows of no canc
 Summaries carry the number, or a surviving coordinator would log a later cancel with the old one.
 
 **What remains.** The stream is cut if the new lines are lost and the old one is not. Nothing is then left of the tokens that were delivered.
+A restore now [refuses logs with a gap](known-6-restore-undoes-erasure-and-cancel.md). But if the newer lines went with their hosts, it gets the very bytes that a first restore would get, and that one must apply the cancel.
+So no restore can be right in both, and `LoggedCancelTest.ShouldCutNoTokenEvenIfTheLogsHaveLostTheirEnds` is expected to fail.
 
 **Not built.** A line for each token would close the first gap, but a journal that limits its rate would then drop erasures. A line for each
 stream that a restore gives no cancel would also void every cancel that comes after that restore. `finished` lines do not tell two streams of one key apart.

@@ -26,6 +26,7 @@
 #include "node/takeovers.h"
 #include "plan/offers.h"
 #include "plan/pools.h"
+#include "streams/store/spare_names.h"
 
 namespace moehub {
 namespace {
@@ -162,6 +163,10 @@ class Preflight {
   void check_store() {
     const fs::path folder = fs::path(self_.data_dir) / "records";
     if (!check_own_folder(folder)) return;
+    std::vector<NodeId> members;
+    for (const NodeConfig* member : spec_.config.coordinators(self_.group)) members.push_back(member->id());
+    if (is_a_peers_store(folder, members, self_.id()))
+      findings_.push_back({Level::kFailure, "disk", folder.string() + " belongs to another coordinator"});
     for (const char* name : {"LOCK", "CURRENT", "WITNESS"}) {
       if (!is_absent(folder / name) && access((folder / name).c_str(), R_OK | W_OK) != 0)
         note("disk", Result<>(fail_to("use", folder / name)), "");

@@ -23,7 +23,7 @@ Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
   std::vector names(std::begin(kTextFileNames), std::end(kTextFileNames));
   names.push_back(kAddedTokensFile);
   for (const char* name : names) {
-    if (std::error_code ignored; !std::filesystem::exists(dir / name, ignored)) continue;
+    if (is_absent(dir / name)) continue;
     Result<std::string> contents = read_file(dir / name);
     if (!contents) return tl::unexpected(contents.error());
     files[name] = std::move(*contents);

@@ -121,8 +121,7 @@ bool scales_mxfp4(const Checkpoint::Tensor& scales, const std::vector<uint64_t>&
 }
 
 Result<std::set<std::string>> shard_names(const fs::path& dir) try {
-  std::error_code ignored;
-  if (!fs::exists(dir / kIndexFile, ignored)) return std::set<std::string>{kOnlyShard};
+  if (is_absent(dir / kIndexFile)) return std::set<std::string>{kOnlyShard};
   const Result<std::string> text = read_file(dir / kIndexFile);
   if (!text) return tl::unexpected(text.error());
   const auto index = parse_json_object(without_bom(*text), kMaxValues);
@@ -135,7 +134,7 @@ Result<std::set<std::string>> shard_names(const fs::path& dir) try {
     names.insert(name);
   }
   // Copying one revision over another leaves both, and nothing says which is the newer.
-  if (fs::exists(dir / kOnlyShard, ignored) && names != std::set<std::string>{kOnlyShard}) {
+  if (!is_absent(dir / kOnlyShard) && names != std::set<std::string>{kOnlyShard}) {
     return fail(fmt::format("{} has both {} and {}; remove the one that is left over", dir.string(),
                             kOnlyShard, kIndexFile));
   }
@@ -147,12 +146,12 @@ Result<std::set<std::string>> shard_names(const fs::path& dir) try {
 }  // namespace
 
 Result<Checkpoint> Checkpoint::open(const fs::path& dir) {
-  if (std::error_code ignored; fs::exists(dir / kAdapterFile, ignored)) {
+  if (!is_absent(dir / kAdapterFile)) {
     return fail(
         fmt::format("{} describes an adapter, which would be left out; merge it into the weights first",
                     (dir / kAdapterFile).string()));
   }
-  if (std::error_code missing; !fs::is_empty(dir / kOtherTemplates, missing) && !missing) {
+  if (!is_absent(dir / kOtherTemplates) && !fs::is_empty(dir / kOtherTemplates)) {
     return fail(fmt::format(
         "{} has more chat templates, and only one is supported; merge them into chat_template.jinja",
         (dir / kOtherTemplates).string()));

@@ -245,3 +245,19 @@ def test_a_folder_of_format_1_keeps_its_ids(checkpoint):
     update(model / "manifest.json", format_version=1, tokenizer_version=None, fingerprint="b1ac4e4930e6b737")
     assert prompt_tokens(model, "a<|end1|>", "--allow-outdated-model") == ["a", "<|end1|>"]
     assert bytes_in(prompt_tokens(model, MARKS, "--allow-outdated-model")) == "\u0647\u064f\u08d3".encode()
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "generation_config.json",
+        "chat_template.jinja",
+        "model.safetensors.index.json",
+        "adapter_config.json",
+        "additional_chat_templates",
+    ],
+)
+def test_a_broken_link_is_not_a_missing_file(checkpoint, tmp_path, name):
+    (checkpoint / name).unlink(missing_ok=True)
+    (checkpoint / name).symlink_to("gone")
+    assert name in refusal("import", checkpoint, "--out", tmp_path / "model")

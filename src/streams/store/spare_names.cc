@@ -18,6 +18,10 @@ struct Names {
   bool operator==(const Names&) const = default;
 };
 
+std::filesystem::path file_beside(const std::filesystem::path& folder) {
+  return folder.parent_path() / "members";
+}
+
 // The file has them twice, so that damage to it cannot make up a group.
 std::string text_of(const Names& names) {
   Bytes encoded;
@@ -101,7 +105,12 @@ class StoreWithSpareNames final : public Store {
 }  // namespace
 
 std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std::filesystem::path& folder) {
-  return std::make_unique<StoreWithSpareNames>(std::move(store), folder.parent_path() / "members");
+  return std::make_unique<StoreWithSpareNames>(std::move(store), file_beside(folder));
+}
+
+bool is_a_peers_store(const std::filesystem::path& folder, const std::vector<NodeId>& members, NodeId self) {
+  const std::optional<Names> names = read_names(file_beside(folder));
+  return names && names->self != self && std::ranges::is_permutation(names->members, members);
 }
 
 }  // namespace moehub

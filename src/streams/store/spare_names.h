@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/ids.h"
 #include "streams/store/store.h"
 
 namespace moehub {
@@ -13,5 +14,8 @@ namespace moehub {
 // Copies the members' names from each header into a file beside `folder`. If a salvage leaves no header, a
 // scan finds one with only those names.
 std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std::filesystem::path& folder);
+
+// By that file alone, so the store may be in use.
+bool is_a_peers_store(const std::filesystem::path& folder, const std::vector<NodeId>& members, NodeId self);
 
 }  // namespace moehub

@@ -73,3 +73,15 @@ def test_preflight_names_an_empty_takeover_note(start_cluster):
         "preflight", "--config", cluster.dir / "cluster.toml", "--name", "c0", "--wait", 0, check=False
     )
     assert "does not begin with a positive number" in done.stdout
+
+
+def test_preflight_names_a_peers_store(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.wait_calm()
+    cluster.stop()
+    first, second, _ = cluster.coordinators
+    command = ("preflight", "--config", cluster.dir / "cluster.toml", "--name", first, "--wait", 0)
+    assert "another coordinator" not in moehub(*command, check=False).stdout
+    shutil.rmtree(first.data_dir)
+    second.data_dir.rename(first.data_dir)
+    assert "another coordinator" in moehub(*command, check=False).stdout

@@ -142,3 +142,11 @@ def test_init_takes_no_other_text_for_a_host(tmp_path, line):
     options = ("--hosts", "hosts", "--model", "model", "--memory", "4GiB", "--out", "out")
     refused = moehub("init", *options, cwd=tmp_path, check=False)
     assert f'"{line}" is not a host name or address' in refused.stderr
+
+
+def test_preflight_names_an_authority_that_did_not_sign_the_certificate(init, tmp_path):
+    ours, theirs = init(tmp_path / "ours"), init(tmp_path / "theirs")
+    command = ("preflight", "--config", ours / "cluster.toml", "--name", "c0", "--wait", 0)
+    assert "does not vouch" not in moehub(*command, check=False).stdout
+    shutil.copy(theirs / "authority.pem", ours)
+    assert "does not vouch" in moehub(*command, check=False).stdout

@@ -153,6 +153,21 @@ TEST_F(LoggedCancelTest, CutsNoTokenOfAStreamThatRanOnBrieflyAfterTheOnlyBackup)
   EXPECT_EQ(ending(b_), Finish::kLength);
 }
 
+// Expected to fail: the backup and the lines are the same as if the stream had never run on.
+TEST_F(LoggedCancelTest, ShouldCutNoTokenEvenIfTheLogsHaveLostTheirEnds) {
+  const Logged old_lines = std::exchange(logged_, {});
+  restore_group({&a_, &b_, &c_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kCancelledAt + 1);
+  ASSERT_EQ(saved(b_), kCancelledAt + 1);
+
+  logged_ = old_lines;
+  restore_group({&a_, &b_, &c_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kMaxTokens);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(saved(b_), kCancelledAt), "saved");
+}
+
 TEST_F(LoggedCancelTest, StandsThroughASecondRestoreIfTheFirstKnewOfIt) {
   const CapturedLog log;
   restore_group({&a_, &b_, &c_});

@@ -1,0 +1,18 @@
+# A restore took another cluster's backup
+
+Rank 1, fixed.
+
+**Found by** a model that tested the operator's tools on real processes.
+
+**How it showed.** Every cluster's backup is called `c0.tar.gz`. The wrong one erased a user's streams, showed another user a stranger's, and added its usage.
+
+**Cause.** Nothing in a folder named its cluster, and an owner is a hash of a key's name.
+
+**Fix.** A coordinator notes a short hash of the secret in `cluster-marks`, after those of its earlier secrets. A restore takes a backup only if its last mark is the present secret's, is in the coordinator's own note, or is given as `--former-mark`.
+A random id in the store would be lost with the disks, and one beside the cluster file would be missing in every existing cluster.
+
+**Cost.** A restore reads the secret. After a change of the secret and the loss of the folder, an older backup needs that option.
+
+**What remains.** A backup of 0.12.0 or earlier has no mark, and is taken as before.
+
+**Tests.** `test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out` and `test_backups_and_logs_outlast_changes_of_the_secret`.
