@@ -10,4 +10,4 @@ Rank 2, fixed.
 
 **Fix.** It [looks again every second](passing-read-errors-make-every-coordinator-delete-its-tables.md).
 
-**Tests.** `test_service_returns_with_every_stream_when_every_disk_can_be_read_again[1]`.
+**Tests.** `test_service_returns_with_every_stream_when_every_disk_can_be_read_again[1-False]`.

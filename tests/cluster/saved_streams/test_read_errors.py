@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import time
 
 import pytest
 from harness import completion, moehub, wait_until
 
+FAULT_SECONDS = 7  # longer than a coordinator waits before it repairs itself
 # While FLAG exists, the files that it lists cannot be opened.
 FAULT = r"""
 #define _GNU_SOURCE
@@ -51,15 +53,21 @@ def log_of(cluster, node):
     return (cluster.folder / f"{node}-restarted.log").read_text()
 
 
-@pytest.mark.parametrize("coordinators", [1, 3])
+@pytest.mark.parametrize(("coordinators", "at_a_start"), [(1, False), (3, False), (3, True)])
 def test_service_returns_with_every_stream_when_every_disk_can_be_read_again(
-    start_cluster, tmp_path, coordinators
+    start_cluster, tmp_path, coordinators, at_a_start
 ):
     cluster = start_cluster(coordinators=coordinators, workers=2)
     stream = cluster.coordinators[0].stream(completion(1)).read()
     flag = restart_with_fault(cluster, tmp_path)
+    restarted = cluster.coordinators if at_a_start else []
+    for node in restarted:
+        node.kill()
     flag.write_text(tables_of(cluster.coordinators))
+    for node in restarted:
+        node.restart()
     wait_until(lambda: all("Input/output" in log_of(cluster, node) for node in cluster.coordinators))
+    time.sleep(FAULT_SECONDS)
     flag.unlink()
     wait_until(lambda: all(node.healthy() for node in cluster.coordinators))
     cluster.wait_calm()
