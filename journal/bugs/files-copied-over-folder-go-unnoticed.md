@@ -1,6 +1,6 @@
 # Files that were copied back over a data folder went unnoticed, and undid a `DELETE`
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 A check by a model copied a running coordinator's folder, erased a stream just as a peer fell silent, and later put the
 copy back. No release had this code.
@@ -20,11 +20,9 @@ renamed instead. Files' change times were no use, since [`chown` moves them](cho
 **Cost.** A second sync for votes and erasures, and two system calls for every commit: 27 µs beside a sync of 950 µs, as
 medians of 600 on a busy ext4 disk.
 
-**Limit.** The attribute is not synced, so a power cut can take the last ones: on ext4, that of the last commit. A copy that
-is no older than that, or a tool that also removes attributes and keeps inodes, acts as
-[a snapshot](known-2-disk-put-back-unseen.md) does, and only within that half second. Setting the attribute before
-the write would make every crash in between look like a copy, so only a second sync for every token is left.
-`RocksFolder.ACopyFromJustBeforeAPowerCutShouldShow` is expected to fail. With `distrust_restarts` such a disk waits like any other.
+**Third fix.** The attribute was not synced, so a power cut could take the last one, and a copy from just before it passed.
+Setting the attribute before the write would make every crash in between look like a copy. So a commit that is not guarded now syncs the
+folder before it is reported, and every commit takes two syncs. `RocksFolder.ACopyFromJustBeforeAPowerCutShows` takes away an attribute that was not synced.
 
 **Tests.** `test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guarded`,
 `RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit`, `CopiedDisks.HideNoTokensFromJustAfterAPeerFellSilent`,

@@ -1,7 +1,9 @@
 // The store's folder as operators place, copy and fill it.
 
 #include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <future>
@@ -10,7 +12,6 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
@@ -18,6 +19,17 @@
 #include "streams/store/rocks/salvage.h"
 #include "streams/store/store.h"
 #include "support/temp_dir.h"
+
+namespace {
+constexpr const char* kCountOfTwo = "user.moehub.commits.2";
+thread_local bool count_of_two_is_synced = false;
+}  // namespace
+
+// In place of the C library's.
+extern "C" int fsync(int fd) {
+  count_of_two_is_synced |= fgetxattr(fd, kCountOfTwo, nullptr, 0) == 0;
+  return static_cast<int>(syscall(SYS_fsync, fd));
+}
 
 namespace moehub::rocks {
 namespace {
@@ -169,8 +181,8 @@ TEST_F(RocksFolder, ACopyThatIsPutBackShowsAfterAnyCommit) {
   }
 }
 
-// Expected to fail: only a second sync would keep the last commit's count through a power cut.
-TEST_F(RocksFolder, ACopyFromJustBeforeAPowerCutShouldShow) {
+TEST_F(RocksFolder, ACopyFromJustBeforeAPowerCutShows) {
+  count_of_two_is_synced = false;
   uint64_t place = 0;
   {
     Folder folder(path_);
@@ -179,9 +191,11 @@ TEST_F(RocksFolder, ACopyFromJustBeforeAPowerCutShouldShow) {
     fs::copy(path_, other_);
     put(folder, 1);
   }
-  if (removexattr(path_.c_str(), "user.moehub.commits.2") != 0) GTEST_SKIP() << "no extended attributes";
+  if (getxattr(path_.c_str(), kCountOfTwo, nullptr, 0) != 0) GTEST_SKIP() << "no extended attributes";
+  // The power cut.
+  if (!count_of_two_is_synced) removexattr(path_.c_str(), kCountOfTwo);
   fs::copy(other_, path_, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(place_of(path_), place), "place_of");
+  EXPECT_NE(place_of(path_), place);
 }
 
 TEST_F(RocksFolder, AWriteThatTakesSecondsToReplayIsNoDamage) {

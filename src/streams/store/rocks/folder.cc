@@ -46,9 +46,10 @@ Status Folder::write(uint64_t life, rocksdb::WriteBatch& batch, const std::funct
     Status status = add_next_stamp(stamp_, batch);
     if (status.ok()) status = db.Write(options, &batch);
     if (status.ok() && guarded) status = witness_->note_synced(stamp_);
+    if (status.ok()) place_.note_commit(stamp_.commits);
     if (status.ok() && guarded) status = witness_->sync();
+    if (status.ok() && !guarded) status = place_.sync();
     if (status.ok()) {
-      place_.note_commit(stamp_.commits);
       on_synced();
       if (!guarded) witness_->note_synced(stamp_).PermitUncheckedError();
       return status;

@@ -85,6 +85,10 @@ void Place::note_commit(uint64_t commits) {
   noted_commits_.assign(noted ? 1 : 0, commits);
 }
 
+Status Place::sync() const {
+  return fsync(opened_folder_.get()) == 0 ? Status::OK() : failure_to("sync", folder_);
+}
+
 void Place::note_change() {
   const auto now = std::chrono::steady_clock::now();
   if (now - renamed_at_ < kRenamingPeriod) return;

@@ -22,6 +22,8 @@ class Place {
   void note_change();
   // After every synced write, before anybody hears of it. Not beside read().
   void note_commit(uint64_t commits);
+  // So that the count outlasts a power cut.
+  Status sync() const;
   // Any thread may call.
   uint64_t hash() const { return hash_; }
 
