@@ -6,7 +6,9 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "api/keys.h"
 #include "load/local_nodes.h"
+#include "node/link_setup.h"
 #include "plan/cluster_config.h"
 
 namespace moehub {
@@ -80,6 +82,14 @@ Result<std::string> outcome_of_command(const Result<json>& reply) {
 
 }  // namespace
 
+std::string key_from_secret(const ClusterAddress& address) {
+  if (!address.urls.empty()) return "";
+  return read_cluster_config(address.dir.empty() ? address.config : address.dir + "/cluster.toml")
+      .and_then([](const ClusterConfig& config) { return read_secret(config.secret_file); })
+      .map(operators_key_of)
+      .value_or("");
+}
+
 Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
   ClusterClient client;
   client.urls_ = address.urls;
@@ -106,6 +116,7 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
   }
   if (client.urls_.empty()) client.urls_ = {kDefaultUrl};
   if (!address.api_key.empty()) client.credentials_.api_keys = {address.api_key};
+  if (!address.key_is_the_only_proof) client.key_for_outages_ = key_from_secret(address);
   return client;
 }
 
@@ -124,6 +135,10 @@ Result<json> ClusterClient::fetch(const std::string& url, const std::string& pat
   return resolve_endpoint(url).and_then([&](const ApiEndpoint& endpoint) {
     Target target = credentials_;
     target.endpoints = {endpoint};
+    Result<json> reply = fetch_json(target, 0, path, method, timeout, body);
+    if (reply || key_for_outages_.empty() || server_error(reply.error())["param"] != kSecretIsNeeded)
+      return reply;
+    target.api_keys = {key_for_outages_};
     return fetch_json(target, 0, path, method, timeout, body);
   });
 }

@@ -24,7 +24,11 @@ struct ClusterAddress {
   std::string dir;     // of `moehub up`
   std::string api_key;
   std::string ca_file;
+  bool key_is_the_only_proof = false;  // or else the cluster's secret stands in for it during an outage
 };
+
+// The key that is made from the cluster's secret. Empty unless the address leads to that.
+std::string key_from_secret(const ClusterAddress& address);
 
 class ClusterClient {
  public:
@@ -77,6 +81,7 @@ class ClusterClient {
   std::map<std::string, std::string> own_urls_;              // by coordinator, if a cluster file was given
   std::map<GroupId, std::vector<std::string>> listed_urls_;  // likewise
   Target credentials_;
+  std::string key_for_outages_;
 };
 
 // Waits until the node has no streams and the group can do without it.

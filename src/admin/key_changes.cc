@@ -9,7 +9,6 @@
 
 #include "api/keys/facts.h"
 #include "node/keys_file_note.h"
-#include "node/link_setup.h"
 #include "plan/cluster_config.h"
 
 namespace moehub {
@@ -66,21 +65,13 @@ class KeyCluster {
       body["facts"].push_back({topic, subject, stamp, value});
     return ClusterClient::connect(address_)
         .and_then([&](const ClusterClient& client) {
-          return client.post_to_every_group("/admin/keys", body, key_from_secret());
+          // So that the commands work with no admin's key, as when that is the one to replace.
+          return client.post_to_every_group("/admin/keys", body, key_from_secret(address_));
         })
         .and_then([this](const auto& groups) { return one_of_each(groups); });
   }
 
  private:
-  // So that the commands work with no admin's key, as when that is the one to replace.
-  std::string key_from_secret() const {
-    if (!address_.urls.empty()) return "";
-    return read_cluster_config(address_.dir.empty() ? address_.config : address_.dir + "/cluster.toml")
-        .and_then([](const ClusterConfig& config) { return read_secret(config.secret_file); })
-        .map(operators_key_of)
-        .value_or("");
-  }
-
   Result<Answers> one_of_each(const std::map<GroupId, std::vector<Result<json>>>& groups) {
     Answers answers;
     std::set<GroupId> lacking;

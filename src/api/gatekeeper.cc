@@ -33,8 +33,7 @@ void Gatekeeper::on_message(const Envelope& envelope) {
   envelope.handle<OnBehalf>([&](const OnBehalf& wrapped) {
     const Envelope request{envelope.from, wrapped.kind, wrapped.body};
     // The gateway has been vouched for, but its word alone must not bring back a key that this disk has lost.
-    const bool may_know =
-        keyring_.keyless() || keyring_.facts().complete_at != 0 || request.kind == AdminCommand::kKind;
+    const bool may_know = keyring_.keyless() || keyring_.facts().complete_at != 0;
     if (const auto caller = keyring_.find(wrapped.key); caller && may_know && may_make(*caller, request)) {
       for (Actor* actor : actors_) actor->on_message(request);
       return;

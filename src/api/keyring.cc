@@ -140,9 +140,11 @@ void Keyring::refresh() {
 void Keyring::catch_up() {
   const Micros now = SystemClock().now();
   if (file_version(file_) != loaded_ || now >= read_again_at_) load(now);
-  if (has_unclaimed_names_ && facts_.complete_at != 0) claim_names();
+  const Micros complete_at = facts_.complete_at;
+  if (has_unclaimed_names_ && complete_at != 0) claim_names();
   if (const uint64_t version = facts_.version(); std::exchange(facts_applied_, version) != version)
     apply_facts();
+  applied_as_of_ = complete_at;
 }
 
 bool Keyring::unusable() {
@@ -174,6 +176,7 @@ void Keyring::load(Micros now) {
 void Keyring::take_in(const KeysFile& keys, bool is_unchanged, Micros now) {
   admit(keys.entries, now);
   revoke_unlisted(keys.revoked_hashes, now);
+  for (const std::string& name : keys.revoked) names_[KeyHolder{name}.owner()] = name;
   if (!is_unchanged) settled_at_ = now + kSecondLook;
   const bool is_settled = !stale_ && now >= settled_at_;
   if (is_settled) facts_.merge(facts_of(keys));
@@ -213,7 +216,7 @@ void Keyring::claim_names() {
   has_unclaimed_names_ = false;
   std::vector<KeyFact> claims;
   for (const auto& [hash, listed] : by_hash_) {
-    if (!facts_.find(KeyTopic::kFirstKey, listed.caller->owner()))
+    if (!listed.entry.is_mistyped && !facts_.find(KeyTopic::kFirstKey, listed.caller->owner()))
       claims.push_back(claim_of_name(listed.entry, SystemClock().wall()));
   }
   facts_.merge(claims);
@@ -238,7 +241,7 @@ void Keyring::apply_facts() {
 void Keyring::log_changes(const std::vector<KeyEntry>& entries) const {
   std::map<std::string, KeyEntry> gone;
   for (const auto& [hash, listed] : by_hash_) gone[listed.entry.holder.name] = listed.entry;
-  for (const auto& [holder, hash, history] : entries) {
+  for (const auto& [holder, hash, history, is_mistyped] : entries) {
     const auto before = gone.extract(holder.name);
     if (!before) {
       spdlog::info("added {}", terms_of(holder));

@@ -64,7 +64,12 @@ class Keyring {
   // The same, but null.
   std::shared_ptr<Caller> find(std::string_view key) { return identify(key).value_or(nullptr); }
   KnownFacts& facts() { return facts_; }
-  // Also of a key that has been revoked since the start.
+  // Whether every Caller shows all changes that a command can have confirmed by `now`.
+  bool is_vouched_for(Micros now) {
+    if (applied_as_of_ < now - kKeyLease && applied_as_of_ != facts_.complete_at) refresh();
+    return applied_as_of_ >= now - kKeyLease || keyless();
+  }
+  // Also of a key that has been revoked.
   std::optional<std::string> name_of(OwnerId owner);
   std::vector<OwnerId> owners();
   // The short hashes of that owner's keys which this node lets in.
@@ -104,7 +109,8 @@ class Keyring {
   // Refused, but their readers stay for a moment, in case the file is only half written.
   std::map<std::string, Unlisted> unlisted_;
   KnownFacts facts_;
-  uint64_t facts_applied_ = 0;  // their version
+  uint64_t facts_applied_ = 0;             // their version
+  std::atomic<Micros> applied_as_of_ = 0;  // their `complete_at`
   bool has_unclaimed_names_ = false;
   Micros settled_at_ = 0;
   Micros read_again_at_ = kNever;

@@ -5,12 +5,14 @@
 #include <charconv>
 #include <cstring>
 #include <functional>
+#include <map>
 #include <set>
 #include <sstream>
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <openssl/sha.h>
+#include <xxhash.h>
 
 #include "base/edit_lock.h"
 #include "base/files.h"
@@ -83,10 +85,14 @@ bool has_whole_hash(std::string_view text, std::string_view digits) {
   return false;
 }
 
+std::string name_of_seal(size_t term) { return fmt::format("{}_seal", kKeyTerms[term]); }
+
 KeyHistory read_history(toml::node_view<const toml::node> table) {
   KeyHistory history{.new_user = table["new_user"].value_or(false)};
-  for (size_t term = 0; term < kKeyTerms.size(); ++term)
+  for (size_t term = 0; term < kKeyTerms.size(); ++term) {
     history.set_at[term] = std::max<Micros>(table[kKeyTerms[term]].value_or(Micros{0}), 0);
+    history.seals[term] = table[name_of_seal(term)].value_or(uint32_t{0});
+  }
   return history;
 }
 
@@ -95,8 +101,31 @@ toml::table history_table(const KeyHistory& history) {
   if (history.new_user) table.insert("new_user", true);
   for (size_t term = 0; term < kKeyTerms.size(); ++term) {
     if (history.set_at[term] != 0) table.insert(kKeyTerms[term], history.set_at[term]);
+    if (history.seals[term] != 0) table.insert(name_of_seal(term), history.seals[term]);
   }
   return table;
+}
+
+void stamp_terms(KeyEntry& entry, const std::array<bool, kKeyTerms.size()>& named, Micros wall) {
+  for (size_t term = 0; term < named.size(); ++term) {
+    if (!named[term]) continue;
+    entry.history.set_at[term] = wall;
+    entry.history.seals[term] = entry.seal_for(term, entry.term_values()[term]);
+  }
+}
+
+// A key counts as deleted only if neither its name nor its hash is left, which no single slip brings about.
+void compare_with_issued(KeysFile& parsed, KeyEntry* named, const std::string& name,
+                         const std::string& digits, std::string_view text) {
+  const uint64_t hash = short_hash(digits);
+  if (named != nullptr && short_hash(named->sha256) == hash) return;
+  // A history is filed under the hash, and so bears it out.
+  if (named != nullptr) named->is_mistyped |= named->history == KeyHistory();
+  const bool is_set_aside =
+      !parsed.revoked_hashes.contains(hash) && (named != nullptr || has_whole_hash(text, digits));
+  if (parsed.revoked.insert(name).second && is_set_aside) parsed.names_set_aside.insert(name);
+  parsed.revoked_hashes.insert(hash);
+  if (is_set_aside) parsed.set_aside.insert(hash);
 }
 
 Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
@@ -127,25 +156,21 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
     for (const toml::node& hash : *hashes)
       parsed.revoked_hashes.insert(short_hash(hash.value_or(std::string())));
   }
-  std::vector<std::string> issued_only;
   if (const toml::table* issued = root["issued"].as_table()) {
+    std::map<std::string_view, KeyEntry*> by_name;
+    for (KeyEntry& entry : parsed.entries) by_name[entry.holder.name] = &entry;
     for (const auto& [name, hash] : *issued) {
       if (!hash.is_string()) {
         return fail(fmt::format("{}:{}: {} belongs in a key's table, not in [issued]", file.string(),
                                 hash.source().begin.line, name.str()));
       }
-      parsed.revoked.emplace(name.str());
-      const std::string& digits = hash.as_string()->get();
-      if (parsed.revoked_hashes.insert(short_hash(digits)).second) issued_only.emplace_back(digits);
+      compare_with_issued(parsed, by_name[name.str()], std::string(name.str()), hash.as_string()->get(),
+                          text);
     }
   }
   for (const KeyEntry& entry : parsed.entries) {
     parsed.revoked.erase(entry.holder.name);
     parsed.revoked_hashes.erase(short_hash(entry.sha256));
-  }
-  for (const std::string& digits : issued_only) {
-    if (parsed.revoked_hashes.contains(short_hash(digits)) && has_whole_hash(text, digits))
-      parsed.set_aside.insert(short_hash(digits));
   }
   return parsed;
 }
@@ -166,7 +191,7 @@ std::string render(const KeysFile& file) {
   toml::table issued;
   // Apart from the keys' own tables, in which earlier releases refuse a field that they do not know.
   toml::table histories;
-  for (const auto& [holder, sha256, history] : file.entries) {
+  for (const auto& [holder, sha256, history, is_mistyped] : file.entries) {
     issued.insert(holder.name, short_text(sha256));
     if (history != KeyHistory()) histories.insert(short_text(sha256), history_table(history));
     keys.insert(holder.name, toml::table{{"sha256", sha256},
@@ -233,6 +258,18 @@ KeyHolder KeyChange::applied_to(KeyHolder holder) const {
   holder.flex_only = flex_only.value_or(holder.flex_only);
   holder.team = team.value_or(holder.team);
   return holder;
+}
+
+std::array<uint64_t, kKeyTerms.size()> KeyEntry::term_values() const {
+  return {!holder.admin,      !holder.monitor,
+          holder.max_streams, holder.requests_per_minute,
+          holder.flex_only,   XXH3_64bits(holder.team.data(), holder.team.size())};
+}
+
+uint32_t KeyEntry::seal_for(size_t term, uint64_t value) const {
+  const std::string sealed =
+      fmt::format("{} {} {} {}", short_text(sha256), kKeyTerms[term], history.set_at[term], value);
+  return static_cast<uint32_t>(XXH3_64bits(sealed.data(), sealed.size())) | 1;
 }
 
 KeyEntry* KeysFile::find(std::string_view name) {
@@ -305,9 +342,8 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool 
     }
     if (keys.revoked.erase(holder.name) > 0 && !same_user) return refuse_former_name(holder.name);
     // The roles are stamped so that removing one by hand counts everywhere.
-    const Micros wall = SystemClock().wall();
-    keys.entries.push_back(
-        {holder, hash_key(key), {!same_user, {holder.admin ? wall : 0, holder.monitor ? wall : 0}}});
+    keys.entries.push_back({holder, hash_key(key), {.new_user = !same_user}});
+    stamp_terms(keys.entries.back(), {holder.admin, holder.monitor}, SystemClock().wall());
     keys.unused &= !same_user;
     return {};
   };
@@ -325,9 +361,7 @@ Result<Micros> change_key(const fs::path& file, std::string_view name, const Key
         change.admin.has_value(),       change.monitor.has_value(),
         change.max_streams.has_value(), change.requests_per_minute.has_value(),
         change.flex_only.has_value(),   change.team.has_value()};
-    for (size_t term = 0; term < named.size(); ++term) {
-      if (named[term]) entry->history.set_at[term] = wall;
-    }
+    stamp_terms(*entry, named, wall);
     return {};
   };
   return edit_keys(file, IfMissing::kFail, edit).map([&] { return wall; });

@@ -58,6 +58,8 @@ struct KeyChange {
 struct KeyHistory {
   bool new_user = false;                          // it was made for a name that no key has had
   std::array<Micros, kKeyTerms.size()> set_at{};  // 0 for a term that no command has set
+  // Checksums of each stamp and the value that was set with it; 0 from releases up to 0.12.0.
+  std::array<uint32_t, kKeyTerms.size()> seals{};
 
   bool operator==(const KeyHistory&) const = default;
 };
@@ -66,6 +68,12 @@ struct KeyEntry {
   KeyHolder holder;
   std::string sha256;  // in hexadecimal
   KeyHistory history;
+  bool is_mistyped = false;  // its name was issued with another hash
+
+  // As facts hold them, in the order of kKeyTerms. A role's is 1 if the key lacks it.
+  std::array<uint64_t, kKeyTerms.size()> term_values() const;
+  // What the term's seal is if a command gave it that value.
+  uint32_t seal_for(size_t term, uint64_t value) const;
 };
 
 // A revoked key is known by the first 64 bits of its hash.
@@ -75,8 +83,9 @@ struct KeysFile {
   std::vector<KeyEntry> entries;
   std::set<std::string> revoked;  // names
   ShortHashes revoked_hashes;     // never of an entry
-  // Of those, the keys whose whole hash is still in the text, in a comment or a mistyped table.
+  // Of those, the keys and names whose table is not wholly gone, but commented out or mistyped.
   ShortHashes set_aside;
+  std::set<std::string> names_set_aside;
   bool unused = false;  // it was made with no cluster running, and no command has reached one since
 
   KeyEntry* find(std::string_view name);
@@ -84,7 +93,9 @@ struct KeysFile {
 
 std::string hash_key(std::string_view key);
 uint64_t short_hash(std::string_view sha256);
-// What `moehub key` shows to coordinators in place of an admin's key. It opens no other route.
+// The `param` of a refusal that the following key would not have got.
+constexpr const char* kSecretIsNeeded = "cluster_secret";
+// What commands show to coordinators in place of an admin's key. It opens only the routes for outages.
 std::string operators_key_of(const std::string& cluster_secret);
 
 Result<KeysFile> read_keys_file(const std::filesystem::path& file);

@@ -13,8 +13,7 @@ namespace {
 
 using Form = Reading::Form;
 
-// An operator is an admin, or whoever has the cluster's secret.
-enum class Access : uint8_t { kAnyone, kUser, kAdmin, kOperator };
+enum class Access : uint8_t { kAnyone, kUser, kAdmin };
 
 // The part of `path` that stands for the pattern's star, or nothing if the two differ.
 std::optional<std::string_view> match(std::string_view pattern, std::string_view path) {
@@ -38,6 +37,13 @@ HttpResponse unready_response(const HttpRequest& health_check) {
   HttpResponse response = health_response(kKeysUnknown);
   response.status = unready_status(health_check);
   return response;
+}
+
+ApiError need_for_the_secret() {
+  return {503, "unavailable",
+          "no majority vouches for keys; give the command a cluster file whose secret it can read, and no "
+          "--url or --api-key",
+          kSecretIsNeeded};
 }
 
 // A stream lives on although this node is too busy, or stopping, to read or cancel it.
@@ -80,7 +86,7 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"GET", "/openapi.json", Access::kUser, &ApiServer::get_description},
     {"GET", "/health", Access::kAnyone, &ApiServer::get_health},
     {"GET", "/", Access::kAnyone, &ApiServer::get_page},
-    {"POST", "/admin/keys", Access::kOperator, &ApiServer::save_key_facts, Outage::kWorks},
+    {"POST", "/admin/keys", Access::kAdmin, &ApiServer::save_key_facts, Outage::kWorks},
     {"POST", "/admin/usage", Access::kAdmin, &ApiServer::keep_removed_usage},
     {"POST", "/admin/closure", Access::kAdmin, &ApiServer::set_closure},
     {"POST", "/admin/keys/*/erase", Access::kAdmin, &ApiServer::erase_streams_of_key},
@@ -122,9 +128,10 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
   if (route != nullptr && route->action == &ApiServer::get_metrics && front_->keyring->unusable())
     return route;
   call.key = bearer_key(request);
-  if (route != nullptr && route->access == Access::kOperator &&
-      hash_key(call.key) == front_->options.operators_key_hash) {
-    call.caller = std::make_shared<Caller>(KeyHolder{.admin = true}, 0);
+  call.has_secret = route != nullptr && route->outage == Outage::kWorks &&
+                    hash_key(call.key) == front_->options.operators_key_hash;
+  if (call.has_secret) {
+    call.caller = std::make_shared<Caller>(KeyHolder{.name = "(the cluster's secret)", .admin = true}, 0);
     return route;
   }
   const auto caller = front_->keyring->identify(call.key);
@@ -173,10 +180,16 @@ void ApiServer::serve(HttpRequest request, const std::shared_ptr<HttpExchange>& 
   const ApiResult<> done = admit(call).and_then([&](const Route* route) -> ApiResult<> {
     if (route->action == &ApiServer::get_health && !vouched && problem_.empty())
       return call.respond(unready_response(call.request));
-    if (!call.caller || vouched || (asked_around && route->outage == Outage::kWorks))
-      return (this->*route->action)(call);
-    held_calls_.push_back({std::move(call.request), exchange, came_at, route->outage});
-    return {};
+    if (!call.caller || vouched) return (this->*route->action)(call);
+    if (!asked_around || route->outage == Outage::kWaits) {
+      held_calls_.push_back({std::move(call.request), exchange, came_at, route->outage});
+      return {};
+    }
+    // Any key may have been revoked without this node's knowledge. The secret cannot.
+    if (call.has_secret) return (this->*route->action)(call);
+    if (route->action == &ApiServer::get_metrics)
+      return call.respond(metrics_response(render_samples({serving_sample(kKeysUnknown)})));
+    return tl::unexpected(need_for_the_secret());
   });
   if (!done) front_->send_error(*exchange, refusal_of(call.request, done.error()));
 }

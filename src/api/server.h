@@ -46,14 +46,16 @@ class ApiServer final : public Actor, public HttpHandler {
     std::shared_ptr<HttpExchange> exchange;
     std::shared_ptr<Caller> caller;  // null on a route for anyone
     std::string key;
-    std::string name;  // the part of the path that names a stream, model or node
+    std::string name;         // the part of the path that names a stream, model or node
+    bool has_secret = false;  // its key is made from the cluster's
 
     ApiResult<> respond(const HttpResponse& response) const {
       exchange->respond(response);
       return {};
     }
   };
-  // What a route does while no majority vouches for the keys.
+  // What a route does while no majority vouches for the keys. One that works takes the cluster's secret,
+  // and then nothing else.
   enum class Outage : uint8_t { kWaits, kWorks };
   struct HeldCall {
     HttpRequest request;
@@ -86,7 +88,6 @@ class ApiServer final : public Actor, public HttpHandler {
                Then then);
   void parse_and_submit(const std::shared_ptr<Ordering>& ordering);
   void recall_next(const std::shared_ptr<Ordering>& ordering);
-  ApiResult<> take_limits_and_submit(Shape shape, const Reading& reading, Order order);
   // Calls `then` with the slots once the key's limits allow that much, or else refuses the request. By
   // default it goes ahead of those that wait.
   void within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,

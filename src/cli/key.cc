@@ -22,7 +22,7 @@ Result<> list_keys(const std::string& file) {
   return read_keys(file).map([&](const std::vector<KeyEntry>& entries) {
     constexpr const char* kRow = "{:<24} {:<7} {:>11} {:>19}  {:<4}  {}\n";
     fmt::print(kRow, "name", "role", "max streams", "requests per minute", "tier", "team");
-    for (const auto& [holder, sha256, history] : entries) {
+    for (const auto& [holder, sha256, history, is_mistyped] : entries) {
       fmt::print(kRow, holder.name, holder.role(), limit(holder.max_streams),
                  limit(holder.requests_per_minute), holder.flex_only ? "flex" : "any",
                  holder.team.empty() ? "-" : holder.team);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <memory>
 
 #include <CLI/CLI.hpp>
@@ -18,7 +19,11 @@ inline std::shared_ptr<ClusterAddress> add_cluster_options(CLI::App& app) {
       ->envname("MOEHUB_CONFIG");
   app.add_option("--dir", address->dir, "The folder of a running `moehub up`")->excludes(url);
   app.add_option("--api-key", address->api_key, "The environment keeps it out of the process list")
-      ->envname("MOEHUB_API_KEY");
+      ->envname("MOEHUB_API_KEY")
+      ->each([address](const std::string& key) {
+        const char* usual = std::getenv("MOEHUB_API_KEY");
+        address->key_is_the_only_proof = usual == nullptr || key != usual;
+      });
   app.add_option("--ca-file", address->ca_file, "The certificate to trust for https")
       ->check(CLI::ExistingFile);
   return address;

@@ -17,16 +17,20 @@ constexpr Micros kReadingGap = 100 * kMillisecond;
 UsageDesk::UsageDesk(Replica& replica, const Clock& clock, Transport& transport,
                      std::vector<OldUsage> old_files)
     : replica_(replica), clock_(clock), transport_(transport) {
-  for (OldUsage& file : old_files)
-    to_import_.emplace_back(std::bind_front(&Usage::import, &replica.usage(), std::move(file)));
+  for (OldUsage& file : old_files) {
+    to_import_.emplace_back([file = std::move(file)](Replica& present, Usage::SaveDone done) {
+      present.usage().import(file, std::move(done));
+    });
+  }
 }
 
 void UsageDesk::on_message(const Envelope& envelope) {
   if (envelope.from.node() != transport_.self().node()) return;
   envelope.handle<UsageQuery>([&](const UsageQuery& query) { on_query(envelope.from, query); });
   envelope.handle<GroupsRemoved>([&](const GroupsRemoved& removed) {
-    to_import_.emplace_back(
-        std::bind_front(&LedgerExchange::save, &replica_.ledger(), rows_of(removed.groups)));
+    to_import_.emplace_back([rows = rows_of(removed.groups)](Replica& present, Usage::SaveDone done) {
+      present.ledger().save(rows, std::move(done));
+    });
   });
   envelope.handle<OwnerNamed>(
       [&](const OwnerNamed& named) { replica_.usage().name(named.owner, named.name); });
@@ -75,7 +79,7 @@ void UsageDesk::read() {
 }
 
 void UsageDesk::import_next() {
-  to_import_.front()([this](bool saved) {
+  to_import_.front()(replica_, [this](bool saved) {
     busy_ = false;
     if (saved) {
       to_import_.erase(to_import_.begin());

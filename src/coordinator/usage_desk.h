@@ -34,8 +34,9 @@ class UsageDesk final : public Actor {
   Replica& replica_;
   const Clock& clock_;
   Transport& transport_;
-  std::vector<std::function<void(Usage::SaveDone)>> to_import_;  // in order
-  bool busy_ = false;                                            // with an import or a reading
+  // In order. None may keep a part of the replica, since a salvage makes those anew.
+  std::vector<std::function<void(Replica&, Usage::SaveDone)>> to_import_;
+  bool busy_ = false;  // with an import or a reading
   Micros began_at_ = 0;
   std::map<uint64_t, Asked> asked_;
   uint64_t numbers_ = 0;

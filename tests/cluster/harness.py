@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import hashlib
 import http.client
 import json
 import os
@@ -254,7 +255,13 @@ class Node:
         return self.post(f"/v1/streams/{stream_id}/cancel", **options)
 
     def status(self):
-        return self.get("/status").json()
+        status = self.get("/status").json()
+        if status.get("error", {}).get("param") != "cluster_secret":
+            return status
+        config = Path(self.argv[self.argv.index("--config") + 1])
+        secret = config.parent / tomllib.loads(config.read_text())["secret_file"]
+        key = hashlib.sha256(b"moehub key commands\n" + secret.read_bytes().strip()).hexdigest()
+        return self.get("/status", key=key).json()
 
     def states(self):
         """Each node's state by name, as this coordinator sees it."""

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <xxhash.h>
-
 namespace moehub {
 namespace {
 
@@ -12,7 +10,15 @@ constexpr std::array<KeyTopic, kKeyTerms.size()> kTermTopics{
     KeyTopic::kAdmin,    KeyTopic::kMonitor, KeyTopic::kMaxStreams, KeyTopic::kRequestsPerMinute,
     KeyTopic::kFlexOnly, KeyTopic::kTeam};
 
-uint64_t hash_of(const std::string& team) { return XXH3_64bits(team.data(), team.size()); }
+bool is_a_role(size_t term) {
+  return kTermTopics[term] == KeyTopic::kAdmin || kTermTopics[term] == KeyTopic::kMonitor;
+}
+
+// Whichever way a command set the role, it did not do so at that time.
+bool has_damaged_stamp(const KeyEntry& entry, size_t role) {
+  const uint32_t seal = entry.history.seals[role];
+  return seal != 0 && seal != entry.seal_for(role, 0) && seal != entry.seal_for(role, 1);
+}
 
 }  // namespace
 
@@ -49,15 +55,17 @@ std::vector<KeyFact> facts_of(const KeysFile& file) {
   for (const uint64_t hash : file.revoked_hashes) {
     if (!file.set_aside.contains(hash)) facts.push_back({KeyTopic::kRevoked, hash});
   }
-  for (const std::string& name : file.revoked)
-    facts.push_back({KeyTopic::kFirstKey, KeyHolder{name}.owner()});
-  for (const auto& [holder, sha256, history] : file.entries) {
-    const std::array<uint64_t, kKeyTerms.size()> values{!holder.admin,      !holder.monitor,
-                                                        holder.max_streams, holder.requests_per_minute,
-                                                        holder.flex_only,   hash_of(holder.team)};
+  for (const std::string& name : file.revoked) {
+    if (!file.names_set_aside.contains(name)) facts.push_back({KeyTopic::kFirstKey, KeyHolder{name}.owner()});
+  }
+  for (const KeyEntry& entry : file.entries) {
+    const auto values = entry.term_values();
     for (size_t term = 0; term < values.size(); ++term) {
-      if (const auto stamp = static_cast<uint64_t>(history.set_at[term]); stamp != 0)
-        facts.push_back({kTermTopics[term], short_hash(sha256), stamp, values[term]});
+      const auto stamp = static_cast<uint64_t>(entry.history.set_at[term]);
+      if (stamp == 0) continue;
+      const bool is_lost_role = is_a_role(term) && values[term] != 0 && !has_damaged_stamp(entry, term);
+      if (is_lost_role || entry.history.seals[term] == entry.seal_for(term, values[term]))
+        facts.push_back({kTermTopics[term], short_hash(entry.sha256), stamp, values[term]});
     }
   }
   return facts;
@@ -70,14 +78,14 @@ KeyHolder terms_in_force(const KeyEntry& entry, const KnownFacts& known) {
   for (size_t term = 0; term < kTermTopics.size(); ++term) {
     const std::optional<KeyFact> fact = known.find(kTermTopics[term], short_hash(entry.sha256));
     const auto in_file = static_cast<uint64_t>(entry.history.set_at[term]);
-    if (!fact || fact->stamp < in_file) continue;
+    if (!fact || (fact->stamp < in_file && !(is_a_role(term) && has_damaged_stamp(entry, term)))) continue;
     if (fact->topic == KeyTopic::kAdmin) holder.admin &= fact->value == 0;
     if (fact->topic == KeyTopic::kMonitor) holder.monitor &= fact->value == 0;
     if (fact->stamp == in_file) continue;
     if (fact->topic == KeyTopic::kMaxStreams) holder.max_streams = fact->value;
     if (fact->topic == KeyTopic::kRequestsPerMinute) holder.requests_per_minute = fact->value;
     if (fact->topic == KeyTopic::kFlexOnly) holder.flex_only = fact->value != 0;
-    if (fact->topic == KeyTopic::kTeam && fact->value != hash_of(holder.team)) holder.team.clear();
+    if (fact->topic == KeyTopic::kTeam && fact->value != entry.term_values()[term]) holder.team.clear();
   }
   return holder;
 }

@@ -34,6 +34,7 @@ class KnownFacts {
 };
 
 // What the file adds to the cluster's facts: its revocations, its former names, and what commands have set.
+// Facts are for good, so none comes of what may be a slip or damage.
 std::vector<KeyFact> facts_of(const KeysFile& file);
 
 // A file grants, and the cluster takes away: this is the entry's holder, less the roles that a command has

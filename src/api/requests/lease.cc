@@ -12,11 +12,19 @@ bool Lease::shows_a_stream() const {
   return reply_.reading().form != Reading::Form::kEnding && reply_.reading().id != StreamId{};
 }
 
+bool Lease::has_good_key(Micros now) const {
+  return lane_.front.keyring->is_vouched_for(now) && !reply_.reading().caller->revoked();
+}
+
 void Lease::on_hold_up(Micros held_up, Micros now) {
   if (held_up <= kTerm || !shows_a_stream()) return;
   if (held_up > lane_.http_limits().retention + kLongestHoldUp)
     return end(interruption(reply_.opened(), "the answer was held up for longer than an erasure is kept"));
-  if (reply_.answered() || reply_.is_cut_off()) return;
+  doubt(now);
+}
+
+void Lease::doubt(Micros now) {
+  if (!shows_a_stream() || reply_.answered() || reply_.is_cut_off()) return;
   MOEHUB_PROBE("api.reader_doubted");
   doubted_at_ = std::min(doubted_at_, now);
 }
@@ -39,7 +47,7 @@ std::optional<HeldStream> Lease::look(Micros now) {
 
 void Lease::settle_doubt(Micros now) {
   if (!is_doubted()) return;
-  if (now - kept_at() <= kTerm) {
+  if (now - kept_at() <= kTerm && has_good_key(now)) {
     doubted_at_ = kNever;
     return item_.wake();
   }

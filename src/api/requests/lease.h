@@ -9,7 +9,8 @@
 namespace moehub {
 
 // How long one client may still be sent its stream, which could have been erased. A coordinator's messages
-// renew that. When they stop or come late, it takes a majority's word that the stream is kept.
+// renew that. When they stop or come late, it takes a majority's word that the stream is kept. A majority
+// must also have vouched for the client's key of late.
 class Lease {
  public:
   // So long after an erasure, even a lane that cannot hear of it has stopped sending.
@@ -23,6 +24,7 @@ class Lease {
   void renew(Micros as_of, Micros now) {
     vouched_at_ = as_of;
     if (now - as_of > kTerm && !holds(now)) return on_hold_up(now - as_of, now);
+    if (!has_good_key(now)) return doubt(now);
     if (pause_) resume();
   }
   // What the lane is given may have lain in a link for that long.
@@ -43,7 +45,11 @@ class Lease {
   bool shows_a_stream() const;
   bool is_doubted() const { return doubted_at_ != kNever; }
   Micros kept_at() const { return lane_.erasures.kept_at(reply_.reading().id); }
-  bool holds(Micros now) const { return now - std::max(vouched_at_, kept_at()) <= kTerm; }
+  bool holds(Micros now) const {
+    return now - std::max(vouched_at_, kept_at()) <= kTerm && has_good_key(now);
+  }
+  bool has_good_key(Micros now) const;
+  void doubt(Micros now);
   void settle_doubt(Micros now);
   void resume();
   void pause_unless_held(Micros now);

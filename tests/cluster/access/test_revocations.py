@@ -3,7 +3,10 @@
 import contextlib
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from harness import completion, free_port, moehub, wait_until
@@ -249,6 +252,47 @@ def test_a_coordinator_that_was_cut_off_does_not_vouch_with_a_wiped_one(start_cl
     assert [first_status_at(node, key) for node in (wiped, unaware)] == [503, 503]
 
 
+def test_only_the_secret_opens_a_route_while_nobody_vouches_for_keys(start_cluster):
+    cluster = start_cluster("--keys", "--gateway", workers=2)
+    cluster.wait_calm()
+    wiped, away, unaware = cluster.coordinators
+    key = add_key(cluster.dir / "keys.toml", "eve", "--admin")
+    unaware.kill()
+    moehub("key", "revoke", "--file", unpushed_copy(cluster), "eve")
+    for node in (wiped, away, cluster.gateway):
+        node.kill()
+    wiped.wipe()
+    running = (wiped, unaware, cluster.gateway)
+    for node in running:
+        node.restart()
+    assert [first_status_at(node, key) for node in running] == [503] * 3
+
+    table = (Path(__file__).parents[3] / "src/api/routes.cc").read_text()
+    routes = re.findall(r'{"([A-Z]+)", "(/[^"]*)", Access::k(?!Anyone)', table)
+    assert len(routes) > 25
+    routes.remove(("GET", "/metrics"))
+
+    def answer_to(node, method, path):
+        with contextlib.closing(HTTPConnection(urlsplit(node.url).netloc, timeout=30)) as link:
+            link.request(method, path.replace("*", "c1"), headers={"Authorization": f"Bearer {key}"})
+            answer = link.getresponse()
+            return answer.status, answer.read().decode()
+
+    for node in (unaware, cluster.gateway):
+        with ThreadPoolExecutor(len(routes)) as pool:
+            answers = {route: pool.submit(answer_to, node, *route) for route in routes}
+        assert {route: answer.result()[0] for route, answer in answers.items()} == dict.fromkeys(routes, 503)
+        assert re.findall(r"^\w+", answer_to(node, "GET", "/metrics")[1], re.M) == ["moehub_serving"]
+
+    give_up = ("declare-lost", "--accept-loss", "c1", "--dir", cluster.dir)
+    assert "secret" in moehub(*give_up, "--api-key", key, check=False).stderr
+    assert status_at(unaware, key) == 503
+    shutil.copy(cluster.folder / "operator/keys.toml", cluster.dir)
+    wait_until(lambda: moehub(*give_up, check=False).returncode == 0, "the declaration")
+    wait_for(200, running, cluster.api_key)
+    assert [status_at(node, key) for node in running] == [401] * 3
+
+
 def test_a_wiped_disk_serves_at_once_beside_one_that_can_have_missed_nothing(start_cluster):
     cluster = start_cluster("--keys", workers=3)
     cluster.wait_calm()
@@ -349,7 +393,7 @@ def test_an_outage_longer_than_the_lease_cuts_no_stream(start_cluster):
     for node in others:
         node.freeze()
     wait_until(lambda: status_at(first, cluster.api_key) == 503, "the lease to end")
-    assert first.get("/status").status == first.get("/metrics").status == 200
+    assert (first.get("/status").status, first.get("/metrics").status) == (503, 200)
     for node in others:
         node.wake()
     assert [reader.read().tokens for reader in readers] == [cluster.expected(body)] * 2

@@ -86,7 +86,7 @@ def test_counts_outlive_a_restart_and_a_revoked_key_and_a_gap_in_them_is_told(ke
     partial = moehub("usage", "--dir", keyed.dir, check=False)
     assert partial.returncode == 1
     assert first.url in partial.stderr
-    assert 'moehub_key_requests_total{group="0",key="ana"} 1' in third.get("/metrics").text()
+    wait_until(lambda: "moehub_key_" not in third.get("/metrics").text(), "the key to lose its majority")
 
     for node in keyed.coordinators:
         node.restart()

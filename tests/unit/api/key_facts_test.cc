@@ -4,7 +4,9 @@
 #include <thread>
 
 #include <gmock/gmock.h>
+#include <boost/algorithm/string/case_conv.hpp>
 
+#include "api/assets.h"
 #include "support/temp_dir.h"
 #include "unit/api/server_fixture.h"
 
@@ -135,23 +137,126 @@ TEST_F(KeyFacts, ARequestWaitsUntilTheKeysAreVouchedForAndIsThenCheckedAgain) {
   EXPECT_EQ(bobs->response.status, 200);
 }
 
-TEST_F(KeyFacts, WithoutAMajorityOnlyTheOperatorsRoutesWork) {
+TEST_F(KeyFacts, NoBitOfOneCopyChangesWhatTheRightCopyGrants) {
+  add_key(file_, {.name = "ana", .admin = true}).value();
+  add_key(file_, {.name = "bob", .monitor = true}).value();
+  add_key(file_, {.name = "gone"}).value();
+  ASSERT_TRUE(revoke_key(file_, "gone"));
+  ASSERT_TRUE(change_key(file_, "bob", {.max_streams = 2, .requests_per_minute = 60, .team = "risk"}, 1));
+  const std::string whole = read_file(file_).value();
+  // The damaged copy also lacks this change.
+  ASSERT_TRUE(change_key(file_, "ana", {.admin = false}, 1));
+  const KeysFile right = read_keys_file(file_).value();
+  int readable = 0;
+  for (size_t bit = 0; bit < whole.size() * 8; ++bit) {
+    std::string text = whole;
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+    std::ofstream(edited_) << text;
+    const Result<KeysFile> damaged = read_keys_file(edited_);
+    if (!damaged) continue;
+    ++readable;
+    KnownFacts facts;
+    facts.merge(facts_of(*damaged));
+    facts.merge(facts_of(right));
+    for (KeyEntry entry : right.entries) {
+      ASSERT_FALSE(facts.find(KeyTopic::kRevoked, short_hash(entry.sha256))) << text;
+      ASSERT_FALSE(takes_anothers_name(entry, facts)) << text;
+      entry.history = {};  // as in a copy from before the commands
+      ASSERT_EQ(terms_in_force(entry, facts), entry.holder) << text;
+    }
+    for (const KeyEntry& entry : damaged->entries)
+      ASSERT_FALSE(entry.sha256 == right.entries[0].sha256 && terms_in_force(entry, facts).admin) << text;
+  }
+  EXPECT_GT(readable, 1000);
+}
+
+TEST_F(KeyFacts, ANewKeyWorksOnceItsTableIsMended) {
+  add_key(file_, {.name = "root"}).value();
+  start(file_);
+  for (const std::string name : {"header", "hash"}) {
+    const std::string key = add_key(file_, {.name = name}).value();
+    const std::string whole = read_file(file_).value();
+    name == "header" ? edit_by_hand("[keys.header]", "[keyz.header]")
+                     : edit_by_hand(hash_key(key), hash_key("another"));
+    let_the_file_settle();
+    EXPECT_EQ(get("/v1/models", key)->response.status, 401);
+    ASSERT_TRUE(write_file_atomically(file_, whole, 0600));
+    EXPECT_EQ(get("/v1/models", key)->response.status, 200) << name;
+  }
+}
+
+TEST_F(KeyFacts, ALimitThatIsEditedByHandCountsOnlyWhereTheFileIs) {
+  const std::string key = add_key(file_, {.name = "ana"}).value();
+  start_with_a_stale_file();
+  ASSERT_TRUE(change_key(edited_, "ana", {.max_streams = 2}, 1));
+  confirm();
+  KeysFile by_hand = read_keys_file(edited_).value();
+  by_hand.find("ana")->holder.max_streams = 50;
+  known().merge(facts_of(by_hand));
+  EXPECT_EQ(terms(key).max_streams, 2);
+  EXPECT_EQ(terms_in_force(by_hand.entries[0], known()).max_streams, 50);
+}
+
+TEST_F(KeyFacts, ARevokedKeyKeepsItsNameAcrossARestart) {
+  add_key(file_, {.name = "ana"}).value();
+  ASSERT_TRUE(revoke_key(file_, "ana"));
+  start(file_);
+  EXPECT_EQ(front_->keyring->name_of(KeyHolder{"ana"}.owner()), "ana");
+}
+
+TEST_F(KeyFacts, AnOpenReaderGetsTokensOnlyWhileItsKeyIsVouchedFor) {
+  const std::array keys{add_key(file_, {.name = "ana"}).value(), add_key(file_, {.name = "bob"}).value()};
+  start_with_a_stale_file();
+  known().complete_at = lane_.now();
+  std::vector<std::pair<ClientPtr, Submit>> readers;
+  for (const std::string& key : keys) {
+    const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "Hello"}, {"stream", true}},
+                                  {{"authorization", "Bearer " + key}});
+    readers.emplace_back(client, accept());
+  }
+  const auto say_that_both_are_kept = [&] {
+    reply(FoundErased{.kept = {readers[0].second.id, readers[1].second.id}, .asked_at = lane_.now()});
+    network_.run_for(kSecond / 2);
+  };
+  network_.run_for(kKeyLease);
+  for (const auto& [client, submit] : readers) finish_with(submit.reader, {300, 301}, Finish::kLength);
+  say_that_both_are_kept();
+  for (const auto& [client, submit] : readers)
+    EXPECT_THAT(client->response.body, Not(HasSubstr("token_index")));
+
+  ASSERT_TRUE(revoke_key(edited_, "ana"));
+  confirm();
+  known().complete_at = lane_.now();
+  say_that_both_are_kept();
+  EXPECT_THAT(readers[0].first->response.body,
+              AllOf(HasSubstr("invalid_api_key"), Not(HasSubstr("token_index"))));
+  EXPECT_THAT(readers[1].first->response.body, AllOf(HasSubstr("token_index"), HasSubstr("[DONE]")));
+}
+
+TEST_F(KeyFacts, WithoutAMajorityNoRouteTakesAKey) {
   const std::string key = add_key(file_, {.name = "root", .admin = true}).value();
   start(file_);
   reply(Health{true});
   known().complete_at = lane_.now();
   network_.run_for(kKeyLease + 1);
   known().asked_around_at = lane_.now();
-  EXPECT_EQ(call("GET", "/health")->response.status, 503);
-  get("/status", key);
-  call("POST", "/admin/nodes/c1/lost", {}, {{"authorization", "Bearer " + key}});
-  EXPECT_EQ(control_.count<StatusQuery>(), 1);
-  EXPECT_EQ(control_.count<AdminCommand>(), 1);
+  std::map<std::pair<std::string, std::string>, ClientPtr> calls;
+  const auto paths = nlohmann::json::parse(kOpenApi).at("paths");
+  for (const auto& [path, methods] : paths.items()) {
+    for (const char* method : {"GET", "POST", "DELETE"}) {
+      if (path != "/" && path != "/metrics" && methods.contains(boost::to_lower_copy(std::string(method))))
+        calls[{method, path}] = call(method, path, {}, {{"authorization", "Bearer " + key}});
+    }
+  }
+  EXPECT_THAT(get("/metrics", key)->response.body, HasSubstr("moehub_serving"));
+  EXPECT_EQ(get("/status", key)->json()["error"]["param"], kSecretIsNeeded);
   const ClientPtr resuming = get("/v1/streams/" + StreamId{1, 2}.to_string(), key);
   network_.run_for(4 * kSecond);
   EXPECT_EQ(resuming->response.status, 503);
   EXPECT_EQ(resuming->json()["error"]["resumable"], true);
-  EXPECT_EQ(control_.count<Attach>(), 0);
+  EXPECT_GT(calls.size(), 20);
+  for (const auto& [route, client] : calls) EXPECT_EQ(client->response.status, 503) << route.second;
+  EXPECT_EQ(control_.count<Attach>() + control_.count<StatusQuery>() + control_.count<AdminCommand>(), 0);
 }
 
 TEST_F(KeyFacts, OnlyAnOperatorMaySaveFactsAndOnlyWellFormedOnes) {
