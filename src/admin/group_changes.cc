@@ -8,6 +8,7 @@
 #include "admin/forgetting.h"
 #include "admin/group_checks.h"
 #include "admin/usage_report.h"
+#include "api/shapes/made_with.h"
 #include "base/edit_lock.h"
 #include "model/model_folder.h"
 #include "plan/group_edits.h"
@@ -203,17 +204,6 @@ Result<> prepare_switch(const Groups& from, const Groups& to, const EditAttempt&
       .and_then([&] { return check_each(to, std::bind_front(reopen, attempt)); });
 }
 
-// A group that gets no more requests is first left to finish, since the rest of a list that it has begun
-// could go nowhere else. One to which a name still leads might never be idle.
-Result<> check_may_close(const EditAttempt& attempt, GroupId group) {
-  if (attempt.file.config.workers(group).empty()) return {};
-  return are_last_workers(group, attempt.statuses, attempt.edited).and_then([&](bool are_last) {
-    const bool is_named =
-        names_in(attempt.file.config, attempt.own).leads_to(attempt.file.config.model_of(group));
-    return are_last && is_named ? Result<>() : check_computes_nothing(group, attempt.statuses);
-  });
-}
-
 Result<> close(const EditAttempt& attempt, GroupId group) {
   const GroupReplies replies = put_in_state(group, "closed", attempt.cluster);
   return check_is_closed(group, replies).and_then([&] { return check_has_no_guests(group, replies); });
@@ -231,6 +221,17 @@ Result<> check_workers_may_go(const EditAttempt& attempt, GroupId group) {
       });
 }
 
+// A group that gets no more requests is first left to finish, since the rest of a list that has begun could
+// go to no other model. One to which a name still leads might never be idle.
+Result<> check_may_close(const EditAttempt& attempt, GroupId group) {
+  if (attempt.file.config.workers(group).empty()) return {};
+  return are_last_workers(group, attempt.statuses, attempt.edited).and_then([&](bool are_last) {
+    const bool is_named =
+        names_in(attempt.file.config, attempt.own).leads_to(attempt.file.config.model_of(group));
+    return are_last && is_named ? Result<>() : check_workers_may_go(attempt, group);
+  });
+}
+
 Result<> bring_to_rest(Removal removal, const ClusterClient& cluster, GroupId group) {
   const bool loses_streams = removal == Removal::kLosingStreams;
   const GroupReplies replies = put_in_state(group, loses_streams ? "stopped" : "closed", cluster);
@@ -239,12 +240,38 @@ Result<> bring_to_rest(Removal removal, const ClusterClient& cluster, GroupId gr
       .and_then([&] { return check_usage_is_final(group, replies); });
 }
 
+bool words_alike(const std::string& one, const std::string& other, const LockedFile& file) {
+  const auto wording_of = [&](const std::string& folder) {
+    return open_model(anchored(folder, file.path)).map([](const ModelFolder& model) {
+      const MadeWith made_with = MadeWith::of(model.config, *model.tokenizer);
+      return std::pair(made_with.vocabulary, made_with.control_edges);
+    });
+  };
+  const auto first = wording_of(one);
+  return one == other || (first && wording_of(other) == *first);
+}
+
+// Other groups save a model's keyed streams, which can be read only while one with its vocabulary is listed.
+Result<> check_model_may_go(const EditAttempt& attempt, GroupId group) {
+  for (const Offer& offer : offers_of(attempt.edited)) {
+    if (words_alike(offer.folder, attempt.file.config.model_of(group), attempt.file)) return {};
+  }
+  const GroupReplies own = ask_what_it_holds(group, attempt.cluster);
+  return status_of(group, attempt.statuses).and_then([&](const json& status) {
+    return check_each(attempt.edited.groups(), [&](GroupId keeper) {
+      return check_none_readable(keeper, ask_what_it_holds(keeper, attempt.cluster), status, own);
+    });
+  });
+}
+
 // Closes first, so that what it then counts can only fall.
 Result<> prepare_removal(const Groups& groups, Removal removal, const EditAttempt& attempt) {
   Result<> idle = check_all_know_of_standby(groups, attempt.statuses);
   for (const auto step : {check_may_close, close, check_workers_may_go})
     idle = idle.and_then([&] { return check_each(groups, std::bind_front(step, attempt)); });
   if (removal == Removal::kWorkers) return idle;
+  if (idle && removal == Removal::kWholeGroup)
+    idle = check_each(groups, std::bind_front(check_model_may_go, attempt));
   return idle
       .and_then([&] {
         return check_each(groups, std::bind_front(bring_to_rest, removal, std::cref(attempt.cluster)));

@@ -1,8 +1,11 @@
 #include "admin/group_checks.h"
 
 #include <algorithm>
+#include <set>
 
 #include <fmt/ranges.h>
+
+#include "protocol/closure.h"
 
 namespace moehub {
 namespace {
@@ -42,7 +45,9 @@ json row_of(GroupId group, const json& status) {
 
 Result<> check_file_is_followed(const RepliesByGroup& statuses) {
   for (const json& status : answers_in(statuses)) {
-    for (const json& node : status.at("nodes")) {
+    json readers = status.at("nodes");
+    for (const json& gateway : status.value("gateways", json::array())) readers.push_back(gateway);
+    for (const json& node : readers) {
       if (const json error = node.value("config_error", json()); error.is_string())
         return fail(
             fmt::format("{} ignores the cluster file: {}", node.value("name", ""), error.get<std::string>()));
@@ -52,7 +57,9 @@ Result<> check_file_is_followed(const RepliesByGroup& statuses) {
 }
 
 Result<> check_is_ready(GroupId group, const json& status) {
-  if (!serves_by_itself(status))
+  const bool is_only_closed = status.at("coverage").at("complete") == true &&
+                              status.at("health").value("reason", "") == kClosedInService;
+  if (!serves_by_itself(status) && !is_only_closed)
     return fail(fmt::format("group {} does not serve with its own workers", group));
   int vouching_less_others = 0;
   std::vector<std::string> absent;
@@ -125,15 +132,18 @@ Result<> check_all_rank_aliases_first(const std::string& name, const RepliesByGr
 
 Result<> check_all_know_of_standby(const std::vector<GroupId>& groups, const RepliesByGroup& statuses) {
   for (const GroupId group : groups) {
-    std::vector<std::string> behind;
+    std::set<std::string> behind;
     for (const json& status : answers_in(statuses)) {
       if (const json row = row_of(group, status); !row.is_null() && row.at("standby") != true)
-        behind.push_back(status.at("coordinator"));
+        behind.insert(status.value("coordinator", ""));
+      for (const json& gateway : status.value("gateways", json::array())) {
+        if (has(gateway.at("in_service"), group)) behind.insert("the gateway " + gateway.value("name", ""));
+      }
     }
     if (behind.empty()) continue;
     return check_file_is_followed(statuses).and_then([&]() -> Result<> {
-      return fail(
-          fmt::format("the cluster file of {} still has group {} in service", fmt::join(behind, " "), group));
+      return fail(fmt::format("the cluster file of {} still has group {} in service",
+                              fmt::join(behind, " and "), group));
     });
   }
   return {};
@@ -215,6 +225,24 @@ Result<> check_holds_no_streams(GroupId group, const GroupReplies& closures) {
   }
   if (2 * sure > closures.size()) return {};
   return fail(fmt::format("group {} may have streams that only an absent coordinator holds", group));
+}
+
+Result<> check_none_readable(GroupId group, const GroupReplies& closures, const json& models_status,
+                             const GroupReplies& models_closures) {
+  // Brief streams go unseen, but began before the model's group closed.
+  const bool closed_long_ago = std::ranges::any_of(
+      answers_in(models_closures), [](const json& answer) { return !answer.at("recent_models").is_null(); });
+  for (const json& answer : answers_in(closures)) {
+    const json& recent = answer.at("recent_models");
+    if (answer.at("saved_streams") > 0 &&
+        (!closed_long_ago || recent.is_null() || has(recent, models_status.at("model_fingerprint")))) {
+      return fail(
+          fmt::format("for up to `retention_s`, group {} may keep streams that only {} can word; "
+                      "--lose-streams gives them up",
+                      group, models_status.value("model", "")));
+    }
+  }
+  return check_majority_answers(group, closures);
 }
 
 Result<> check_usage_is_final(GroupId group, const GroupReplies& closures) {

@@ -31,6 +31,9 @@ json json_of(const ClosureReply& reply, GroupId home) {
   const Obligations& held = reply.obligations;
   json unfinished = json::object();
   for (const auto& [model, count] : held.unfinished) unfinished[fmt::format("{:016x}", model)] = count;
+  json recent = reply.recent_models ? json::array() : json();
+  for (const uint64_t model : reply.recent_models.value_or(std::vector<uint64_t>()))
+    recent.push_back(fmt::format("{:016x}", model));
   return {{"group", home},
           {"version", reply.order.version},
           {"state", kStateNames.at(static_cast<size_t>(reply.order.state))},
@@ -39,6 +42,7 @@ json json_of(const ClosureReply& reply, GroupId home) {
           {"unfinished_streams", unfinished},
           {"streams_in_use", held.streams_in_use},
           {"saved_streams", held.saved_streams},
+          {"recent_models", recent},
           {"bars_keys", held.bars_keys ? json(*held.bars_keys) : json()},
           {"uncharged_choices", held.uncharged_choices}};
 }

@@ -101,9 +101,13 @@ void Coordinator::assess() {
   census_.update(groups);
   streams_.set_workers(std::move(groups), coverage_);
   const bool has_workers = covered_ || streams_.others_compute();
-  const Condition condition =
+  Condition condition =
       assess_condition(records, has_workers ? "" : membership_.missing_coverage(), draining_,
                        membership_.peers_seem_to_serve() || !covered_, membership_.lag());
+  const GroupTable& table = streams_.hosts().groups();
+  if (condition.health.serving && !streams_.closure().is_open() &&
+      !std::ranges::find(table.groups, table.home, &GroupNews::group)->standby)
+    condition.health = {false, kClosedInService};
   streams_.set_condition(condition);
   correct_api_lanes_clocks(records);
 

@@ -162,7 +162,8 @@ void Lookout::ask_unheard_groups(Micros now) {
   ++rounds_;
   for (const GroupNews& row : listed_.groups) {
     const NodeId node = row.coordinators[rounds_ % row.coordinators.size()].node;
-    if (!is_well_told(row.group) && !is_informant(node)) transport_.send(Address::of(node), AskForNews{now});
+    if (!is_well_told(row.group) && !is_informant(node))
+      transport_.send(Address::of(node), AskForNews{now, file_});
   }
 }
 
@@ -192,7 +193,7 @@ void Lookout::check_clock(NodeId from, const NewsForGateway& news) {
     agreeing += objection != objections_.end() && now - objection->second.heard_at < kInformantSilence &&
                 std::abs(objection->second.wall_offset - wall_offset) <= tolerance;
     if (from == followed_ && !is_informant(member->id()))
-      transport_.send(Address::of(member->id()), AskForNews{now});
+      transport_.send(Address::of(member->id()), AskForNews{now, file_});
   }
   if (agreeing > group.size() / 2) tell_api_lanes(correction_ = {wall_offset, own_offset});
 }
@@ -278,7 +279,7 @@ Micros Lookout::poll() {
       choose_informants();
     }
     for (const Informant& informant : informants_)
-      transport_.send(Address::of(informant.node), AskForNews{now});
+      transport_.send(Address::of(informant.node), AskForNews{now, file_});
     if (!told_.groups.empty()) ask_unheard_groups(now);
     distances_.survey(table_, now);
   }

@@ -23,6 +23,7 @@ class Lookout final : public Actor {
   Lookout(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed);
 
   void reconfigure(const ClusterConfig& config);
+  void set_file(GatewayFile file) { file_ = std::move(file); }
   // From now on /health fails.
   void drain() { draining_ = true; }
   bool serving() const { return announced_.serving; }
@@ -80,6 +81,7 @@ class Lookout final : public Actor {
   LinkDelays delays_;
   Distances distances_;
   ClusterConfig config_;
+  std::optional<GatewayFile> file_;
   GroupTable listed_;
   Census census_;
   Micros whole_at_ = 0;                    // as in GroupTable

@@ -9,6 +9,7 @@
 #include "membership/coverage_watch.h"
 #include "membership/drain_commands.h"
 #include "membership/drain_state.h"
+#include "membership/gateway_files.h"
 #include "membership/group_news.h"
 #include "membership/group_view.h"
 #include "membership/ledger.h"
@@ -56,6 +57,7 @@ class Membership::Impl {
 
   void on_message(const Envelope& envelope) {
     const Address from = envelope.from;
+    if (envelope.kind == AskForNews::kKind) gateways_.on_message(envelope, clock.now());
     if ((envelope.kind >> 8) == (Gossip::kKind >> 8)) return gossiper.on_message(envelope);
     if ((envelope.kind >> 8) != (RollCall::kKind >> 8) && envelope.kind != HubReport::kKind) return;
     delays.on_message(envelope);
@@ -259,7 +261,7 @@ class Membership::Impl {
     if (now >= status_expires) {
       record_self();
       publish(false);
-      status_.json = status_json(view, ledger_, health, gossiper.table(), scheduling);
+      status_.json = status_json(view, ledger_, health, gossiper.table(), scheduling, gateways_.current(now));
       status_expires = now + kStatusLife;
     }
     for (const auto& [asker, query] : std::exchange(queries_, {})) {
@@ -275,6 +277,7 @@ class Membership::Impl {
   NodeFacts facts_;
   Ledger ledger_;
   Proposer proposer_;
+  GatewayFiles gateways_;
   DrainCommands commands_;
   const Micros started_;
   Micros last_tick_;

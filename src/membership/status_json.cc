@@ -202,7 +202,8 @@ Json settings_json(const Settings& settings) {
 }  // namespace
 
 std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
-                        const GroupTable& groups, const SchedulingState& scheduling) {
+                        const GroupTable& groups, const SchedulingState& scheduling,
+                        const std::vector<GatewayFile>& gateways) {
   const std::vector<Straggler> stragglers = find_stragglers(view, ledger);
   Json slow = Json::array();
   for (const Straggler& straggler : stragglers) {
@@ -223,6 +224,19 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
     waiting += member.report.hubs.waiting_streams;
     guests += member.report.coordinator.hosting.guests;
     away += member.report.coordinator.hosting.streams_away;
+  }
+  std::vector<std::string> pending = find_pending_changes(view);
+  Json gateway_rows = Json::array();
+  for (const auto& [name, error, in_service] : gateways) {
+    gateway_rows.push_back(
+        {{"name", name}, {"config_error", text_or_null(error)}, {"in_service", in_service}});
+    if (!error.empty()) {
+      pending.push_back(fmt::format("the cluster file is ignored by the gateway {}: {}", name, error));
+    } else if (in_service != view.config().groups_in_service()) {
+      pending.push_back(
+          fmt::format("the cluster file of the gateway {} has other groups in service than that of {}", name,
+                      view.self().config.name));
+    }
   }
   Json spare_names = Json::array();
   for (const NodeConfig* spare : view.config().spares()) spare_names.push_back(spare->name);
@@ -260,7 +274,8 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
         {"missing", view.missing_parts()}}},
       {"slow", slow},
       {"at_risk", find_risks(view)},
-      {"pending_changes", find_pending_changes(view)},
+      {"pending_changes", pending},
+      {"gateways", gateway_rows},
       {"settings", settings_json(view.config().settings)},
       {"safe_to_stop", safe_to_stop},
       {"groups", groups_json(view.config(), groups)},

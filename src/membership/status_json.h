@@ -12,6 +12,7 @@ namespace moehub {
 
 // protocol/status.h gives the shape.
 std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
-                        const GroupTable& groups, const SchedulingState& scheduling);
+                        const GroupTable& groups, const SchedulingState& scheduling,
+                        const std::vector<GatewayFile>& gateways);
 
 }  // namespace moehub

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <boost/asio/ip/host_name.hpp>
 
 #include "api/keys/facts.h"
 #include "api/service.h"
@@ -90,6 +91,8 @@ class Gateway {
   void serve(const Signals& signals, pid_t stand_in) {
     network_->set_directory(directory_of(config_));
     network_->start();
+    file_.in_service = config_.groups_in_service();
+    tell_of_file();
     const Micros began = clock_.now();
     int signal = 0;
     while (!asks_to_stop(signal) && !serving_ && clock_.now() < began + kWaitForFirstNews)
@@ -156,13 +159,19 @@ class Gateway {
     if (!config && is_failure_to_read(config.error())) file_version_ = {};
     if (config && !models) file_version_ = {};  // the folder may yet arrive
     const std::string error = models ? "" : models.error().message;
-    if (std::exchange(file_error_, error) != error && !models)
+    if (std::exchange(file_.error, error) != error && !models)
       spdlog::error("ignored the changed cluster file: {}", error);
-    if (!models) return;
+    if (!models) return tell_of_file();
     api_->set_models(models_ = *models);
     spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
     network_->set_directory(directory_of(*config));
+    file_.in_service = config->groups_in_service();
     control().post([this, config = std::move(*config)] { lookout_->reconfigure(config); });
+    tell_of_file();
+  }
+
+  void tell_of_file() {
+    control().post([this, file = file_] { lookout_->set_file(file); });
   }
 
   void drain(const Signals& signals) {
@@ -179,7 +188,7 @@ class Gateway {
 
   const GatewayOptions& options_;
   FileVersion file_version_ = file_version(options_.cluster_file);
-  std::string file_error_;
+  GatewayFile file_{fmt::format("{}:{}", boost::asio::ip::host_name(), options_.listen.port)};
   SystemClock clock_;
   ClusterConfig config_;
   std::optional<ModelShelf> shelf_;

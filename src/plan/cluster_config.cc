@@ -102,6 +102,12 @@ std::vector<GroupId> ClusterConfig::groups() const {
   return {groups.begin(), groups.end()};
 }
 
+std::vector<GroupId> ClusterConfig::groups_in_service() const {
+  std::vector<GroupId> numbers = groups();
+  std::erase_if(numbers, [this](GroupId group) { return is_standby(group); });
+  return numbers;
+}
+
 const GroupConfig* ClusterConfig::find_group(GroupId group) const {
   const auto found = std::ranges::find(group_tables, group, &GroupConfig::number);
   return found == group_tables.end() ? nullptr : &*found;

@@ -117,6 +117,7 @@ struct ClusterConfig {
   std::vector<const NodeConfig*> workers(GroupId group) const;
   std::vector<const NodeConfig*> spares() const;
   std::vector<GroupId> groups() const;  // ascending
+  std::vector<GroupId> groups_in_service() const;
   // Null if it has no table.
   const GroupConfig* find_group(GroupId group) const;
   // Adds one if it has none.

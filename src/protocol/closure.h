@@ -14,6 +14,10 @@ namespace moehub {
 // Of the store. An earlier release would keep the row, and go on taking streams.
 constexpr uint32_t kFirstFormatThatCloses = 6;
 
+// A reason not to serve.
+constexpr const char* kClosedInService =
+    "`moehub group remove` has closed this group; `moehub group switch --to` opens it";
+
 // Stored. Of two with one version, the later in this list stands.
 enum class ClosureState : uint8_t {
   kStopped,  // it also neither drives nor shows the streams that it has saved
@@ -56,6 +60,9 @@ struct ClosureReply {
   ClosureOrder order;      // which a majority has saved
   bool binds_all = false;  // for so long that even a member which has not heard of it begins no stream
   Obligations obligations;
+  // Of the unfinished streams that it has seen within a retention. Unknown until it has looked for that long
+  // under this order.
+  std::optional<std::vector<uint64_t>> recent_models;
 };
 
 }  // namespace moehub

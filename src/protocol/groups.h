@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/key_mark.h"
@@ -158,10 +159,18 @@ struct StillHere {
   bool lags = false;
 };
 
+// A gateway's copy of the cluster file, for the status.
+struct GatewayFile {
+  std::string gateway;  // its host and port
+  std::string error;    // why it ignores the latest edit
+  std::vector<GroupId> in_service;
+};
+
 // From a gateway, which takes no part in gossip, or from a coordinator's own API lane.
 struct AskForNews {
   static constexpr MessageKind kKind = 0x0605;
   Micros asked_at = 0;
+  std::optional<GatewayFile> file;
 };
 
 struct NewsForGateway {

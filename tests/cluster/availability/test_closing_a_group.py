@@ -243,3 +243,68 @@ def test_a_group_without_workers_neither_pages_nor_hides_the_spares(start_cluste
     assert "moehub_group_min_copies{" not in old.get("/metrics").text()
     assert "moehub_group_min_copies{" in cluster.node("c3").get("/metrics").text()
     assert "INCOMPLETE" not in run(cluster, "status").stdout
+
+
+def test_a_gateway_that_lags_shows_in_the_status_and_holds_a_removal_up(start_cluster):
+    cluster = start_cluster("--gateway", "--keys", groups=2, coordinators=1)
+    gateway, file = cluster.gateway, cluster.dir / "cluster.toml"
+    own_file = shutil.copy(file, cluster.dir / "gateway.toml")
+    gateway.argv[gateway.argv.index("--config") + 1] = str(own_file)
+    gateway.restart()
+
+    def wait_for_pending(words):
+        wait_until(lambda: words in " ".join(cluster.node("c1").status()["pending_changes"]), words)
+
+    run(cluster, "group", "switch", "--from", 0, "--to", 1)
+    wait_for_pending("has other groups in service")
+    refused = run(cluster, "group", "remove", 0, "--wait", 4, check=False)
+    assert refused.returncode == 1 and "the gateway" in refused.stderr
+    own_file.write_text("not TOML")
+    wait_for_pending("ignored by the gateway")
+    shutil.copy(file, own_file)
+    run(cluster, "group", "remove", 0)
+
+
+def test_a_closed_group_that_is_put_in_service_by_hand_says_how_to_open_it(namesakes):
+    cluster, base, _ = namesakes
+    node, file = cluster.node("c0"), cluster.dir / "cluster.toml"
+    before = shutil.copy(file, cluster.dir / "before.toml")
+    run(cluster, "group", "switch", "--from", 0, "--to", 1)
+    run(cluster, "group", "remove", 0)
+    before.replace(file)
+    wait_until(lambda: "switch --to` opens it" in node.get("/health").text())
+    run(cluster, "group", "switch", "--to", 0)
+    cluster.wait_calm()
+    wait_for_answers_of(cluster, node, {"tiny": base})
+
+
+def test_a_tried_model_stays_listed_while_another_group_keeps_its_keyed_stream(start_cluster, tmp_path):
+    other = synth(tmp_path / "other", 1, preset="slice")
+    config = json.loads((other / "config.json").read_text())
+    config |= {"num_hidden_layers": 4, "num_experts": 8, "hidden_size": 64, "moe_intermediate_size": 64}
+    (other / "config.json").write_text(
+        json.dumps(config | {"num_attention_heads": 2, "num_key_value_heads": 1})
+    )
+    models = [synth(tmp_path / "main", 1), other]
+    cluster = start_cluster("--keys", model=models, coordinators=1, set=["retention_s=10", "key_groups=1"])
+    node, file = cluster.node("c0"), cluster.dir / "cluster.toml"
+    moehub("plan", "--config", file, "--set", "group1.standby=true", "--write")
+    wait_until(lambda: node.status()["groups"][1]["computes"])
+    stream = node.stream(completion(1, model="slice"), headers={"Idempotency-Key": "k"}).read()
+    run(cluster, "group", "remove", 1, "--and-saved-streams")
+    assert node.resume(stream.stream_id).status == 404
+
+
+def test_a_keyed_list_that_has_begun_can_be_finished_while_the_removal_waits_for_it(start_cluster, tmp_path):
+    models = [synth(tmp_path / "old", 1), synth(tmp_path / "new", 2)]
+    settings = ["max_running_streams=2", "reader_grace_s=0"]
+    cluster = start_cluster("--keys", model=models, coordinators=1, rtt_ms=4, set=settings)
+    node, body, key = cluster.node("c0"), completion(1, max_tokens=1000, n=4), {"Idempotency-Key": "k"}
+    first = node.send_only(body, headers=key)
+    wait_until(lambda: node.status()["running_streams"] == 2)
+    first.close()
+    run(cluster, "group", "switch", "--from", 0, "--to", 1)
+    wait_until(lambda: "unfinished" in run(cluster, "group", "remove", 0, "--wait", 0, check=False).stderr)
+    choices = node.post("/v1/completions", body | {"model": "tiny"}, headers=key).json()["choices"]
+    assert choices[3]["token_ids"] == cluster.expected(body | {"n": 1, "seed": 4}, models[0])
+    run(cluster, "group", "remove", 0)
