@@ -47,9 +47,12 @@ struct CompletionText {
 
 // A count that the merged usage has only if a choice's has it.
 struct UsageDetail {
-  void add_from(const json& usage) {
-    if (usage.contains(object) && usage[object].contains(name))
-      sum = sum.value_or(0) + usage[object][name].get<uint64_t>();
+  std::optional<uint64_t> in(const json& usage) const {
+    if (!usage.contains(object) || !usage[object].contains(name)) return {};
+    return usage[object][name].get<uint64_t>();
+  }
+  void add(std::optional<uint64_t> count) {
+    if (count) sum = sum.value_or(0) + *count;
   }
   std::string text() const { return sum ? fmt::format(R"(,"{}":{{"{}":{}}})", object, name, *sum) : ""; }
 
@@ -57,6 +60,8 @@ struct UsageDetail {
   const char* name = nullptr;
   std::optional<uint64_t> sum;
 };
+
+const UsageDetail kCachedTokens{"prompt_tokens_details", "cached_tokens"};
 
 std::string stream_id_in(const HttpHeaders& headers) {
   return std::string(HttpRequest{.headers = headers}.header("X-Stream-Id"));
@@ -88,7 +93,9 @@ class Merger {
       : client_(std::move(client)),
         choices_per_prompt_(choices_per_prompt),
         saved_ids_(std::move(saved_ids)),
-        parts_(choices) {}
+        parts_(choices),
+        speaking_(choices > choices_per_prompt ? choices : 0),
+        cached_tokens_(choices / choices_per_prompt) {}
 
   void respond(size_t index, const HttpResponse& response) {
     if (closed()) return;
@@ -234,14 +241,19 @@ class Merger {
 
   void count_usage(size_t index, const json& usage) {
     completion_tokens_ += usage["completion_tokens"].get<uint64_t>();
-    reasoning_tokens_.add_from(usage);
+    reasoning_tokens_.add(reasoning_tokens_.in(usage));
+    // Whichever of a prompt's choices comes first computes it, and the others find it cached.
+    std::optional<uint64_t>& least = cached_tokens_[index / choices_per_prompt_];
+    if (const std::optional<uint64_t> cached = kCachedTokens.in(usage))
+      least = std::min(*cached, least.value_or(*cached));
     if (index % choices_per_prompt_ != 0) return;
     prompt_tokens_ += usage["prompt_tokens"].get<uint64_t>();
-    cached_tokens_.add_from(usage);
   }
 
   std::string usage_and_end() const {
-    const std::string details = cached_tokens_.text() + reasoning_tokens_.text();
+    UsageDetail cached = kCachedTokens;
+    for (const std::optional<uint64_t> of_prompt : cached_tokens_) cached.add(of_prompt);
+    const std::string details = cached.text() + reasoning_tokens_.text();
     return fmt::format(R"({}"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}{}}}}})", kUsage,
                        prompt_tokens_, completion_tokens_, prompt_tokens_ + completion_tokens_, details);
   }
@@ -263,14 +275,16 @@ class Merger {
   const size_t choices_per_prompt_;
   const std::shared_ptr<const std::string> saved_ids_;
   std::vector<Part> parts_;
-  size_t speaking_ = 0;  // the parts before this one have sent a chunk
+  // The parts before this one have sent a chunk. Those of several prompts take no turns, since one prompt can
+  // take far longer.
+  size_t speaking_;
   size_t complete_ = 0;
   bool began_ = false;
   std::string early_error_;  // of a part that was cut off before all had begun
   bool ended_ = false;
   uint64_t prompt_tokens_ = 0;
   uint64_t completion_tokens_ = 0;
-  UsageDetail cached_tokens_{"prompt_tokens_details", "cached_tokens"};
+  std::vector<std::optional<uint64_t>> cached_tokens_;  // for each prompt
   UsageDetail reasoning_tokens_{"completion_tokens_details", "reasoning_tokens"};
   std::string usage_chunk_;  // up to its usage
 };

@@ -64,5 +64,24 @@ TEST_F(ApiLists, AChoiceThatWaitedForItsTurnIsSentOnlyIfItsStreamIsStillKept) {
   EXPECT_GE(client->events().size(), 3);
 }
 
+TEST_F(ApiLists, AShortPromptsAnswerDoesNotWaitForALongOnes) {
+  const ClientPtr client =
+      call("POST", "/v1/completions", {{"prompt", {"long", "short"}}, {"stream", true}}, key_);
+  const std::vector<Submit> submits = control_.all<Submit>();
+  for (const Submit& one : submits) reply(Opened{one.reader, one.id, one.request});
+  finish_with(submits.at(1).reader, {300, 301}, Finish::kLength);
+  EXPECT_GE(client->events().size(), 2);
+}
+
+TEST_F(ApiLists, APromptIsCachedOnlyAsFarAsItWasForEveryChoice) {
+  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}}, key_);
+  for (uint32_t cached = 2; Submit one : control_.all<Submit>()) {
+    one.request.cached_tokens = cached--;
+    reply(Opened{one.reader, one.id, one.request});
+  }
+  for (const Submit& one : control_.all<Submit>()) finish_with(one.reader, {300}, Finish::kLength);
+  EXPECT_EQ(client->json()["usage"]["prompt_tokens_details"]["cached_tokens"], 1);
+}
+
 }  // namespace
 }  // namespace moehub
