@@ -12,6 +12,7 @@ struct OffloadedJob {
   OwnerId owner = 0;
   size_t input_bytes = 0;
   bool words_an_answer = false;  // its reader has taken the room for it, so it is never refused
+  bool may_have_schema = false;  // so its size says nothing of its cost
   std::function<void()> work;
   std::function<void()> finish;
 };

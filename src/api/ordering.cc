@@ -154,7 +154,8 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
             return ordering->take_limits_and_submit(std::move(order));
           });
           if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
-        });
+        },
+        may_have_schema(ordering->request.body));
   });
 }
 

@@ -85,7 +85,7 @@ class ApiServer final : public Actor, public HttpHandler {
   ApiResult<> convert_text(Call& call);
   template <typename Work, typename Then>
   void offload(const std::shared_ptr<HttpExchange>& exchange, OwnerId owner, size_t bytes, Work work,
-               Then then);
+               Then then, bool may_have_schema = false);
   void parse_and_submit(const std::shared_ptr<Ordering>& ordering);
   void recall_next(const std::shared_ptr<Ordering>& ordering);
   // Calls `then` with the slots once the key's limits allow that much, or else refuses the request. By
@@ -144,7 +144,7 @@ class ApiServer final : public Actor, public HttpHandler {
 // `work` returns an ApiResult, and runs off the lane unless `bytes` is small. `then` takes its value.
 template <typename Work, typename Then>
 void ApiServer::offload(const std::shared_ptr<HttpExchange>& exchange, OwnerId owner, size_t bytes, Work work,
-                        Then then) {
+                        Then then, bool may_have_schema) {
   const auto result = std::make_shared<std::invoke_result_t<Work>>();
   auto finish = [this, result, exchange, then = std::move(then)] {
     if (exchange->closed()) return;
@@ -153,6 +153,7 @@ void ApiServer::offload(const std::shared_ptr<HttpExchange>& exchange, OwnerId o
   };
   const bool taken = surroundings_.offload({.owner = owner,
                                             .input_bytes = bytes,
+                                            .may_have_schema = may_have_schema,
                                             .work = [result, work = std::move(work)] { *result = work(); },
                                             .finish = std::move(finish)});
   if (!taken)

@@ -16,6 +16,7 @@ constexpr size_t kLongBodyBytes = 64 << 10;
 
 bool WorkQueues::run(asio::io_context& lane, OffloadedJob job) {
   if (job.words_an_answer) return answers_.add(lane, std::move(job));
+  if (job.may_have_schema && job.input_bytes < kLongBodyBytes) return schemas_.add(lane, std::move(job));
   if (job.input_bytes > kInlineBytes) {
     Queue& queue = job.input_bytes < kLongBodyBytes ? short_bodies_ : long_bodies_;
     return queue.add(lane, std::move(job));
@@ -26,7 +27,7 @@ bool WorkQueues::run(asio::io_context& lane, OffloadedJob job) {
 }
 
 void WorkQueues::finish_all() {
-  for (Queue* queue : {&short_bodies_, &long_bodies_, &answers_}) queue->finish_all();
+  for (Queue* queue : {&short_bodies_, &long_bodies_, &schemas_, &answers_}) queue->finish_all();
 }
 
 bool WorkQueues::Queue::add(asio::io_context& lane, OffloadedJob job) {

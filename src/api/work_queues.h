@@ -48,6 +48,7 @@ class WorkQueues {
 
   Queue short_bodies_;
   Queue long_bodies_;
+  Queue schemas_;
   Queue answers_;
 };
 

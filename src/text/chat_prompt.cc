@@ -272,8 +272,10 @@ Parsed<ChatPrompt> encode_chat(const Chat& chat, const json& body, const Tokeniz
   if (!tokens) return tl::unexpected(tokens.error());
   std::optional<AnswerFormat> format = format_of_answer(chat, *asked, rendered->pieces, tokenizer);
   return refuse_outdated_chat(chat, *asked, *tokens, tokenizer, limits)
-      .and_then(
-          [&] { return answer_grammar(asked->demands, format.value_or(AnswerFormat()), tokenizer, limits); })
+      .and_then([&] {
+        return answer_grammar(asked->demands, format.value_or(AnswerFormat()), tokenizer, limits,
+                              chat.grammars);
+      })
       .map([&](Bytes grammar) {
         AnswerRules rules{std::move(grammar), format ? framing_of(*format) : std::nullopt};
         return ChatPrompt{std::move(*tokens), rendered->tells_date, std::move(format), std::move(rules),

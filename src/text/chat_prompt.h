@@ -17,6 +17,7 @@ struct Chat {
   int64_t now_s = 0;       // for a template that tells the date; 0 if that must not be told
   // The body as it was sent, since a template shows a tool's keys in their order. If empty, they are sorted.
   std::string_view body_text;
+  KnownGrammars* grammars = nullptr;
 };
 
 struct ChatPrompt {

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/answer_layout.h"
+#include "text/jinja/strings.h"
 #include "text/response_format.h"
 #include "text/sampling_settings.h"
 #include "text/tools.h"
@@ -239,15 +240,24 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
   });
 }
 
+bool may_have_schema(std::string_view body) {
+  // The last three are for a key that is spelt with escapes.
+  constexpr std::string_view kSigns[] = {R"("schema")", R"("strict")", R"("$ref")",
+                                         R"(\u0024)",   R"(\u006)",    R"(\u007)"};
+  return std::ranges::any_of(
+      kSigns, [&](std::string_view sign) { return jinja::find_text(body, sign) != body.npos; });
+}
+
 Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,
-                                          const TokenLimits& limits, std::string_view body_text) {
+                                          const TokenLimits& limits, std::string_view body_text,
+                                          KnownGrammars* grammars) {
   if (const auto tools = parse_tools(body, {}, CallSyntax::kNone); !tools)
     return tl::unexpected(tools.error());
   auto prompt = parse_prompt(body, tokenizer, limits);
   if (!prompt) return tl::unexpected(prompt.error());
   return parse_response_format(in_order(body, body_text))
       .and_then([&](std::optional<Demands::Schema> text) {
-        return answer_grammar({.text = std::move(text)}, {}, tokenizer, limits);
+        return answer_grammar({.text = std::move(text)}, {}, tokenizer, limits, grammars);
       })
       .and_then([&](Bytes grammar) {
         return parse_generation(body, std::move(*prompt), {std::move(grammar)}, tokenizer, limits,

@@ -12,6 +12,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/request.h"
+#include "text/grammar/answer_grammar.h"
 #include "text/request_fields.h"
 #include "text/token_limits.h"
 #include "text/tokenizer.h"
@@ -65,9 +66,13 @@ Parsed<ParsedGeneration> parse_generation(const nlohmann::json& body, std::vecto
                                           AnswerRules rules, const Tokenizer& tokenizer,
                                           const TokenLimits& limits, FieldNames names = {});
 
+// Whether parsing it may take far longer than its size suggests. It looks only at the text.
+bool may_have_schema(std::string_view body);
+
 // A /v1/completions body. `model`, `stream` and other fields that leave the answer alone are the caller's.
 // Without `body_text` a schema's properties are sorted.
 Parsed<ParsedGeneration> parse_completion(const nlohmann::json& body, const Tokenizer& tokenizer,
-                                          const TokenLimits& limits, std::string_view body_text = {});
+                                          const TokenLimits& limits, std::string_view body_text = {},
+                                          KnownGrammars* grammars = nullptr);
 
 }  // namespace moehub

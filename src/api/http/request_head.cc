@@ -1,9 +1,10 @@
 #include "api/http/request_head.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include <boost/algorithm/string/predicate.hpp>
+
+#include "base/percent_escapes.h"
 
 namespace moehub {
 namespace {
@@ -16,14 +17,9 @@ std::string normal_path(std::string_view raw) {
   std::string path;
   for (size_t i = 0; i < raw.size(); ++i) {
     if (raw[i] == '/' && (i + 1 == raw.size() || raw[i + 1] == '/')) continue;
-    uint8_t byte = 0;
-    const char* digits = raw.data() + i + 1;
-    const bool escape = raw[i] == '%' && i + 2 < raw.size() &&
-                        std::from_chars(digits, digits + 2, byte, 16).ptr == digits + 2;
-    path += escape ? static_cast<char>(byte) : raw[i];
-    if (escape) i += 2;
+    path += raw[i];
   }
-  return path.empty() ? "/" : path;
+  return path.empty() ? "/" : without_percent_escapes(path);
 }
 
 }  // namespace

@@ -33,8 +33,8 @@ Parsed<ChatPrompt> encode_input(const json& body, std::vector<Turn> turns, const
     if (!instructions->is_string()) return refuse_field("instructions", "invalid_type", "must be a string");
     turns.insert(turns.begin(), {"system", *instructions});
   }
-  return encode_chat({std::move(turns), "input", served.now_s, served.body_text}, body, served.tokenizer,
-                     served.limits);
+  return encode_chat({std::move(turns), "input", served.now_s, served.body_text, served.grammars.get()}, body,
+                     served.tokenizer, served.limits);
 }
 
 size_t bytes_of(const std::vector<Turn>& turns) {
@@ -78,7 +78,7 @@ Parsed<ParsedBody> parse_by_shape(Shape shape, const json& body, const Served& s
       return parse_rest(body, std::move(prompt), served, {"messages", "max_completion_tokens"});
     });
   }
-  return parse_completion(body, served.tokenizer, served.limits, served.body_text)
+  return parse_completion(body, served.tokenizer, served.limits, served.body_text, served.grammars.get())
       .map([](ParsedGeneration parsed) { return ParsedBody{std::move(parsed)}; });
 }
 
@@ -91,8 +91,9 @@ Parsed<ChatPrompt> parse_chat_prompt(const json& body, const Served& served) {
   if (messages == nullptr) return refuse_field("messages", "missing_required_parameter", "is required");
   return parse_messages(*messages, text_between_parts(served.tokenizer))
       .and_then([&](std::vector<Turn> turns) {
-        return encode_chat({std::move(turns), "messages", served.now_s, served.body_text}, body,
-                           served.tokenizer, served.limits);
+        return encode_chat(
+            {std::move(turns), "messages", served.now_s, served.body_text, served.grammars.get()}, body,
+            served.tokenizer, served.limits);
       });
 }
 

@@ -84,9 +84,10 @@ class AnswerWriter {
   State add_line_breaks(State from) { return sketch_.optional_text(sketch_.optional_text(from, "\n"), "\n"); }
 
   // Any text up to the first of the tags, which have `<` only at their start. Returns the state after a tag.
-  // `at_end` is reached from anywhere before one.
+  // `at_end` is reached from anywhere before one. With `not_first`, which is such a tag too, the text may
+  // also begin the answer, unless it begins with that after any line breaks.
   State add_text_until(State from, const std::vector<std::string_view>& tags,
-                       std::optional<State> at_end = {}) {
+                       std::optional<State> at_end = {}, std::string_view not_first = {}) {
     const State to = sketch_.add_state();
     std::map<std::string, State> states;
     for (const std::string_view tag : tags) {
@@ -94,41 +95,54 @@ class AnswerWriter {
         states.emplace(tag.substr(0, size), sketch_.add_state());
       states.emplace(tag, to);
     }
-    sketch_.skip(from, states.at(""));
-    for (const auto& [seen, state] : states) {
-      if (state == to) continue;
+    // `seen` is the text from its last `<`.
+    const auto add_steps = [&](State state, const std::string& seen, std::string_view but_for) {
       for (uint32_t byte = 0; byte < Grammar::kFirstControl; ++byte) {
+        if (but_for.find(static_cast<char>(byte)) != but_for.npos) continue;
         const auto longer = states.find(seen + static_cast<char>(byte));
         sketch_.step(state, {byte, byte},
                      longer != states.end() ? longer->second : states.at(byte == '<' ? "<" : ""));
       }
       for (const std::string_view tag : tags) add_marker(state, tag, to);
       if (at_end) sketch_.skip(state, *at_end);
+    };
+    for (const auto& [seen, state] : states) {
+      if (state != to) add_steps(state, seen, {});
+    }
+    sketch_.skip(from, states.at(""));
+    if (not_first.empty()) return to;
+    State begun = add_line_breaks(Sketch::kStart);
+    for (size_t size = 0; size < not_first.size(); ++size) {
+      add_steps(begun, std::string(not_first.substr(0, size)), size == 0 ? "<\n" : not_first.substr(size, 1));
+      begun = sketch_.text(begun, not_first.substr(size, 1));
     }
     return to;
   }
 
+  // Returns the state after it.
   State add_reasoning() {
     if (!format_.has_think_tags) return Sketch::kStart;
-    const bool is_open = format_.start == AnswerFormat::Start::kInReasoning;
-    const State to = sketch_.add_state();
-    const State opening = add_line_breaks(Sketch::kStart);
-    if (!is_open) sketch_.skip(opening, to);
-    const State inside = is_open ? Sketch::kStart : add_tag(opening, "<think>");
-    sketch_.skip(add_line_breaks(add_text_until(inside, {"</think>"})), to);
-    return to;
+    const State inside =
+        may_skip_reasoning() ? add_tag(add_line_breaks(Sketch::kStart), "<think>") : Sketch::kStart;
+    return add_line_breaks(add_text_until(inside, {"</think>"}));
+  }
+
+  bool may_skip_reasoning() const {
+    return format_.has_think_tags && format_.start != AnswerFormat::Start::kInReasoning;
   }
 
   void add_tagged_answer() {
-    const State start = add_reasoning();
+    const State reasoned = add_reasoning();
+    const State start = sketch_.add_state();
+    sketch_.skip(reasoned, start);
+    if (may_skip_reasoning()) sketch_.skip(add_line_breaks(Sketch::kStart), start);
     const State end = sketch_.add_state();
     add_end(end);
     if (demands_.text && !demands_.needs_call) add_by_schema(start, *demands_.text, add_json, end);
     if (demands_.tools.empty()) return;
     const State opened = add_tag(start, "<tool_call>");
     if (format_.calls == CallSyntax::kList) add_marker(start, "<|tool_call|>", opened);
-    if (!demands_.text && !demands_.needs_call)
-      sketch_.skip(add_text_until(add_opening_of_text(start), {"<tool_call>", "<|tool_call|>"}, end), opened);
+    if (!demands_.text && !demands_.needs_call) sketch_.skip(add_free_text(reasoned, end), opened);
     const bool is_list = format_.calls == CallSyntax::kList;
     const State call = sketch_.add_state();
     sketch_.skip(is_list ? sketch_.text(opened, "[") : sketch_.optional_text(opened, "\n"), call);
@@ -143,13 +157,12 @@ class AnswerWriter {
       sketch_.skip(add_tag(sketch_.optional_text(closed, "\n"), "<tool_call>"), opened);
   }
 
-  // Text must not pass for the start of <think>, after which a tag would open no call.
-  State add_opening_of_text(State from) {
-    if (!format_.has_think_tags) return from;
-    const State to = sketch_.add_state();
-    for (const Interval bytes : without({{0, 0xFF}}, {{'\n', '\n'}, {'<', '<'}}))
-      sketch_.step(from, bytes, to);
-    return to;
+  // Returns the state after a call's tag.
+  State add_free_text(State reasoned, State end) {
+    const std::vector<std::string_view> tags{"<tool_call>", "<|tool_call|>"};
+    if (!may_skip_reasoning()) return add_text_until(reasoned, tags, end);
+    // Text must not pass for reasoning, in which a tag would open no call.
+    return add_text_until(reasoned, tags, end, "<think>");
   }
 
   State add_json_call(State from) {
@@ -254,6 +267,32 @@ bool can_spell(const Grammar& grammar, const TokenIndex& index) {
   return true;
 }
 
+Parsed<Bytes> translate(const Demands& demands, const AnswerFormat& format, const Tokenizer& tokenizer,
+                        const TokenLimits& limits) {
+  AnswerWriter writer(demands, format, limits);
+  try {
+    const Grammar grammar = writer.write();
+    if (!can_spell(grammar, tokenizer.index()))
+      throw GrammarError("needs a byte that this model has no token for");
+    Bytes bytes;
+    wire::encode(grammar, bytes);
+    return bytes;
+  } catch (const GrammarError& error) {
+    return refuse_field(writer.field(), "invalid_value", error.what());
+  }
+}
+
+// All that can differ between two readings of one request.
+std::string name_of(const Demands& demands, const AnswerFormat& format) {
+  std::string name{static_cast<char>(format.start)};
+  const auto add = [&](const Demands::Schema& schema) {
+    name += schema.value.is_defined() ? jinja::to_json(schema.value) : "-";
+  };
+  add(demands.text.value_or(Demands::Schema()));
+  for (const Demands::Tool& tool : demands.tools) add(tool.arguments);
+  return name;
+}
+
 }  // namespace
 
 std::string Demands::constraining_field() const {
@@ -264,19 +303,12 @@ std::string Demands::constraining_field() const {
 }
 
 Parsed<Bytes> answer_grammar(const Demands& demands, const AnswerFormat& format, const Tokenizer& tokenizer,
-                             const TokenLimits& limits) {
-  Bytes bytes;
-  if (demands.constraining_field().empty()) return bytes;
-  AnswerWriter writer(demands, format, limits);
-  try {
-    const Grammar grammar = writer.write();
-    if (!can_spell(grammar, tokenizer.index()))
-      throw GrammarError("needs a byte that this model has no token for");
-    wire::encode(grammar, bytes);
-    return bytes;
-  } catch (const GrammarError& error) {
-    return refuse_field(writer.field(), "invalid_value", error.what());
-  }
+                             const TokenLimits& limits, KnownGrammars* known) {
+  if (demands.constraining_field().empty()) return Bytes();
+  if (known == nullptr) return translate(demands, format, tokenizer, limits);
+  const auto [found, is_new] = known->try_emplace(name_of(demands, format));
+  if (is_new) found->second = translate(demands, format, tokenizer, limits);
+  return found->second;
 }
 
 }  // namespace moehub

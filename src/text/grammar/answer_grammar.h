@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,9 +33,13 @@ struct Demands {
   std::string constraining_field() const;
 };
 
+// One request's grammars, by their demands. Its body is parsed for each prompt, truncation and earlier
+// release.
+using KnownGrammars = std::map<std::string, Parsed<Bytes>>;
+
 // An encoded Grammar of the answers that meet the demands, as AnswerParts reads them with this format. It
 // leaves the reasoning free.
 Parsed<Bytes> answer_grammar(const Demands& demands, const AnswerFormat& format, const Tokenizer& tokenizer,
-                             const TokenLimits& limits);
+                             const TokenLimits& limits, KnownGrammars* known = nullptr);
 
 }  // namespace moehub

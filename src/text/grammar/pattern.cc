@@ -4,12 +4,13 @@
 #include <cctype>
 #include <charconv>
 #include <map>
+#include <set>
 #include <string>
 
 #include <fmt/core.h>
 #include <utf8proc.h>
 
-#include "text/grammar/sketch.h"
+#include "text/jinja/strings.h"
 
 namespace moehub {
 namespace {
@@ -23,9 +24,11 @@ constexpr uint32_t kNoLimit = UINT32_MAX;
 
 class PatternParser {
  public:
-  explicit PatternParser(std::string_view expression) : rest_(expression) {}
+  PatternParser(std::string_view expression, Pattern& pattern) : rest_(expression), pattern_(pattern) {
+    for (const Characters& characters : pattern.classes) class_ids_.emplace(characters, class_ids_.size());
+  }
 
-  Pattern parse() {
+  void parse() {
     if (rest_.size() > kMaxExpressionBytes) refuse(fmt::format("over {} bytes", kMaxExpressionBytes));
     do {
       const uint32_t first = take("^") ? Pattern::kStart : add_any_text(Pattern::kStart);
@@ -33,7 +36,12 @@ class PatternParser {
       link(take("$") ? last : add_any_text(last), Pattern::kEnd);
     } while (take("|"));
     if (!rest_.empty()) refuse("a stray `)`, or text after `$`");
-    return std::move(pattern_);
+  }
+
+  uint32_t add_sequence(uint32_t from, int depth) {
+    while (!rest_.empty() && rest_[0] != '|' && rest_[0] != ')' && rest_[0] != '$')
+      from = add_repeated(from, depth);
+    return from;
   }
 
  private:
@@ -61,13 +69,12 @@ class PatternParser {
     return number;
   }
 
-  void link(uint32_t from, uint32_t to) { pattern_.nodes[from].next.push_back(to); }
+  void link(uint32_t from, uint32_t to) { pattern_.link(from, to); }
 
   uint32_t add_node(uint32_t from) {
-    if (pattern_.nodes.size() == kMaxNodes) refuse("too many repetitions");
-    link(from, pattern_.nodes.size());
-    pattern_.nodes.emplace_back();
-    return pattern_.nodes.size() - 1;
+    const uint32_t node = pattern_.add_node();
+    link(from, node);
+    return node;
   }
 
   uint32_t add_one_of(uint32_t from, const Characters& characters) {
@@ -82,12 +89,6 @@ class PatternParser {
     const uint32_t loop = add_node(from);
     link(add_one_of(loop, complement_of({})), loop);
     return loop;
-  }
-
-  uint32_t add_sequence(uint32_t from, int depth) {
-    while (!rest_.empty() && rest_[0] != '|' && rest_[0] != ')' && rest_[0] != '$')
-      from = add_repeated(from, depth);
-    return from;
   }
 
   // An atom's nodes are a run that links to nothing else, so each further repetition is a copy of it.
@@ -170,6 +171,17 @@ class PatternParser {
     return is_negated ? complement_of(characters) : without(characters, {});
   }
 
+  // Two escapes may be one character.
+  uint32_t with_low_surrogate(uint32_t high) {
+    const std::string_view before = rest_;
+    if (high >= 0xD800 && high < 0xDC00 && take("\\u")) {
+      const uint32_t low = take_number(16, 4).value_or(0);
+      if (low >= 0xDC00 && low <= 0xDFFF) return 0x10000 + ((high - 0xD800) << 10) + (low - 0xDC00);
+    }
+    rest_ = before;
+    return high;
+  }
+
   Characters take_member() {
     static const std::map<uint32_t, Characters> kClasses{
         {'d', {{'0', '9'}}},
@@ -196,7 +208,7 @@ class PatternParser {
       character = '\t' + place;
     } else if (const auto code =
                    letter == 'x' || letter == 'u' ? take_number(16, letter == 'x' ? 2 : 4) : std::nullopt) {
-      character = *code;
+      character = with_low_surrogate(*code);
     } else {
       refuse(fmt::format("the escape `\\{}`, which is not supported", letter));
     }
@@ -204,54 +216,46 @@ class PatternParser {
   }
 
   std::string_view rest_;
-  Pattern pattern_;
+  Pattern& pattern_;
   std::map<Characters, uint32_t> class_ids_;
 };
 
-std::map<std::string_view, std::string> format_expressions() {
-  const std::string fourth = "(0[48]|[2468][048]|[13579][26])";
-  const std::string date = fmt::format(
-      R"(([1-9]\d\d\d-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31))"
-      R"(|([1-9]\d{}|([2468][048]|[13579][26])00)-02-29))",
-      fourth);
-  const std::string time = R"(([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d{1,6})?(Z|[+-]([01]\d|2[0-3]):[0-5]\d))";
-  const std::string label = "[a-zA-Z0-9](-?[a-zA-Z0-9]){0,19}";
-  const std::string host = R"(([a-zA-Z0-9](-?[a-zA-Z0-9])*\.)+[a-zA-Z]{2,})";
-  const std::string octet = R"((25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d))";
-  const std::string hex = "[0-9a-fA-F]";
-  std::string ipv6 = fmt::format("({0}{{1,4}}:){{7}}{0}{{1,4}}", hex);
-  for (int before = 0; before < 7; ++before) {
-    ipv6 += fmt::format("|{1}:({0}{{1,4}}(:{0}{{1,4}}){{0,{2}}})?", hex,
-                        before == 0 ? ":" : fmt::format("({}{{1,4}}:){{{}}}", hex, before), 6 - before);
-  }
-  const std::string clock = R"(T(#H(#M(#S)?)?|#M(#S)?|#S))";
-  std::string duration = fmt::format("P((#Y(#M(#D)?)?|#M(#D)?|#D)({0})?|{0}|#W)", clock);
-  for (size_t place = 0; (place = duration.find('#')) != std::string::npos;)
-    duration.replace(place, 1, R"(\d{1,5})");
-  std::map<std::string_view, std::string> expressions{
-      {"date", date},
-      {"time", time},
-      {"date-time", date + "T" + time},
-      {"duration", duration},
-      {"email", R"([\w+-]+(\.[\w+-]+)*@)" + host},
-      {"hostname", fmt::format(R"(({0}\.){{0,4}}{0})", label)},
-      {"ipv4", fmt::format(R"(({0}\.){{3}}{0})", octet)},
-      {"ipv6", ipv6},
-      {"uri", "[a-z]{2,16}://" + host +
-                  R"((:[1-9]\d{0,3})?([/?]([\w.~!$&'()*+,;=:@/?-]|%[0-9A-F]{2})*)?(#[\w.~/-]*)?)"},
-      {"uuid", fmt::format("{0}{{8}}(-{0}{{4}}){{3}}-{0}{{12}}", hex)}};
-  for (auto& [format, expression] : expressions) expression = fmt::format("^({})$", expression);
-  return expressions;
-}
-
 }  // namespace
 
-Pattern Pattern::parse(std::string_view expression) { return PatternParser(expression).parse(); }
+Pattern Pattern::parse(std::string_view expression) {
+  Pattern pattern;
+  PatternParser(expression, pattern).parse();
+  return pattern;
+}
 
-std::string_view expression_of_format(std::string_view format) {
-  static const auto kExpressions = format_expressions();
-  const auto found = kExpressions.find(format);
-  return found == kExpressions.end() ? std::string_view() : found->second;
+uint32_t Pattern::add(uint32_t from, std::string_view expression) {
+  return PatternParser(expression, *this).add_sequence(from, 0);
+}
+
+uint32_t Pattern::add_node() {
+  if (nodes.size() == kMaxNodes) refuse("too many repetitions");
+  nodes.emplace_back();
+  return nodes.size() - 1;
+}
+
+bool Pattern::matches(std::string_view text, Sketch& work) const {
+  // A node, and how many bytes are left.
+  using Place = std::pair<uint32_t, size_t>;
+  std::set<Place> seen;
+  for (std::vector<Place> waiting{{kStart, text.size()}}; !waiting.empty();) {
+    const auto [id, left] = waiting.back();
+    waiting.pop_back();
+    work.spend(8);
+    if (!seen.emplace(id, left).second) continue;
+    std::string_view rest = text.substr(text.size() - left);
+    if (const std::optional<uint32_t> wanted = nodes[id].characters) {
+      if (rest.empty()) continue;
+      const uint32_t character = jinja::code_point_of(jinja::take_character(rest));
+      if (!without({{character, character}}, classes[*wanted]).empty()) continue;
+    }
+    for (const uint32_t next : nodes[id].next) waiting.emplace_back(next, rest.size());
+  }
+  return seen.contains({kEnd, 0});
 }
 
 }  // namespace moehub

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "text/grammar/characters.h"
+#include "text/grammar/sketch.h"
 
 namespace moehub {
 
@@ -23,11 +24,20 @@ struct Pattern {
   // a GrammarError.
   static Pattern parse(std::string_view expression);
 
+  // These three build one from parts. `expression` has no anchor and no outermost `|`. Returns the node after
+  // it.
+  uint32_t add(uint32_t from, std::string_view expression);
+  uint32_t add_node();
+  void link(uint32_t from, uint32_t to) { nodes[from].next.push_back(to); }
+
+  // Spends the sketch's work.
+  bool matches(std::string_view text, Sketch& work) const;
+
   std::vector<Characters> classes;
   std::vector<Node> nodes{2};
+  // These two save states under a limit on the length. Earlier nodes may then be kept to a string's start.
+  uint32_t first_late_node = 0;
+  uint64_t longest = UINT64_MAX;
 };
-
-// The expression for a JSON Schema `format`, or empty if it is not known. It may leave out rare spellings.
-std::string_view expression_of_format(std::string_view format);
 
 }  // namespace moehub

@@ -5,8 +5,6 @@
 #include <map>
 #include <tuple>
 
-#include "base/json_text.h"
-
 namespace moehub {
 namespace {
 
@@ -72,12 +70,13 @@ class CharacterBytes {
 
   // Control characters that have no short escape are left out.
   void add_escape(char character, bool is_quoted) {
-    std::string quoted;
-    append_json_string({&character, 1}, quoted);
-    if (quoted[2] == 'u') return;
+    constexpr std::string_view kEscaped = "\"\\\b\f\n\r\t";
+    constexpr std::string_view kLetters = R"("\bfnrt)";
+    const size_t index = kEscaped.find(character);
+    if (index == kEscaped.npos) return;
     if (const uint8_t byte = character; !is_quoted) return add({{byte, byte}});
     if (escape_ == kBefore) steps_.push_back({kBefore, {'\\', '\\'}, escape_ = places_++});
-    const uint8_t letter = quoted[2];
+    const uint8_t letter = kLetters[index];
     steps_.push_back({escape_, {letter, letter}, kAfter});
   }
 
@@ -107,6 +106,18 @@ std::vector<Branch> branches_of(Sketch& sketch, Characters characters, StringFor
   if (!characters.empty()) branches.push_back({{characters, form.is_quoted}});
   return branches;
 }
+
+// The next node that takes a character or has a choice.
+uint32_t past_plain_links(Sketch& work, const Pattern& pattern, uint32_t node) {
+  while (!pattern.nodes[node].characters && pattern.nodes[node].next.size() == 1) {
+    work.spend(1);
+    node = pattern.nodes[node].next[0];
+  }
+  return node;
+}
+
+// How far a pattern's early nodes reach, in characters.
+constexpr uint64_t kLongestStart = 255;
 
 // A whole number then fits in 64 bits.
 constexpr size_t kMostWholeDigits = 18;
@@ -139,6 +150,7 @@ class NumberWriter {
   NumberWriter(Sketch& sketch, const NumberRules& rules) : sketch_(sketch), rules_(rules), states_(sketch) {
     for (const NumberRules::Bound& bound : rules.bounds) {
       std::string digits = bound.decimal;
+      sketch.spend(digits.size());
       const bool is_negative = std::erase(digits, '-') > 0;
       const size_t whole_digits = std::min(digits.find('.'), digits.size());
       std::erase(digits, '.');
@@ -152,7 +164,8 @@ class NumberWriter {
     if (!rules_.is_whole && rules_.bounds.empty()) add_exponent(end = sketch_.add_state(), to);
     const std::vector<Comparison> equal(magnitudes_.size());
     sketch_.skip(from, states_.state_of({.comparisons = equal}));
-    sketch_.text(from, "-", states_.state_of({.is_negative = true, .comparisons = equal}));
+    // Without bounds the sign does not matter.
+    sketch_.text(from, "-", states_.state_of({.is_negative = !magnitudes_.empty(), .comparisons = equal}));
     states_.run([&](const DigitsSoFar& digits, State state) {
       if (may_end(digits)) sketch_.skip(state, end);
       add_digits(digits, state);
@@ -194,11 +207,20 @@ class NumberWriter {
     }
   }
 
-  DigitsSoFar after_digit(DigitsSoFar digits, uint32_t digit) const {
+  // Remainders are alike if the same shortest digits make a multiple of them, so one stands for them all.
+  uint64_t like_remainder(uint64_t remainder) {
+    const uint64_t divisor = rules_.multiple_of;
+    uint64_t missing = (divisor - remainder) % divisor;
+    uint64_t reach = 1;
+    for (; missing >= reach; reach *= 10) missing = 10 * missing % divisor;
+    return remainders_.try_emplace({reach, missing}, remainder).first->second;
+  }
+
+  DigitsSoFar after_digit(DigitsSoFar digits, uint32_t digit) {
     if (digits.part == Part::kSign) digits.part = digit == 0 ? Part::kZero : Part::kWhole;
     if (digits.part == Part::kPoint) digits.part = Part::kFraction;
     ++digits.count;
-    digits.remainder = (10 * digits.remainder + digit) % rules_.multiple_of;
+    digits.remainder = like_remainder((10 * digits.remainder + digit) % rules_.multiple_of);
     for (size_t i = 0; i < magnitudes_.size(); ++i) {
       Comparison& comparison = digits.comparisons[i];
       const std::string& own = magnitudes_[i].digits;
@@ -215,8 +237,6 @@ class NumberWriter {
     for (size_t i = 0; i < magnitudes_.size(); ++i) {
       if (digits.count < magnitudes_[i].whole_digits) digits.comparisons[i] = {-1};
     }
-    // Without bounds the sign no longer matters.
-    digits.is_negative &= !magnitudes_.empty();
     return digits;
   }
 
@@ -237,13 +257,14 @@ class NumberWriter {
   Sketch& sketch_;
   const NumberRules& rules_;
   std::vector<Magnitude> magnitudes_;
+  std::map<std::pair<uint64_t, uint64_t>, uint64_t> remainders_;
   Exploration<DigitsSoFar> states_;
 };
 
 }  // namespace
 
 void add_string(Sketch& sketch, State from, const Pattern& pattern, Count length, StringForm form, State to) {
-  sketch.spend(8 * pattern.nodes.size());
+  if (length.most >= pattern.longest) length = {.least = length.least};
   std::map<std::pair<uint32_t, size_t>, std::vector<Branch>> branches;
   const std::string_view quote = form.is_quoted ? "\"" : "";
   Exploration<std::tuple<uint32_t, uint64_t, size_t>> states(sketch);
@@ -252,7 +273,9 @@ void add_string(Sketch& sketch, State from, const Pattern& pattern, Count length
     const auto [id, count, matched] = place;
     const Pattern::Node& node = pattern.nodes[id];
     if (id == Pattern::kEnd && count >= length.least) sketch.text(state, quote, to);
-    for (const uint32_t next : node.next) {
+    if (length.most && count > kLongestStart && id < pattern.first_late_node) return;
+    for (const uint32_t linked : node.next) {
+      const uint32_t next = past_plain_links(sketch, pattern, linked);
       if (!node.characters) {
         sketch.skip(state, states.state_of({next, count, matched}));
       } else if (const std::optional<uint64_t> more = length.after(count)) {

@@ -7,6 +7,7 @@
 
 #include <fmt/core.h>
 
+#include "text/grammar/formats.h"
 #include "text/grammar/scalars.h"
 #include "text/grammar/schema_part.h"
 #include "text/jinja/conversions.h"
@@ -30,11 +31,12 @@ constexpr std::string_view kNotInValue = "</arg_";
 // What a value may be, and how it is spelt.
 struct ValueSlot {
   unsigned types = kAny;
-  bool is_bare = false;  // a string has no quotes, and an object is pairs
-  bool is_key = false;   // of a pair
+  bool is_bare = false;            // a string has no quotes, and an object is pairs
+  bool is_key = false;             // of a pair
+  const Schema* format = nullptr;  // its own, or that beside a choice that it is in
 };
 
-// Each of these stands for the whole value, so only `type` may be beside it.
+// Each of these stands for the whole value, so only `type` and `format` may be beside it.
 const Names kChoices{"$ref", "anyOf", "allOf", "enum", "const"};
 const Names kRules{"properties",
                    "required",
@@ -69,6 +71,9 @@ const Names kUnsupported{"oneOf",
                          "unevaluatedItems",
                          "$dynamicRef",
                          "$recursiveRef"};
+
+// OpenAPI's, which say nothing about strings.
+const Names kFormatsOfNumbers{"int32", "int64", "float", "double"};
 
 // Trained models like to indent, and write worse if they cannot. Without a limit one might never stop.
 State add_line_break(Sketch& sketch, State from) {
@@ -112,12 +117,20 @@ class SchemaWriter {
     if (const bool* allows = schema.value.as<bool>(); allows != nullptr && !*allows) return;
     const std::string_view choice = check_keywords(schema);
     slot.types &= types_in(schema.at("type"));
+    const Schema format = schema.at("format");
+    if ((slot.types & kString) != 0 && format.is_given() && !kFormatsOfNumbers.contains(format.text())) {
+      if (slot.format != nullptr && slot.format->text() != format.text())
+        format.refuse(fmt::format("differs from {}", slot.format->place));
+      slot.format = &format;
+    }
     if (choice.empty()) return add_by_type(from, schema, slot, to);
     const Schema chosen = schema.at(choice);
     if (choice == "$ref") return add_value(from, resolve(sketch_, root_, chosen), slot, to, depth + 1);
     const std::vector<Schema> options = choice == "const" ? std::vector{chosen} : chosen.items();
     if (choice == "allOf" && options.size() != 1) chosen.refuse("is supported only with one schema");
+    const std::optional<Pattern> of_constants = choice.ends_with("Of") ? std::nullopt : known_format(slot);
     for (const Schema& option : options) {
+      if (of_constants && option.value.is<Text>() && !of_constants->matches(option.text(), sketch_)) continue;
       sketch_.spend(16 + option.place.size() / 16);
       if (choice.ends_with("Of")) {
         add_value(from, option, slot, to, depth + 1);
@@ -143,10 +156,14 @@ class SchemaWriter {
       if (choice.empty() || keyword == choice || (!kRules.contains(keyword) && !kChoices.contains(keyword)))
         continue;
       // Some generators write a constant both ways.
-      const Value values = schema.value.field("enum");
+      const auto text_of = [&](std::string_view name) {
+        std::string text = to_json(schema.value.field(name));
+        sketch_.spend(text.size());
+        return text;
+      };
       const bool repeats = (keyword == "enum" || keyword == "const") &&
                            (choice == "enum" || choice == "const") &&
-                           to_json(values) == to_json(std::vector{schema.value.field("const")});
+                           text_of("enum") == "[" + text_of("const") + "]";
       if (!repeats) schema.at(keyword).refuse(fmt::format("is not supported beside `{}`", choice));
     }
     return choice;
@@ -158,8 +175,12 @@ class SchemaWriter {
     if ((types & kBoolean) != 0) {
       for (const char* word : {"true", "false"}) sketch_.text(from, word, to);
     }
-    if ((types & kWhole) != 0) add_number(sketch_, from, number_rules(schema, types), to);
-    if ((types & kString) != 0) add_string_of(from, schema, slot, to);
+    try {
+      if ((types & kWhole) != 0) add_number(sketch_, from, number_rules(schema, types), to);
+      if ((types & kString) != 0) add_string_of(from, schema, slot, to);
+    } catch (const GrammarTooLarge& error) {
+      throw GrammarError(fmt::format("{}; the room ran out at {}", error.what(), schema.place));
+    }
     if ((types & kArray) != 0) add_bracket(from, schema, '[', to);
     if ((types & kObject) != 0)
       slot.is_bare ? add_paired_members(from, schema, to) : add_bracket(from, schema, '{', to);
@@ -176,14 +197,29 @@ class SchemaWriter {
     return rules;
   }
 
-  static Pattern pattern_of(const Schema& schema) {
-    const Schema pattern = schema.at("pattern");
-    const Schema format = schema.at("format");
-    if (!pattern.is_given()) {
-      const std::string_view expression = format.is_given() ? expression_of_format(format.text()) : "^[^]*$";
-      if (expression.empty()) format.refuse("is not a supported format");
-      return Pattern::parse(expression);
+  Pattern paid_for(Pattern pattern) {
+    sketch_.spend(8 * pattern.nodes.size());
+    return pattern;
+  }
+
+  std::optional<Pattern> known_format(ValueSlot slot, std::optional<uint64_t> longest = {}) {
+    std::optional<Pattern> pattern =
+        slot.format != nullptr ? pattern_of_format(slot.format->text(), longest) : std::nullopt;
+    return pattern ? std::optional(paid_for(std::move(*pattern))) : std::nullopt;
+  }
+
+  Pattern pattern_of(const Schema& schema, ValueSlot slot, Count length) {
+    if (const Schema pattern = schema.at("pattern"); pattern.is_given()) {
+      sketch_.spend(16 * pattern.text().size());
+      return paid_for(parsed(pattern));
     }
+    if (slot.format == nullptr) return paid_for(Pattern::parse("^[^]*$"));
+    std::optional<Pattern> known = known_format(slot, length.most);
+    if (!known) slot.format->refuse("is not a supported format");
+    return std::move(*known);
+  }
+
+  static Pattern parsed(const Schema& pattern) {
     const std::string& expression = pattern.text();
     try {
       return Pattern::parse(expression);
@@ -203,10 +239,8 @@ class SchemaWriter {
   }
 
   void add_string_of(State from, const Schema& schema, ValueSlot slot, State to) {
-    if (const Schema pattern = schema.at("pattern"); pattern.is_given())
-      sketch_.spend(16 * pattern.text().size());
-    add_string(sketch_, from, pattern_of(schema),
-               {schema.at("minLength").count().value_or(0), schema.at("maxLength").count()},
+    const Count length{schema.at("minLength").count().value_or(0), schema.at("maxLength").count()};
+    add_string(sketch_, from, pattern_of(schema, slot, length), length,
                {.is_quoted = !slot.is_bare, .forbidden = forbidden_in(slot)}, to);
   }
 
@@ -290,7 +324,7 @@ class SchemaWriter {
       }
     }
     for (const Schema& name : schema.at("required").items()) {
-      sketch_.spend(16 + name.place.size());
+      sketch_.spend(16 + name.place.size() + name.text().size() / 16);
       const auto [found, is_new] = places.emplace(name.text(), members.size());
       if (is_new) members.push_back({name.text(), others});
       members[found->second].is_required = true;

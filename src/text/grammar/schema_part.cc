@@ -4,11 +4,13 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <utility>
 
 #include <fmt/core.h>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "base/percent_escapes.h"
 #include "text/jinja/conversions.h"
 
 namespace moehub::json_schema {
@@ -53,6 +55,8 @@ unsigned types_in(const Schema& names) {
   static constexpr std::array<std::string_view, 7> kTypeNames{"null",   "boolean", "integer", "number",
                                                               "string", "array",   "object"};
   if (!names.is_given()) return kAny;
+  if (names.value.is<List>() && std::cmp_greater(length_of(names.value), 2 * kTypeNames.size()))
+    names.refuse("repeats its types");
   unsigned types = 0;
   for (const Schema& name : names.value.is<List>() ? names.items() : std::vector{names}) {
     const auto* known = std::ranges::find(kTypeNames, name.text());
@@ -76,9 +80,11 @@ Schema resolve(Sketch& sketch, const Schema& root, const Schema& reference) {
   if (steps[0] != "#") reference.refuse("must point into this schema, as #/$defs/NAME does");
   Schema found = root;
   for (std::string& step : std::span(steps).subspan(1)) {
+    if (found.value.is<List>() || found.value.is<Dictionary>()) sketch.spend(2 * length_of(found.value));
+    // A reference is a URI, but not every generator escapes it.
+    if (!found.value.field(step).is_defined()) step = without_percent_escapes(step);
     boost::replace_all(step, "~1", "/");
     boost::replace_all(step, "~0", "~");
-    if (found.value.is<List>() || found.value.is<Dictionary>()) sketch.spend(length_of(found.value));
     size_t index = SIZE_MAX;
     std::from_chars(step.data(), step.data() + step.size(), index);
     const List* list = found.value.as<List>();

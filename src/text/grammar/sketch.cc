@@ -16,9 +16,9 @@ using State = Sketch::State;
 using States = std::vector<State>;
 
 [[noreturn]] void refuse_size() {
-  throw GrammarError(
-      "is too large or too ambiguous: it has too many properties, values or alternatives, or a "
-      "long pattern, length or count of items");
+  throw GrammarTooLarge(
+      "is too large or too ambiguous: it has too many properties, values or alternatives, a "
+      "long pattern, length or count of items, or a large `multipleOf`");
 }
 
 // The subset construction. What lies between two brackets is a level of its own, whose outcome is the set of

@@ -18,6 +18,10 @@ struct GrammarError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct GrammarTooLarge : GrammarError {
+  using GrammarError::GrammarError;
+};
+
 class Sketch {
  public:
   using State = uint32_t;

@@ -102,6 +102,37 @@ TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
   EXPECT_GE(seen_[Kind::kCall], calls == CallSyntax::kNone ? 0 : 50);
 }
 
+TEST(AnswerGrammar, TextBesideAStrictToolMayBeAnythingThatIsNotReasoning) {
+  const auto tokenizer = tokenizer_with_tags(false);
+  const Parsed<Bytes> bytes =
+      answer_grammar({.tools = {{"get", schema_with("sku")}}},
+                     {.calls = CallSyntax::kTagged, .has_think_tags = true}, *tokenizer, kLimits);
+  const Grammar grammar = Grammar::decode(bytes.value(), 300).value();
+  const auto allows = [&](std::string_view text) {
+    Matcher matcher(grammar, *tokenizer);
+    for (const Token token : tokenizer->encode(text)) matcher.push(token);
+    matcher.push(kLimits.eos_token);
+    return !matcher.has_strayed();
+  };
+  for (const char* text :
+       {"", "<", "<html>", "\n<thin>", "<<think>", "<think></think>", "<think></think><think>"})
+    EXPECT_TRUE(allows(text)) << text;
+  for (const char* text : {"<think>a", "\n<think>a", "\n\n\n<think>a", "<tool_call>a", "<th<tool_call>a"})
+    EXPECT_FALSE(allows(text)) << text;
+}
+
+TEST(AnswerGrammar, ARequestsSchemaIsTranslatedOnce) {
+  const auto tokenizer = tokenizer_with_tags(false);
+  KnownGrammars known;
+  const auto grammar_with = [&](const char* key) {
+    return answer_grammar({.text = schema_with(key)}, {}, *tokenizer, kLimits, &known).value();
+  };
+  grammar_with("a");
+  known.begin()->second = Bytes{1};
+  EXPECT_EQ(grammar_with("a"), Bytes{1});
+  EXPECT_NE(grammar_with("b"), Bytes{1});
+}
+
 TEST(AnswerGrammar, AToolThatCannotBeCalledIsNamedThoughTextWouldDo) {
   const Demands demands{
       .tools = {{"get", schema_with("sku")}, {"put", {"second", jinja::from_json(R"({"type": "string"})")}}}};

@@ -97,6 +97,99 @@ TEST(Grammar, KnowsFormats) {
     expect_answers(json{{"format", format}}.dump(), {json(valid).dump()}, {json(invalid).dump()});
 }
 
+TEST(Grammar, FormatsAllowEverydayValues) {
+  const std::string label(63, 'a');
+  const std::string three = label + "." + label + "." + label;
+  using Texts = std::vector<std::string>;
+  const std::tuple<const char*, Texts, Texts> cases[] = {
+      {"uri",
+       {"http://localhost:11434/v1", "http://192.0.2.5", "s3://my_bucket/a.csv", "file:///a%c3%a9",
+        "mailto:a@b.example", "https://a:b@xn--e1a.example#page=2", "urn:isbn:1", "magnet:?a=b",
+        "http://[::1]:80/", "git+ssh://a/b?c"},
+       {"a", "1a:b", "a://b:c", "a://b@c@d", "a:b#c#d", "a:%2", "http://[:]", "a:b c"}},
+      {"hostname",
+       {"my-production-database-01.example", "web-0.web.default.svc.cluster.local", "xn--e1a",
+        "a.b.c.d." + label},
+       {label + "a", "a-.b", "a..b", "a_b", three + "." + label}},
+      {"email", {"o'brien@xn--e1a.example", "a=b@localhost"}, {"a@b@c", ".a@b", "a@b-"}},
+      {"duration", {"PT604800S"}, {"P1S"}},
+      {"date", {"0800-02-29", "0001-01-01"}, {"0000-01-01", "0100-02-29"}}};
+  for (auto [format, valid, invalid] : cases) {
+    for (Texts* texts : {&valid, &invalid}) {
+      for (std::string& text : *texts) text = json(text).dump();
+    }
+    for (json schema :
+         {json::object(), json{{"maxLength", 100}}, json{{"minLength", 1}, {"maxLength", 2083}}}) {
+      schema["format"] = format;
+      expect_answers(schema.dump(), valid, invalid);
+    }
+  }
+  expect_answers(R"({"format": "hostname", "maxLength": 253})", {json(three).dump()}, {});
+}
+
+TEST(Grammar, AFormatHoldsBesideAChoice) {
+  for (const char* choice :
+       {R"("anyOf": [{"type": "string"}, {"type": "null"}])", R"("allOf": [{}])",
+        R"("$ref": "#/$defs/a", "$defs": {"a": {}})", R"("enum": ["2024-02-29", "soon", null])"}) {
+    expect_answers(fmt::format(R"({{"format": "date", {}}})", choice), {R"("2024-02-29")", "null"},
+                   {R"("soon")"});
+    expect_answers(fmt::format(R"({{"format": "int64", {}}})", choice), {R"("soon")"}, {});
+  }
+  EXPECT_FALSE(compile(R"({"format": "date", "anyOf": [{"format": "time"}]})"));
+}
+
+TEST(Grammar, AnyStringThatNeedsNoNumberedEscapeCanBeWritten) {
+  const Grammar grammar = grammar_of(R"({"type": "string"})");
+  for (int character = 0; character < 0x80; ++character) {
+    const std::string text = json(std::string(1, static_cast<char>(character))).dump();
+    EXPECT_EQ(accepts(grammar, text), !text.starts_with(R"("\u)")) << text;
+  }
+}
+
+TEST(Grammar, APairOfSurrogatesIsOneCharacter) {
+  expect_answers(R"({"pattern": "^[^\\uD83D\\uDE00]*$"})", {R"("a😁")"}, {R"("😀")"});
+  expect_answers(R"({"pattern": "^\\uD83D\\uDE00+[\\uD800\\uDC00-\\uDBFF\\uDFFF]$"})", {R"("😀😀😁")"},
+                 {R"("😀a")"});
+}
+
+TEST(Grammar, AReferenceMayHavePercentEscapes) {
+  expect_answers(R"({"anyOf": [{"$ref": "#/$defs/a%3C%c3%a9%7E1"}, {"$ref": "#/$defs/b%20"}],
+                     "$defs": {"a<é/": {"const": 1}, "b%20": {"const": 2}}})",
+                 {"1", "2"}, {"3"});
+}
+
+TEST(Grammar, RoundMultiplesAreExactlyThose) {
+  std::mt19937_64 dice(4);
+  for (const int64_t divisor : {997, 1000, 1024, 3600, 86400, 1000000}) {
+    const Grammar grammar = grammar_of(json{{"type", "integer"}, {"multipleOf", divisor}}.dump());
+    for (int i = 0; i < 1000; ++i) {
+      const int64_t step = divisor / std::array{1, 2, 3, 5, 8, 10, 997}[dice() % 7];
+      const int64_t number = (static_cast<int64_t>(dice() % 20000) - 10000) * step;
+      ASSERT_EQ(accepts(grammar, std::to_string(number)), number % divisor == 0)
+          << number << " by " << divisor;
+    }
+  }
+}
+
+TEST(Grammar, HasTheRoomThatTheManualGives) {
+  const json url{{"type", "string"}, {"format", "uri"}, {"minLength", 1}, {"maxLength", 2083}};
+  expect_answers(json{{"prefixItems", {url, url}}, {"items", false}}.dump(),
+                 {json{"a:b", "https://a/" + std::string(2073, 'b')}.dump()}, {});
+  EXPECT_TRUE(compile(R"({"type": "string", "maxLength": 9000})"));
+}
+
+TEST(Grammar, EachVisitOfAPartPaysForWhatItReads) {
+  const json zeros = std::vector(1000, 0);
+  for (const json& leaf : {json{{"type", "null"}, {"const", zeros}, {"enum", json::array({zeros})}},
+                           json{{"type", std::vector<json>(1000, "null")}}}) {
+    json schema{{"$defs", {{"0", leaf}}}, {"anyOf", {{{"$ref", "#/$defs/6"}}, {{"type", "null"}}}}};
+    for (int level = 1; level <= 6; ++level)
+      schema["$defs"][std::to_string(level)]["anyOf"] =
+          std::vector(4, json{{"$ref", fmt::format("#/$defs/{}", level - 1)}});
+    EXPECT_FALSE(compile(schema.dump()));
+  }
+}
+
 TEST(Grammar, NumbersAreExactlyThoseWithinTheirBounds) {
   std::mt19937 dice(1);
   const auto random_number = [&] {
@@ -180,6 +273,7 @@ TEST(Grammar, ARefusalNamesItsCause) {
       {R"({"type": "object", "properties": {"a": {"$ref": "#"}}, "required": ["a"]})", "allows no answer"},
       {R"({"pattern": "a[ab]{40}$"})", "too large"},
       {R"({"maxLength": 1000000000})", "too large"},
+      {R"({"items": {"multipleOf": 1000003}})", "ran out at #/items"},
       {R"({"minItems": 1000000000, "items": false})", "too large"},
       {R"({"properties": {)" + wide + R"("z": true}})", "too large"}};
   for (const auto& [schema, cause] : cases) {
@@ -216,7 +310,7 @@ TEST(Grammar, TheTranslationIsTheReleasedOne) {
   const Bytes bytes =
       compile(R"({"properties": {"a": {"format": "date"}, "b": {"items": {"$ref": "#"}, "minimum": 0.5}}})")
           .value();
-  EXPECT_EQ(XXH3_64bits(bytes.data(), bytes.size()), 2447803045694082540U);
+  EXPECT_EQ(XXH3_64bits(bytes.data(), bytes.size()), 2616219735658251813U);
 }
 
 // In the encoding of 0.10.0, for lists of lists and of strings of one character. Its masks must never change.

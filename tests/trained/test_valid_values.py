@@ -1,0 +1,56 @@
+"""A schema lets a model write just the values that an independent validator takes."""
+
+import json
+import random
+
+import jsonschema
+from harness import Cluster
+from random_schemas import random_scalar, validate
+from scripted_models import ScriptedModel
+
+TEXTS = [
+    "",
+    "day",
+    "a\tb",
+    "x1\r\n",
+    'a\\"',
+    "AB-17",
+    "0800-02-29",
+    "2023-02-29",
+    "192.0.2.1",
+    "::ffff:192.0.2.1",
+    "o'b@c",
+]
+VALUES = [None, True, 0, 7, 14, -1000, -1.5, 0.25, 1000, [], [1, "a"], {}, *TEXTS]
+
+
+def is_valid(text, schema):
+    try:
+        validate(text, schema)
+    except jsonschema.ValidationError:
+        return False
+    return True
+
+
+def test_a_value_can_be_written_if_and_only_if_it_is_valid(tmp_path):
+    # Each is one token, and its bracket keeps it from passing as the start of another value.
+    answers = [json.dumps([value]) for value in VALUES]
+    model, dice = ScriptedModel(tmp_path, "qwen3", answers), random.Random(1)
+    with Cluster(tmp_path, model=model.path, workers=2, coordinators=1) as cluster:
+        for _ in range(40):
+            item = random_scalar(dice)
+            if dice.random() < 0.3 and not item.keys() & {"format", "pattern"}:
+                item = {"anyOf": [item, {"type": "string"}], "format": "date"}
+            schema = {"type": "array", "items": item}
+            body = {
+                "prompt": "a",
+                "max_tokens": 1,
+                "response_format": {"type": "json_schema", "schema": schema},
+            }
+            for answer in answers:
+                choice = (
+                    cluster.coordinators[0]
+                    .post("/v1/completions", body | model.says(answer))
+                    .json()["choices"][0]
+                )
+                assert (choice["text"] == answer) == is_valid(answer, schema), (answer, item)
