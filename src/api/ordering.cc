@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/server.h"
+#include "api/shapes/store_format.h"
 #include "api/sources.h"
 #include "text/request_check.h"
 
@@ -31,6 +32,18 @@ void add_what_the_body_lacks(Order& order, const KeyHolder& holder, const HttpRe
     choice.request.team = holder.team;
     choice.request.callers_id = posted.header("x-request-id").substr(0, kMaxCallersIdBytes);
   }
+}
+
+// A keyed attempt may still join an earlier one.
+ApiResult<> fit_to_groups(Order& order, const GroupTable& table) {
+  for (Submission& choice : order.choices) {
+    ApiResult<> fits = fit_to_store_formats(choice.request, table);
+    if (fits) continue;
+    if (!choice.idempotent) return fits;
+    order.cannot_begin = fits.error();
+    choice.only_joins = true;
+  }
+  return {};
 }
 
 // No wait would help.
@@ -150,9 +163,10 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
           }
           add_what_the_body_lacks(order, ordering->reading.caller->holder(), ordering->request);
           // Only a response has sources, and it has one choice.
-          const ApiResult<> submitted = ordering->sources.give_to(order.choices.at(0).request).and_then([&] {
-            return ordering->take_limits_and_submit(std::move(order));
-          });
+          const ApiResult<> submitted =
+              ordering->sources.give_to(order.choices.at(0).request)
+                  .and_then([&] { return fit_to_groups(order, readers_.table()); })
+                  .and_then([&] { return ordering->take_limits_and_submit(std::move(order)); });
           if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
         },
         may_have_schema(ordering->request.body));

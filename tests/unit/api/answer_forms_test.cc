@@ -237,5 +237,18 @@ TEST_P(TaggedAnswer, ALargeItemIsClosedLikeALargeAnswer) {
 
 INSTANTIATE_TEST_SUITE_P(Families, TaggedAnswer, testing::Values(1));
 
+class HarmonysAnswer : public AnswerForms {};
+
+TEST_P(HarmonysAnswer, StopsAtAHeadersWordOnlyInTheNewerStoreFormat) {
+  const json body{{"input", "hi"}, {"stop", "assistant"}};
+  reply(GroupTable{.groups = {{.store_format = 5}}});
+  EXPECT_EQ(call("POST", "/v1/responses", body)->response.status, 503);
+  reply(GroupTable{.groups = {{.store_format = 6}}});
+  call("POST", "/v1/responses", body);
+  EXPECT_TRUE(last<Submit>().request.generation.extras.value().framing);
+}
+
+INSTANTIATE_TEST_SUITE_P(Families, HarmonysAnswer, testing::Values(3));
+
 }  // namespace
 }  // namespace moehub

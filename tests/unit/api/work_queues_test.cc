@@ -33,7 +33,11 @@ TEST_F(SchemaJobs, AreToldFromPlainOnesHoweverTheyAreSpelt) {
     may_have_schema = job.may_have_schema;
     return false;
   };
-  ApiServer server(front_, lane_, lane_, {note, [] { return 0U; }});
+  SimLane& lane = network_.lane(Address::of(1, kFirstApiLane + 1));
+  ApiServer server(front_, lane, lane, {note, [] { return 0U; }});
+  lane.add(server);
+  control_lane_.send(lane.self(), ClockCorrection{.checked_offset = lane.wall() - lane.now()});
+  settle();
   for (const std::string key : {"schema", "prompt", "strict", "$ref", R"(sch\u0065ma)"}) {
     server.handle({"POST", "/v1/completions", "", {}, "{\"" + key + "\": 1}"},
                   std::make_shared<FakeClient>());
