@@ -22,7 +22,8 @@ medians of 600 on a busy ext4 disk.
 
 **Third fix.** The attribute was not synced, so a power cut could take the last one, and a copy from just before it passed.
 Setting the attribute before the write would make every crash in between look like a copy. So a commit that is not guarded now syncs the
-folder before it is reported, and every commit takes two syncs. `RocksFolder.ACopyFromJustBeforeAPowerCutShows` takes away an attribute that was not synced.
+folder before it is reported, and every commit takes two syncs. In a loop of just those system calls on a busy ext4 disk, the median of 300 went from 2.3 to 4.0 ms.
+`RocksFolder.ACopyFromJustBeforeAPowerCutShows` takes away an attribute that was not synced.
 
 **Tests.** `test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guarded`,
 `RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit`, `CopiedDisks.HideNoTokensFromJustAfterAPeerFellSilent`,

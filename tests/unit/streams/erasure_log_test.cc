@@ -89,8 +89,8 @@ TEST(ErasureLog, ALineThatCannotBeReadIsNamed) {
   const std::string quoting = start + "finished request_id=\"" + line + "\"";
   for (const std::string& text :
        {told, start + "erased stream=all own", start + "ledger row=0a0", start + "ledger row=0a05",
-        start + "cancelled stream=12", line + " and more", line + "\" from key", start + "serv" + line,
-        "msg=\"" + boost::replace_all_copy(line, "=", "\\=") + "\"",
+        start + "cancelled stream=12", line + " and more", line + "\" from key",
+        fmt::format("{}serv{}", start, line), "msg=\"" + boost::replace_all_copy(line, "=", "\\=") + "\"",
         fmt::format(R"({{"log":"{0}"}}{{"log":"{0}"}})", line),
         nlohmann::json{{"id", line}, {"log", quoting}}.dump()}) {
     std::istringstream log(fmt::format("{}\n{}\n{}\n", line, quoting, text));
