@@ -60,8 +60,7 @@ ApiResult<> check_against_limits(const Order& order, const KeyHolder& holder) {
   return {};
 }
 
-ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const HttpRequest& posted,
-                                                const Front& front, OwnerId owner) {
+ApiResult<size_t> bytes_to_hold(const Order& order, const HttpRequest& posted) {
   size_t total = posted.body.size();
   for (const Submission& choice : order.choices) {
     const size_t bytes = encoded_bytes(choice.request);
@@ -72,11 +71,7 @@ ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const HttpRe
     }
     total += kCopiesOfANewRequest * bytes + bytes_to_read(choice.request);
   }
-  auto share = std::make_shared<RoomShare>(front.room, owner);
-  const bool is_flex = order.choices.at(0).request.precedence.flex;
-  if (!(is_flex ? share->try_resize_large(total) : share->try_resize(total)))
-    return tl::unexpected(no_room());
-  return share;
+  return total;
 }
 
 }  // namespace
@@ -101,7 +96,8 @@ struct ApiServer::Ordering final : Origin, std::enable_shared_from_this<Ordering
 
   bool names_have_moved() const { return catalogue != server.front_->models()->digest(); }
   ApiResult<> take_limits_and_submit(Order order);
-  void submit(Order order, const std::shared_ptr<RoomShare>& room);
+  ApiResult<> take_room(size_t bytes, bool is_flex);
+  void submit(Order order);
 
   ApiServer& server;
   const Shape shape;
@@ -114,6 +110,7 @@ struct ApiServer::Ordering final : Origin, std::enable_shared_from_this<Ordering
   std::shared_ptr<RoomShare> recalled_room;
   Sources sources;
   Precedent precedent;
+  std::shared_ptr<RoomShare> room;     // once it has been let in
   uint32_t counted_prompts = 1;        // against its key's rate
   std::vector<KeyLimits::Slot> slots;  // until it is submitted
   // The rest is of its latest order.
@@ -221,11 +218,10 @@ ApiResult<> ApiServer::Ordering::take_limits_and_submit(Order order) {
   if (cannot_begin && !precedent.model_fingerprint) {
     order.choices.resize(1);
     slots.resize(1);
-    submit(std::move(order), nullptr);
+    submit(std::move(order));
     return {};
   }
   Readers& readers = server.readers_;
-  const Front& front = *server.front_;
   if (slots.size() != order.choices.size() || std::ranges::count(slots, nullptr) > 0) {
     slots.clear();
     // It now counts as all of its choices or as none.
@@ -234,33 +230,46 @@ ApiResult<> ApiServer::Ordering::take_limits_and_submit(Order order) {
   counted_prompts = order.choices.size();
   if (auto fits = check_against_limits(order, reading.caller->holder()); !fits) return fits;
   const Precedence precedence = order.choices.at(0).request.precedence;
-  if (precedence.flex && slots.empty() &&
-      server.surroundings_.count_connections() > front.options.listen.limits.connections / 4 * 3 + 3)
-    return refuse(429, "overloaded",
-                  "the last quarter of `max_connections` is kept for requests that are not flex");
-  const auto room = take_room(order, request, front, reading.caller->owner());
-  if (!room) return tl::unexpected(room.error());
-  request.body_room = nullptr;
+  const auto take = [&](size_t bytes) { return take_room(bytes, precedence.flex); };
+  if (auto taken = bytes_to_hold(order, request).and_then(take); !taken) return taken;
   if (!slots.empty()) {
-    submit(std::move(order), *room);
+    submit(std::move(order));
     return {};
   }
   std::vector<StreamId> ids;
   ids.reserve(order.choices.size());
   for (const Submission& choice : order.choices) ids.push_back(readers.place(choice));
-  const auto then = [self = shared_from_this(), room = *room,
+  const auto then = [self = shared_from_this(),
                      order = std::make_shared<Order>(std::move(order))](std::vector<KeyLimits::Slot> given) {
     self->slots = std::move(given);
-    if (!self->names_have_moved()) return self->submit(std::move(*order), room);
-    room->resize(0);
+    if (!self->names_have_moved()) return self->submit(std::move(*order));
     self->server.parse_and_submit(self);
   };
   server.within_limits(reading, ids, ids.size(), then, precedence);
   return {};
 }
 
+// One that has been let in is not turned away for those who came after it.
+ApiResult<> ApiServer::Ordering::take_room(size_t bytes, bool is_flex) {
+  if (room) {
+    room->resize(bytes);
+    return {};
+  }
+  const Front& front = *server.front_;
+  if (is_flex &&
+      server.surroundings_.count_connections() > front.options.listen.limits.connections / 4 * 3 + 3)
+    return refuse(429, "overloaded",
+                  "the last quarter of `max_connections` is kept for requests that are not flex");
+  auto share = std::make_shared<RoomShare>(front.room, reading.caller->owner());
+  if (!(is_flex ? share->try_resize_large(bytes) : share->try_resize(bytes)))
+    return tl::unexpected(no_room());
+  room = std::move(share);
+  request.body_room = nullptr;
+  return {};
+}
+
 // It is placed now, since groups may have closed while it waited.
-void ApiServer::Ordering::submit(Order order, const std::shared_ptr<RoomShare>& room) {
+void ApiServer::Ordering::submit(Order order) {
   key_holders = server.readers_.key_holders();
   std::vector<Reading> readings(slots.size(), reading);
   for (size_t i = 0; i < readings.size(); ++i) {

@@ -12,9 +12,9 @@ constexpr uint64_t kNewModel = 7;
 
 class ApiReordering : public ServerFixture {
  protected:
-  void start_with(const KeyHolder& holder) {
+  void start_with(const KeyHolder& holder, const HttpLimits& limits = {}) {
     key_ = {{"authorization", "Bearer " + add_key(folder_.path() / "keys.toml", holder).value()}};
-    start(folder_.path() / "keys.toml");
+    start(folder_.path() / "keys.toml", limits);
   }
   ClientPtr ask(json fields = json::object()) {
     fields.update({{"prompt", "hello"}, {"max_tokens", 1}});
@@ -56,6 +56,17 @@ TEST_F(ApiReordering, SoDoesAFlexRequest) {
   EXPECT_EQ(last<Submit>().request.model_fingerprint, kNewModel);
   answer(last<Submit>());
   EXPECT_EQ(client->response.status, 200);
+}
+
+TEST_F(ApiReordering, OneThatWasLetInIsNotTurnedAwayForThoseWhoCameLater) {
+  start_with({.name = "ann"}, {.readers_bytes = 256 << 10});
+  const ClientPtr client = ask({{"service_tier", "flex"}});
+  const auto first = last<Submit>();
+  while (ask()->response.status == 0) ASSERT_LT(control_.count<Submit>(), 1000);
+  switch_model();
+  reply(Refused{first.reader, Refusal::kUnavailable});
+  EXPECT_EQ(client->response.status, 0);
+  EXPECT_EQ(last<Submit>().request.model_fingerprint, kNewModel);
 }
 
 TEST_F(ApiReordering, OneThatTheOldGroupRefusesTriesTheNewModelOnce) {
