@@ -215,8 +215,11 @@ Result<> check_workers_may_go(const EditAttempt& attempt, GroupId group) {
       .and_then([&] { return are_last_workers(group, attempt.statuses, attempt.edited); })
       .and_then([&](bool are_last) {
         return check_each(are_last ? attempt.file.config.groups() : Groups(), [&](GroupId keeper) {
-          return check_none_unfinished(keeper, ask_what_it_holds(keeper, attempt.cluster),
-                                       *status_of(group, attempt.statuses));
+          const GroupReplies held = ask_what_it_holds(keeper, attempt.cluster);
+          const json status = *status_of(group, attempt.statuses);
+          return check_none_unfinished(keeper, held, status).and_then([&] {
+            return check_no_list_waits(held, attempt.statuses, status);
+          });
         });
       });
 }

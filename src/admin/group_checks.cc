@@ -213,6 +213,20 @@ Result<> check_none_unfinished(GroupId group, const GroupReplies& closures, cons
                           count, models_status.value("model", "")));
 }
 
+Result<> check_no_list_waits(const GroupReplies& closures, const RepliesByGroup& statuses,
+                             const json& models_status) {
+  std::vector<json> entrances = answers_in(closures);
+  for (const json& status : answers_in(statuses)) {
+    for (const json& gateway : status.value("gateways", json::array())) entrances.push_back(gateway);
+  }
+  for (const json& entrance : entrances) {
+    if (has(entrance.value("models_of_lists", json::array()), models_status.at("model_fingerprint")))
+      return fail(fmt::format("a request has yet to begin some of its choices with {}",
+                              models_status.value("model", "")));
+  }
+  return {};
+}
+
 Result<> check_holds_no_streams(GroupId group, const GroupReplies& closures) {
   constexpr const char* kHowLong = "for up to `deadline_s` plus `retention_s`; --lose-streams gives them up";
   if (const uint64_t count = highest("/saved_streams", closures); count > 0)

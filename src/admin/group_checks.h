@@ -39,6 +39,9 @@ Result<> check_has_no_guests(GroupId group, const GroupReplies& closures);
 // Those whose readers have left are computed nowhere, but may yet be resumed.
 Result<> check_none_unfinished(GroupId group, const GroupReplies& closures,
                                const nlohmann::json& models_status);
+// At that group's coordinators, or at any gateway.
+Result<> check_no_list_waits(const GroupReplies& closures, const RepliesByGroup& statuses,
+                             const nlohmann::json& models_status);
 Result<> check_holds_no_streams(GroupId group, const GroupReplies& closures);
 Result<> check_none_readable(GroupId group, const GroupReplies& closures, const nlohmann::json& models_status,
                              const GroupReplies& models_closures);

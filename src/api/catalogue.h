@@ -25,6 +25,8 @@ struct ServedModel {
   const MadeWith made_with = MadeWith::of(folder.config, tokenizer);
   const TokenLimits limits = limits_for_new_requests(folder.config, allows_outdated);
   const TokenSizes token_sizes{tokenizer};
+  // Held by each keyed list until all its choices are saved, since those can go to no other model.
+  const std::shared_ptr<const bool> list_token = std::make_shared<const bool>();
 };
 
 // The models behind one address, and the names that lead to them.
@@ -51,6 +53,14 @@ class Catalogue {
   const Name* find(std::string_view name) const;
   // Its own model, or else the most alike with its vocabulary. Null if none is known to have that.
   std::shared_ptr<const ServedModel> able_to_word(const Request& saved) const;
+  // The fingerprints of those whose `list_token` is held.
+  std::vector<uint64_t> models_of_lists() const {
+    std::vector<uint64_t> models;
+    for (const Entry& entry : entries_) {
+      if (entry.model->list_token.use_count() > 1) models.push_back(entry.model->folder.fingerprint);
+    }
+    return models;
+  }
   // Equal only where every name leads to the same model.
   uint32_t digest() const { return digest_; }
 

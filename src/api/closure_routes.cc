@@ -27,14 +27,17 @@ ApiResult<ClosureOrder> order_in(const std::string& text, GroupId home) {
   return ClosureOrder{body["version"], static_cast<ClosureState>(name - kStateNames.begin())};
 }
 
-json json_of(const ClosureReply& reply, GroupId home) {
+json fingerprints_json(const std::vector<uint64_t>& models) {
+  json fingerprints = json::array();
+  for (const uint64_t model : models) fingerprints.push_back(fmt::format("{:016x}", model));
+  return fingerprints;
+}
+
+json json_of(const ClosureReply& reply, const Front& front) {
   const Obligations& held = reply.obligations;
   json unfinished = json::object();
   for (const auto& [model, count] : held.unfinished) unfinished[fmt::format("{:016x}", model)] = count;
-  json recent = reply.recent_models ? json::array() : json();
-  for (const uint64_t model : reply.recent_models.value_or(std::vector<uint64_t>()))
-    recent.push_back(fmt::format("{:016x}", model));
-  return {{"group", home},
+  return {{"group", front.options.groups.home},
           {"version", reply.order.version},
           {"state", kStateNames.at(static_cast<size_t>(reply.order.state))},
           {"binds_all", reply.binds_all},
@@ -42,7 +45,8 @@ json json_of(const ClosureReply& reply, GroupId home) {
           {"unfinished_streams", unfinished},
           {"streams_in_use", held.streams_in_use},
           {"saved_streams", held.saved_streams},
-          {"recent_models", recent},
+          {"recent_models", reply.recent_models ? fingerprints_json(*reply.recent_models) : json()},
+          {"models_of_lists", fingerprints_json(front.models()->models_of_lists())},
           {"bars_keys", held.bars_keys ? json(*held.bars_keys) : json()},
           {"uncharged_choices", held.uncharged_choices}};
 }
@@ -66,7 +70,7 @@ void ApiServer::on_closure_reply(const ClosureReply& reply) {
   const auto query = admin_queries_.extract(reply.query);
   if (!query) return;
   if (!reply.failure.empty()) return front_->send_error(*query.mapped(), {503, "unavailable", reply.failure});
-  query.mapped()->respond({.body = json_text(json_of(reply, front_->options.groups.home))});
+  query.mapped()->respond({.body = json_text(json_of(reply, *front_))});
 }
 
 }  // namespace moehub

@@ -119,6 +119,7 @@ struct ApiServer::Ordering final : Origin, std::enable_shared_from_this<Ordering
   std::optional<KeyedAttempt> attempt;
   std::optional<ApiError> cannot_begin;
   uint64_t model_fingerprint = 0;
+  std::shared_ptr<const bool> list_token;
 };
 
 template <Shape shape>
@@ -214,6 +215,10 @@ ApiResult<> ApiServer::Ordering::take_limits_and_submit(Order order) {
   attempt = order.attempt;
   cannot_begin = order.cannot_begin;
   model_fingerprint = order.choices.at(0).request.model_fingerprint;
+  const bool is_keyed_list = attempt && !cannot_begin && order.choices.size() > 1;
+  const auto model =
+      is_keyed_list ? server.front_->models()->able_to_word(order.choices[0].request) : nullptr;
+  list_token = model ? model->list_token : nullptr;
   // It only looks for now, so that a wrong request does not wait in line to be told.
   if (cannot_begin && !precedent.model_fingerprint) {
     order.choices.resize(1);

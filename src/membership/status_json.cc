@@ -227,9 +227,13 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
   }
   std::vector<std::string> pending = find_pending_changes(view);
   Json gateway_rows = Json::array();
-  for (const auto& [name, error, in_service] : gateways) {
-    gateway_rows.push_back(
-        {{"name", name}, {"config_error", text_or_null(error)}, {"in_service", in_service}});
+  for (const auto& [name, error, in_service, models_of_lists] : gateways) {
+    Json models = Json::array();
+    for (const uint64_t model : models_of_lists) models.push_back(fmt::format("{:016x}", model));
+    gateway_rows.push_back({{"name", name},
+                            {"config_error", text_or_null(error)},
+                            {"in_service", in_service},
+                            {"models_of_lists", models}});
     if (!error.empty()) {
       pending.push_back(fmt::format("the cluster file is ignored by the gateway {}: {}", name, error));
     } else if (in_service != view.config().groups_in_service()) {

@@ -102,7 +102,10 @@ class Gateway {
       spdlog::info("moehub " MOEHUB_VERSION " gateway for {} ({:016x}) at {}", name,
                    model->folder.fingerprint, options_.listen.to_string());
     }
-    for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) follow_file(signal);
+    for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) {
+      follow_file(signal);
+      tell_of_file();
+    }
     if (signal != SIGINT) {
       api_->close_port();
       if (signal == kHandOver && stand_in != 0) release_stand_in(stand_in);
@@ -161,16 +164,16 @@ class Gateway {
     const std::string error = models ? "" : models.error().message;
     if (std::exchange(file_.error, error) != error && !models)
       spdlog::error("ignored the changed cluster file: {}", error);
-    if (!models) return tell_of_file();
+    if (!models) return;
     api_->set_models(models_ = *models);
     spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
     network_->set_directory(directory_of(*config));
     file_.in_service = config->groups_in_service();
     control().post([this, config = std::move(*config)] { lookout_->reconfigure(config); });
-    tell_of_file();
   }
 
   void tell_of_file() {
+    file_.models_of_lists = models_->models_of_lists();
     control().post([this, file = file_] { lookout_->set_file(file); });
   }
 

@@ -164,6 +164,7 @@ struct GatewayFile {
   std::string gateway;  // its host and port
   std::string error;    // why it ignores the latest edit
   std::vector<GroupId> in_service;
+  std::vector<uint64_t> models_of_lists;  // as in Catalogue
 };
 
 // From a gateway, which takes no part in gossip, or from a coordinator's own API lane.

@@ -58,7 +58,9 @@ struct StatusQuery {
 //              "state": "serving" | "full" | "not serving" | "silent", "nodes": 18, "nodes_up": 18,
 //              "model_fingerprint": "16 digits" | null, "computes": true, "standby": false,
 //              "min_copies": 3, "streams": 400, "tokens_per_second": 9000}] (others' are about a second old),
-//  "gateways": [{"name": "host:8000", "config_error": "why" | null, "in_service": [0]}] (that ask this one),
+//  "gateways": [{"name": "host:8000", "config_error": "why" | null, "in_service": [0],
+//                "models_of_lists": ["16 digits"] (of keyed lists that are not yet saved whole)}] (that ask
+//                this one),
 //  "spares": 0,
 //  "counters": {"tokens", "prompt_tokens", "reused_prompt_tokens", "replays", "link_bytes", "hedged_steps",
 //               "timed_steps", "step_us", "wire_us", "sample_us", "paced_us", "timed_saves", "save_us",

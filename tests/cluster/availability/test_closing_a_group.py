@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from harness import completion, moehub, wait_until
+from harness import MOEHUB, completion, moehub, wait_until
 from stock_users import Users
 
 from availability.test_changing_the_model import follow_the_procedure
@@ -295,16 +295,41 @@ def test_a_tried_model_stays_listed_while_another_group_keeps_its_keyed_stream(s
     assert node.resume(stream.stream_id).status == 404
 
 
-def test_a_keyed_list_that_has_begun_can_be_finished_while_the_removal_waits_for_it(start_cluster, tmp_path):
+@pytest.fixture
+def half_begun_list(start_cluster, tmp_path, grace_s):
+    """Two of its four choices have begun with the model that has left service. Gives a check of its retry."""
     models = [synth(tmp_path / "old", 1), synth(tmp_path / "new", 2)]
-    settings = ["max_running_streams=2", "reader_grace_s=0"]
-    cluster = start_cluster("--keys", model=models, coordinators=1, rtt_ms=4, set=settings)
-    node, body, key = cluster.node("c0"), completion(1, max_tokens=1000, n=4), {"Idempotency-Key": "k"}
-    first = node.send_only(body, headers=key)
-    wait_until(lambda: node.status()["running_streams"] == 2)
+    settings = ["max_running_streams=2", f"reader_grace_s={grace_s}", "key_groups=1"]
+    cluster = start_cluster("--keys", "--gateway", model=models, coordinators=1, rtt_ms=4, set=settings)
+    body, key = completion(1, max_tokens=1000, n=4), {"Idempotency-Key": "k"}
+    first = cluster.node("c0").send_only(body, headers=key)
+    wait_until(lambda: cluster.node("c0").status()["running_streams"] == 2)
     first.close()
     run(cluster, "group", "switch", "--from", 0, "--to", 1)
+
+    def check_retry_at(node):
+        answer = node.post("/v1/completions", body | {"model": "tiny"}, headers=key)
+        assert answer.status == 200, answer.text()
+        last = cluster.expected(body | {"n": 1, "seed": 4}, models[0])
+        assert answer.json()["choices"][3]["token_ids"] == last
+
+    return cluster, check_retry_at
+
+
+@pytest.mark.parametrize(("at_gateway", "grace_s"), [(False, 0), (True, 0)])
+def test_a_removal_waits_for_the_retry_of_a_keyed_list_that_has_begun(half_begun_list, at_gateway):
+    cluster, check_retry_at = half_begun_list
+    options = ["--config", str(cluster.dir / "cluster.toml"), "--api-key", cluster.api_key]
+    removal = cluster.spawn([str(MOEHUB), "group", "remove", "0", *options], "removal")
     wait_until(lambda: "unfinished" in run(cluster, "group", "remove", 0, "--wait", 0, check=False).stderr)
-    choices = node.post("/v1/completions", body | {"model": "tiny"}, headers=key).json()["choices"]
-    assert choices[3]["token_ids"] == cluster.expected(body | {"n": 1, "seed": 4}, models[0])
-    run(cluster, "group", "remove", 0)
+    check_retry_at(cluster.gateway if at_gateway else cluster.node("c1"))
+    assert removal.wait(120) == 0
+
+
+@pytest.mark.xfail(strict=False, reason="no record says that a list has choices that never began")
+@pytest.mark.parametrize("grace_s", [60])
+def test_a_keyed_list_whose_begun_choices_have_ended_is_finished_after_a_removal(half_begun_list):
+    cluster, check_retry_at = half_begun_list
+    wait_until(lambda: cluster.node("c0").status()["unfinished_streams"] == {})
+    run(cluster, "group", "remove", 0, "--wait", 60, check=False)
+    check_retry_at(cluster.node("c1"))
