@@ -193,6 +193,8 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) { wake(reader)->on_m
 
 void Readers::on_opened(Opened opened, Micros as_of) {
   OpenRequest& request = *wake(opened.reader);
+  if (relay_.table().lacks_a_group() && !front_.models()->able_to_word(opened.request))
+    return request.give_up("this node's cluster file lacks a group, and perhaps this stream's model");
   request.on_opened(std::move(opened), as_of);
   flex_line_.on_opened(request.item().id());
 }

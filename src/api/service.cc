@@ -64,6 +64,7 @@ class Service final : public ApiService {
   }
   void set_models(std::shared_ptr<const Catalogue> models) override { front_->set_models(std::move(models)); }
   void close_port() override { listener_->stop(); }
+  bool holds_requests() const override { return listener_->holds_bodies(); }
 
   void stop() override {
     listener_->stop();

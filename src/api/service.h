@@ -50,6 +50,8 @@ class ApiService {
 
   // Frees the port for another process. Each open connection is served for one more request.
   virtual void close_port() = 0;
+  // Some are still arriving, being parsed or waiting in a line.
+  virtual bool holds_requests() const = 0;
 
   // Closes the port, and ends every open stream with a resumable error. Returns once the lanes, which must
   // still be running, have written those, or after a second.

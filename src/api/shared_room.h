@@ -19,6 +19,10 @@ class SharedRoom {
   explicit SharedRoom(size_t capacity) : capacity_(capacity) {}
 
   size_t capacity() const { return capacity_; }
+  bool is_in_use() {
+    const std::lock_guard lock(mutex_);
+    return !owners_.empty();
+  }
 
  private:
   friend class RoomShare;

@@ -15,7 +15,8 @@ struct Condition {
   bool broken = false;     // its own disk or clock is at fault, so waiting here is pointless
   bool cut_off = false;    // from its peers, which are serving or, if workers are missing too, probably are
   bool draining = false;
-  std::string hindrance;  // why its disk, memory or clock leaves it of no use for new streams
+  std::string hindrance;         // why its disk, memory or clock leaves it of no use for new streams
+  bool may_lack_models = false;  // since its cluster file lacks a group
 
   // The cause lies with other nodes and may pass in a moment, so a new request is worth holding.
   bool in_outage() const { return !can_drive && !broken && !draining; }

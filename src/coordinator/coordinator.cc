@@ -15,6 +15,8 @@ namespace moehub {
 namespace {
 
 constexpr Micros kAssessmentInterval = 100 * kMillisecond;
+// Longer than coordinators differ in noticing that workers have died.
+constexpr Micros kOutdonePatience = kSecond;
 
 StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& model, NodeId self,
                              uint64_t model_fingerprint, uint64_t takeover, uint32_t newest_format) {
@@ -90,6 +92,13 @@ void Coordinator::correct_api_lanes_clocks(const ReplicaHealth& records) {
   tell_api_lanes(correction_);
 }
 
+// That others compute another model is no reason to go on serving, if a peer can serve this group's too.
+bool Coordinator::relies_on_other_groups(bool peer_has_workers) {
+  outdone_since_ = peer_has_workers && !covered_ ? std::min(outdone_since_, clock_.now()) : kNever;
+  if (outdone_since_ > clock_.now() - kOutdonePatience) return streams_.others_compute();
+  return streams_.hosts().others_compute(streams_.options().model_fingerprint);
+}
+
 void Coordinator::assess() {
   next_assessment_ = clock_.now() + kAssessmentInterval;
   covered_ = membership_.missing_coverage().empty();
@@ -99,8 +108,9 @@ void Coordinator::assess() {
   coverage_ = membership_.coverage();
   GroupTable groups = membership_.groups();
   census_.update(groups);
+  const bool peer_has_workers = groups.find(groups.home)->computes();
   streams_.set_workers(std::move(groups), coverage_);
-  const bool has_workers = covered_ || streams_.others_compute();
+  const bool has_workers = relies_on_other_groups(peer_has_workers) || covered_;
   Condition condition =
       assess_condition(records, has_workers ? "" : membership_.missing_coverage(), draining_,
                        membership_.peers_seem_to_serve() || !covered_, membership_.lag());
@@ -108,6 +118,7 @@ void Coordinator::assess() {
   if (condition.health.serving && !streams_.closure().is_open() &&
       !std::ranges::find(table.groups, table.home, &GroupNews::group)->standby)
     condition.health = {false, kClosedInService};
+  condition.may_lack_models = streams_.hosts().groups().lacks_a_group();
   streams_.set_condition(condition);
   correct_api_lanes_clocks(records);
 

@@ -34,6 +34,7 @@ class Coordinator final : public Actor {
 
  private:
   void assess();
+  bool relies_on_other_groups(bool peer_has_workers);
   void correct_api_lanes_clocks(const ReplicaHealth& records);
   template <typename Message>
   void tell_api_lanes(const Message& message);
@@ -45,6 +46,7 @@ class Coordinator final : public Actor {
   StreamService streams_;
   CensusKeeper census_;
   Micros next_assessment_ = 0;
+  Micros outdone_since_ = kNever;  // by a peer that reaches the workers
   bool covered_ = false;
   Coverage coverage_ = Coverage::kLacking;
   bool draining_ = false;

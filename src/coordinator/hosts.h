@@ -42,7 +42,9 @@ class Hosts {
   // 0 while it has none.
   NodeId host_of(const StreamId& id) const;
   // No group computes its model now.
-  bool is_homeless(const StreamId& id) const { return homeless_.contains(id); }
+  bool is_homeless(const StreamId& id) const {
+    return homeless_.contains(id) || (host_of(id) == self_ && coverage_ == Coverage::kLacking);
+  }
   bool is_away(const StreamId& id) const { return host_of(id) == 0 ? is_homeless(id) : host_of(id) != self_; }
 
   void find_room(const FindRoom& order) { tell(host_of(order.id), order); }

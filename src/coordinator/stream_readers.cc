@@ -20,6 +20,10 @@ constexpr Micros kWaitForSavedTokens = kSecond;
 constexpr Micros kLeastGapBetweenQuestions = 100 * kMillisecond;
 constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
 
+Refusal refusal_of_other_model(const Condition& condition) {
+  return condition.may_lack_models ? Refusal::kUnavailable : Refusal::kWrongModel;
+}
+
 bool needs_another_model(const RecordView& record, const StreamOptions& options) {
   return record.ending == Finish::kNone && !options.models.contains(record.request.model_fingerprint);
 }
@@ -103,7 +107,7 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   }
   // A snapshot would pass for one of a running stream. Other readers get the saved tokens first.
   if (reader.up_to_date && needs_another_model(*record, options_))
-    return refuse(reader, Refusal::kWrongModel, kOtherModel);
+    return refuse(reader, refusal_of_other_model(condition_), kOtherModel);
   if (reader.arrival == Arrival::kLate || (reader.up_to_date && record->ending == Finish::kNone)) {
     reader.stage.enter(RequestStage::kConfirming);
   } else {
@@ -303,7 +307,7 @@ void StreamReaders::time_out(Reader& reader, bool drain_over) {
   }
   if (reader.delivery.sent && !reader.delivery.owed && waited >= kWaitForSavedTokens &&
       needs_another_model(replica_.view(reader.stream).value(), options_)) {
-    return refuse(reader, Refusal::kWrongModel, kOtherModel);
+    return refuse(reader, refusal_of_other_model(condition_), kOtherModel);
   }
   // While nobody else can do better, a pause serves a client that cannot resume better than an error does.
   const bool better_elsewhere = !condition_.can_drive && waited >= kHoldTime &&

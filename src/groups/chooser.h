@@ -14,6 +14,8 @@ uint32_t slot_of(uint64_t hash, uint32_t slots);
 
 // For a KeyMark. Under one epoch, one key and body always get the same id in the same group.
 uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t models_digest);
+// The part of that which is this release's.
+inline uint32_t own_key_naming() { return key_epoch_of({}, 0); }
 
 // One API lane's choice of a group for a new stream, and of a coordinator in another group.
 class Chooser {

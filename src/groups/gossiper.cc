@@ -115,6 +115,10 @@ GroupTable Gossiper::table() const {
     } else if (const auto heard = heard_.find(row.group); heard != heard_.end()) {
       row.fill_from(heard->second.news);
       row.age = clock_.now() - heard->second.seen_at;
+      if (row.coordinators.empty() && row.fresh()) {
+        for (const CoordinatorLoad& one : heard->second.news.coordinators)
+          table.unlisted_coordinators.push_back(one.node);
+      }
     }
     row.keys = row.keys && row.fresh() ? unless_outdated(row.group, {*row.keys, clock_.now() - row.age})
                                        : keys_of_silent(row.group);
@@ -145,6 +149,8 @@ void Gossiper::on_message(const Envelope& envelope) {
     transport_.send(envelope.from, StillHere{question.asked_at, health.serving, health.lags});
   });
   envelope.handle<AskForNews>([&](const AskForNews& ask) {
+    if (envelope.from.node() != transport_.self().node() && ask.key_naming != own_key_naming())
+      note_other_placement(0);
     transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, clock_.wall(),
                                                   census_.facts(), age_of(whole_at_)});
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "groups/chooser.h"
 #include "groups/gossiper.h"
 #include "protocol/gateway.h"
 #include "protocol/time_limits.h"
@@ -139,7 +140,12 @@ void Lookout::publish_table() {
   if (listed_.find(table_.home) == nullptr) table_.home = listed_.home;
   census_.complete(table_);
   for (GroupNews& row : table_.groups) {
-    if (const GroupNews* told = told_.find(row.group)) row.fill_from(*told);
+    if (const GroupNews* told = told_.find(row.group)) {
+      row.fill_from(*told);
+      for (const CoordinatorLoad& one : told->coordinators) {
+        if (row.coordinators.empty() && row.fresh()) table_.unlisted_coordinators.push_back(one.node);
+      }
+    }
     const auto sighting = sightings_.find(row.group);
     if (sighting == sightings_.end()) continue;
     const Micros age = clock_.now() - sighting->second.seen_at;
@@ -163,7 +169,7 @@ void Lookout::ask_unheard_groups(Micros now) {
   for (const GroupNews& row : listed_.groups) {
     const NodeId node = row.coordinators[rounds_ % row.coordinators.size()].node;
     if (!is_well_told(row.group) && !is_informant(node))
-      transport_.send(Address::of(node), AskForNews{now, file_});
+      transport_.send(Address::of(node), AskForNews{now, file_, own_key_naming()});
   }
 }
 
@@ -193,7 +199,7 @@ void Lookout::check_clock(NodeId from, const NewsForGateway& news) {
     agreeing += objection != objections_.end() && now - objection->second.heard_at < kInformantSilence &&
                 std::abs(objection->second.wall_offset - wall_offset) <= tolerance;
     if (from == followed_ && !is_informant(member->id()))
-      transport_.send(Address::of(member->id()), AskForNews{now, file_});
+      transport_.send(Address::of(member->id()), AskForNews{now, file_, own_key_naming()});
   }
   if (agreeing > group.size() / 2) tell_api_lanes(correction_ = {wall_offset, own_offset});
 }
@@ -279,7 +285,7 @@ Micros Lookout::poll() {
       choose_informants();
     }
     for (const Informant& informant : informants_)
-      transport_.send(Address::of(informant.node), AskForNews{now, file_});
+      transport_.send(Address::of(informant.node), AskForNews{now, file_, own_key_naming()});
     if (!told_.groups.empty()) ask_unheard_groups(now);
     distances_.survey(table_, now);
   }

@@ -14,7 +14,7 @@ using enum RequestStage;
 using Trouble = CoordinatorWatch::Trouble;
 
 constexpr Micros kLookInterval = 200 * kMillisecond;
-// A request that has waited in one coordinator's queue is not made to wait in the next.
+// A flex request would wait afresh in each coordinator's queue, and its lane sends it again anyway.
 constexpr Micros kPromptRefusal = kSecond;
 constexpr Micros kRestBetweenSearches = 50 * kMillisecond;
 constexpr size_t kMostMoves = 2;
@@ -318,6 +318,8 @@ void Relay::on_delivered(NodeId from, Micros now, Micros as_of) {
   Trip::Round& round = trip->round_;
   const bool flowed = round.flow == Trip::Flow::kFlowing;
   const bool flows = !is_own(from) && !delivered_.tokens.empty();
+  // Otherwise nothing would teach the watch that so long a gap is usual.
+  if (flows && std::exchange(round.was_starved, false)) watch_.note_gap(from, now - round.progress_at);
   if (flows) watch_.on_tokens(from, flowed ? std::optional(now - round.progress_at) : std::nullopt, now);
   round.flow = flowed || flows ? Trip::Flow::kFlowing : Trip::Flow::kAwaited;
   round.progress_at = now;
@@ -333,8 +335,9 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   const bool failed = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOutcomeUnknown;
   const bool overloaded = refused.why == Refusal::kOverloaded;
   if (overloaded) trip.count_time_queued(clock_.now());
+  const bool is_flex = trip.has<Submit>() && trip.unopened()->request.precedence.flex;
   const bool room_may_be_near = overloaded && chooser_.table().gateway &&
-                                clock_.now() - round.progress_at < kPromptRefusal &&
+                                (!is_flex || clock_.now() - round.progress_at < kPromptRefusal) &&
                                 !watch_.doubts(next_control(trip));
   if ((failed || room_may_be_near) && !at_home && send_on(trip)) {
     MOEHUB_PROBE("groups.tried_next_coordinator");
@@ -394,6 +397,7 @@ void Relay::leave(NodeId coordinator, Trouble trouble) {
     if (trouble == Trouble::kStarved) MOEHUB_PROBE("groups.coordinator_starved");
     if (trouble == Trouble::kNotServing) MOEHUB_PROBE("groups.coordinator_not_serving");
     if (trouble == Trouble::kLagging) MOEHUB_PROBE("groups.coordinator_lagging");
+    round.was_starved = trouble == Trouble::kStarved && round.flow == Trip::Flow::kFlowing;
     // Also after a broken link: news of that can come after the reader was sent on a new one.
     transport_.send(Address::of(coordinator), Detach{trip->wire_id()});
     leave_control(*trip);

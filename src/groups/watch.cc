@@ -22,11 +22,18 @@ constexpr Micros kDoubtTime = 3 * kSecond;
 constexpr Micros kInTouchTime = 3 * kAskInterval;
 constexpr Micros kIdleLinkLife = 10 * kSecond;
 
+void add_to_average(Micros& average, Micros gap) { average += (gap - average) / 16; }
+
 }  // namespace
 
 CoordinatorWatch::Remote& CoordinatorWatch::remote_at(NodeId node, Micros now) {
   const auto [entry, added] = remotes_.try_emplace(node);
-  if (added) entry->second.used_at = now;
+  if (added) {
+    const GroupNews* group = chooser_.group_of(node);
+    entry->second = {
+        .usual_gap = &usual_gaps_.try_emplace(group != nullptr ? group->group : 0, kSecond).first->second,
+        .used_at = now};
+  }
   return entry->second;
 }
 
@@ -61,10 +68,14 @@ void CoordinatorWatch::on_tokens(NodeId node, std::optional<Micros> gap, Micros 
   Remote& remote = remote_at(node, now);
   remote.token_at = now;
   if (gap) {
-    usual_gap_ += (*gap - usual_gap_) / 16;
+    add_to_average(*remote.usual_gap, *gap);
   } else {
     ++remote.flowing;
   }
+}
+
+void CoordinatorWatch::note_gap(NodeId node, Micros gap) {
+  add_to_average(*remote_at(node, clock_.now()).usual_gap, gap);
 }
 
 void CoordinatorWatch::on_answer(NodeId node, const StillHere& answer) {
@@ -145,7 +156,7 @@ std::optional<CoordinatorWatch::Symptom> CoordinatorWatch::symptom_of(const Remo
   if (now - remote.heard_at > silence_timeout + kGoneAfterSilenceTimeout)
     return Symptom{Trouble::kGone, remote.heard_at, 0};
   const Micros silence = std::min(std::max(2 * remote.longest_lull, kLeastSilence), silence_timeout / 2);
-  const Micros starvation = std::max(kGapsInStarvation * usual_gap_, kLeastStarvation);
+  const Micros starvation = std::max(kGapsInStarvation * *remote.usual_gap, kLeastStarvation);
   for (const Symptom symptom :
        {Symptom{Trouble::kSilent, remote.heard_at, silence},
         Symptom{Trouble::kNotServing, remote.unfit_since, kNotServingLimit},

@@ -35,6 +35,7 @@ class CoordinatorWatch {
   Micros on_heard(NodeId node, Micros now);
   // `gap` is since the reader's previous tokens from there, and absent for its first.
   void on_tokens(NodeId node, std::optional<Micros> gap, Micros now);
+  void note_gap(NodeId node, Micros gap);
   void on_answer(NodeId node, const StillHere& answer);
   // For a while, and then until it says that it serves, new readers should go elsewhere.
   void doubt(NodeId node);
@@ -50,6 +51,7 @@ class CoordinatorWatch {
 
  private:
   struct Remote {
+    Micros* usual_gap = nullptr;  // its group's
     uint32_t readers = 0;
     uint32_t flowing = 0;
     Micros used_at = 0;
@@ -81,7 +83,7 @@ class CoordinatorWatch {
   const Clock& clock_;
   Transport& transport_;
   std::map<NodeId, Remote> remotes_;
-  Micros usual_gap_ = kSecond;  // between one reader's tokens; it starts high, for slow models
+  std::map<GroupId, Micros> usual_gaps_;  // between one reader's tokens; each starts high, for slow models
   Micros looked_at_ = 0;
   Micros next_look_ = 0;
 };

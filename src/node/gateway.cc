@@ -26,7 +26,7 @@ namespace fs = std::filesystem;
 
 // Clients that come sooner wait in the backlog, and are not told that nothing serves.
 constexpr Micros kWaitForFirstNews = kSecond;
-// A request that is still arriving or being tokenized is not yet an open answer.
+// A request counts only once its head has arrived.
 constexpr Micros kIdleBeforeExit = 500 * kMillisecond;
 constexpr int kHandOver = SIGUSR2;
 
@@ -148,7 +148,7 @@ class Gateway {
   int observe(const Signals& signals, Micros timeout) {
     control().post([this] {
       serving_ = lookout_->serving() && (config_.keys_file.empty() || api_->key_facts().complete_at != 0);
-      if (lookout_->has_open_answers()) busy_at_ = clock_.now();
+      if (lookout_->has_open_answers() || api_->holds_requests()) busy_at_ = clock_.now();
     });
     return signals.wait(timeout);
   }

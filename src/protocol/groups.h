@@ -131,7 +131,12 @@ struct GroupTable {
   // It has every group that was saved before this time, by this node's clock. 0 until a majority has been
   // read.
   Micros whole_at = kNever;
+  std::vector<NodeId> unlisted_coordinators;  // of groups that run, and that this node's cluster file lacks
 
+  // Then this node may not know every model either.
+  bool lacks_a_group() const {
+    return std::ranges::any_of(groups, [](const GroupNews& row) { return row.coordinators.empty(); });
+  }
   // Whether a request that came at that time may take it that there is no other group.
   bool is_whole_for(Micros came_at) const { return whole_at != 0 && whole_at >= came_at - kCensusLease; }
   // Null if it has no row.
@@ -172,6 +177,7 @@ struct AskForNews {
   static constexpr MessageKind kKind = 0x0605;
   Micros asked_at = 0;
   std::optional<GatewayFile> file;
+  uint32_t key_naming = 0;  // stands for how a gateway's release names and places keys
 };
 
 struct NewsForGateway {

@@ -81,8 +81,8 @@ class ChangingGroups {
 
   SimLane& lane_of(NodeId node, Lane lane = kControlLane) { return network_.lane(Address::of(node, lane)); }
 
-  void open_door(NodeId node, GroupTable table) {
-    doors_.try_emplace(node, *this, lane_of(node, kFirstApiLane), std::move(table));
+  void open_door(NodeId node, const GroupTable& table) {
+    doors_.try_emplace(node, *this, lane_of(node, kFirstApiLane), table);
   }
 
   std::vector<SimNode*> coordinators() {

@@ -41,6 +41,7 @@ class TcpListener final : public Listener {
   uint16_t port() const override { return endpoint_.port(); }
   bool is_loopback() const override { return endpoint_.address().is_loopback(); }
   uint32_t connections() const override { return site_->serving; }
+  bool holds_bodies() const override { return site_->bodies->is_in_use(); }
 
   void add_handler(HttpHandler& handler, asio::io_context* io) override {
     seats_.push_back({&handler, io != nullptr ? io : &io_});

@@ -24,6 +24,7 @@ class Listener {
   virtual bool is_loopback() const = 0;
   // Thread-safe.
   virtual uint32_t connections() const = 0;
+  virtual bool holds_bodies() const = 0;
 
   // Before start(). `handler` is called on `io`, or on the listener's own thread if that is null, and must
   // live for as long as that runs.

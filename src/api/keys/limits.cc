@@ -59,11 +59,14 @@ void KeyLimits::follow(const GroupTable& table) {
     for (const CoordinatorLoad& coordinator : group.coordinators) coordinators_.push_back(coordinator.node);
   }
   if (coordinators_.empty()) coordinators_.push_back(transport_.self().node());
+  unlisted_ = table.unlisted_coordinators;
+  std::erase_if(unlisted_, [this](NodeId node) { return std::ranges::count(coordinators_, node) > 0; });
 }
 
 // Best first. Those that are silent are among them, so that their return is noticed, but take no place.
 std::vector<NodeId> KeyLimits::counters_of(OwnerId owner) const {
   std::vector<NodeId> ranked = coordinators_;
+  ranked.insert(ranked.end(), unlisted_.begin(), unlisted_.end());
   std::ranges::sort(ranked, {},
                     [owner](NodeId node) { return XXH3_64bits_withSeed(&node, sizeof node, owner); });
   auto end = ranked.begin();

@@ -99,7 +99,8 @@ class KeyLimits final : public Actor {
   Multipath multipath_{clock_, transport_};
   const bool gateway_;
   std::vector<NodeId> coordinators_;
-  std::set<NodeId> silent_;  // by every detour too
+  std::vector<NodeId> unlisted_;  // these count too, but only relays reach them
+  std::set<NodeId> silent_;       // by every detour too
   Micros hand_over_until_ = 0;
   // After a counter has come or gone, other lanes may rank them otherwise, and would insist at another.
   Micros may_insist_at_ = 0;

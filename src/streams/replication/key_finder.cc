@@ -98,7 +98,9 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
     }
   }
   for (const StreamId& id : query.unmarked.ids) {
-    if (is_of_old_format(mark_of(id, query.owner).value_or(KeyMark{}))) return id;
+    // An erasure that a restore took from a log may have no mark at all.
+    const std::optional<KeyMark> old = mark_of(id, query.owner);
+    if (old && (old->digest == 0 || is_of_old_format(*old))) return id;
   }
   return erased_unseen(query);
 }

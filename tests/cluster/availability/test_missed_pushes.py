@@ -201,3 +201,53 @@ def test_a_coordinator_that_starts_alone_passes_requests_on_only_with_a_right_cl
 
     wait_until(hears_the_other_group)
     assert alone.post("/v1/completions", completion(1)).status == (200 if clock_is_right else 503)
+
+
+def test_a_keys_limit_holds_at_a_node_that_lacks_its_counters(start_cluster):
+    cluster = start_cluster("--keys", groups=3, workers=3)
+    files = Files(cluster)
+    informed, _, stale = files.first_group
+    files.give(stale, files.old)
+    keys = [
+        moehub(
+            "key", "add", "--file", cluster.dir / "keys.toml", f"user{n}", "--requests-per-minute", 1
+        ).stdout.strip()
+        for n in range(12)
+    ]
+    wait_until(lambda: states_of_others(stale) == {"serving"}, "news of the others")
+    for key in keys:
+        for node in (informed, stale):
+            wait_until(lambda node=node, key=key: node.get("/v1/models", key=key).status == 200)
+        assert [
+            node.post("/v1/completions", completion(1), key=key).status for node in (informed, stale)
+        ] == [200, 429]
+
+
+def test_a_model_that_only_this_file_lacks_is_not_the_wrong_one(start_cluster, tmp_path):
+    for seed, name in enumerate(("base", "tuned")):
+        moehub("synth", "--preset", "tiny", "--seed", seed, "--no-weights", "--out", tmp_path / name)
+    models = [tmp_path / "base", tmp_path / "tuned"]
+    files = Files(start_cluster(model=models, rtt_ms=2, set="key_groups=1"))
+    informed, _, stale = files.first_group
+    files.give(stale, re.sub(r"\[\[(group|models)\]\]\n(\w.*\n)*", "", files.old))
+    body = {
+        "model": "tuned",
+        "input": "hi",
+        "background": True,
+        "max_output_tokens": 30_000,
+        "ignore_eos": True,
+    }
+    running = informed.post("/v1/responses", body, headers={"Idempotency-Key": "k"}).json()["id"]
+    assert [node.get(f"/v1/responses/{running}").status for node in (informed, stale)] == [200, 503]
+
+
+@pytest.mark.xfail(
+    reason="nothing tells a new key from one that the absent group holds", raises=AssertionError, strict=True
+)
+def test_new_keys_are_served_while_a_former_holder_is_away(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1))
+    node = files.first_group[0]
+    key_of_second_group(node)
+    files.others[0].kill()
+    files.give(node, with_key_groups(files.whole, 1))
+    assert send_keyed(node, "new").status == 200

@@ -32,6 +32,7 @@ class Control final : public Actor {
   void on_message(const Envelope& envelope) override {
     gossiper_.on_message(envelope);
     const auto open = [&](const auto& request) {
+      if (queues) return queued_.push_back({envelope.from, {request.reader, Refusal::kOverloaded}});
       if (refusal) return lane_.send(envelope.from, Refused{request.reader, *refusal});
       readers[request.reader] = {envelope.from, 0};
       lane_.send(envelope.from, Opened{request.reader});
@@ -66,11 +67,16 @@ class Control final : public Actor {
     return std::min(gossiper_.poll(), (length + 1) * gap);
   }
 
+  void refuse_the_queued() {
+    queues = false;
+    for (const auto& [from, refused] : std::exchange(queued_, {})) lane_.send(from, refused);
+  }
   Census& census() { return gossiper_.census(); }
 
   Health health{true};
   Micros gap = 10 * kMillisecond;
   bool starved = false;
+  bool queues = false;
   std::optional<Refusal> refusal;
   std::map<ReaderId, std::pair<Address, uint32_t>> readers;
   NodeId told_failed = 0;
@@ -79,6 +85,7 @@ class Control final : public Actor {
 
  private:
   SimLane& lane_;
+  std::vector<std::pair<Address, Refused>> queued_;
   LinkDelays delays_{lane_, lane_};
   Gossiper gossiper_;
 };
@@ -165,6 +172,25 @@ TEST_F(GatewayOfTwoGroups, DropsARemovedGroupThatLeavesItsFileBeforeAnyCoordinat
   lookout_.reconfigure(groups_of_three(1));
   network_.run_for(kMillisecond);
   EXPECT_FALSE(network_.run_until([&] { return relay_.table().groups.size() != 1; }));
+}
+
+TEST_F(GatewayTest, LearnsThatLongGapsHaveBecomeUsual) {
+  relay_.begin_round(trips_.emplace_back(Submit{1, {1, 1}}));
+  network_.run_for(3 * kSecond);
+  for (Control& control : controls_) control.gap = 250 * kMillisecond;
+  network_.run_for(3 * kSecond);
+  network_.on_send = [](Address, const Envelope& sent) { EXPECT_NE(sent.kind, Attach::kKind); };
+  network_.run_for(3 * kSecond);
+}
+
+TEST_F(GatewayTest, TriesTheOthersAfterALongWaitForRoom) {
+  for (Control& control : controls_) control.queues = true;
+  relay_.begin_round(trips_.emplace_back(Submit{1, {1, 1}}));
+  network_.run_for(10 * kSecond);
+  for (Control& control : controls_) control.refuse_the_queued();
+  network_.run_for(kSecond);
+  EXPECT_TRUE(refusals_.empty());
+  EXPECT_TRUE(token_at_.contains(1));
 }
 
 TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {

@@ -131,6 +131,15 @@ TEST_F(LoweredKeyGroups, SoDoesOneThatNeverSawTheOldFileUntilTheNewsHasSettled) 
   EXPECT_EQ(searched_by_first(), std::vector<GroupId>{0});
 }
 
+TEST_F(LoweredKeyGroups, NoNewsHasSettledWhileAGatewayOfAnotherReleaseRuns) {
+  SimLane& gateway = network_.lane(Address::of(7));
+  for (const uint32_t naming : {own_key_naming(), 0U}) {
+    gateway.send(Address::of(coordinator(6)), AskForNews{.key_naming = naming});
+    network_.run_for(2 * kSecond);
+    EXPECT_EQ(searched_by_first(), naming == 0 ? both_holders_ : std::vector<GroupId>{0});
+  }
+}
+
 TEST_F(LoweredKeyGroups, AHolderThatDiedBeforeItCouldTellOfItsKeyIsStillSearched) {
   network_.crash(coordinator(3));
   for (const uint32_t number : {0, 6}) gossipers_.at(number).reconfigure(after_);

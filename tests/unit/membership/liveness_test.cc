@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/membership/simulated_group.h"
 
@@ -110,6 +111,15 @@ TEST_F(Liveness, CoverageLacksBeforeSilentHoldersAreTakenForDead) {
   EXPECT_FALSE(network.run_until(is(Coverage::kLacking), kSecond)) << "its own pause is nobody's silence";
   agent(holders[0]).drain();
   EXPECT_TRUE(network.run_until(is(Coverage::kLeaving), 30 * kMillisecond));
+}
+
+// This is open: journal/bugs/gateway-waits-on-a-coordinator-with-slow-links-to-one-part.md.
+TEST_F(Liveness, ACoordinatorThatIsFarFromOnePartsHoldersShouldLag) {
+  for (const char* name : {"c0", "c1", "c2"}) membership(name).set_health({true, ""});
+  for (const std::string& holder : holders_of(0))
+    network.set_delay(node_id_of("c1"), node_id_of(holder), {300 * kMillisecond});
+  network.run_for(10 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(membership("c1").lag(), ""), "lag");
 }
 
 TEST_F(Liveness, ACoordinatorLagsOnlyWhileAPeerThatServesIsFarQuicker) {

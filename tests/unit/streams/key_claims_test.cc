@@ -167,6 +167,14 @@ TEST_F(KeyClaims, AndByItsIdInAnotherGroupEvenIfItsSearchIsForgotten) {
   EXPECT_EQ(outcome_of({.owner = kDeleter, .id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}}).id, kId);
 }
 
+TEST_F(KeyClaims, AnErasureWithNoMarkIsFoundByTheIdThatAnEarlierReleaseGave) {
+  create(a_);
+  const OwnerId owner = a_.replica().view(kId).value().request.owner;
+  a_->erase(owner, kId, [](EraseOutcome outcome) { EXPECT_TRUE(outcome.saved); });
+  wait();
+  EXPECT_EQ(outcome_of({.owner = owner, .id = {2, 2}, .digest = 7, .unmarked = {.ids = {kId}}}).id, kId);
+}
+
 // This is open: journal/bugs/delete-of-unknown-outcome-lapses-when-keys-move.md.
 TEST_F(KeyClaims, ADeletedAttemptShouldBeFoundUnderAnotherModelEvenIfItsSearchIsForgotten) {
   outcome_of({.id = kId, .digest = 7, .epoch = 2});
