@@ -336,6 +336,10 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   const bool overloaded = refused.why == Refusal::kOverloaded;
   if (overloaded) trip.count_time_queued(clock_.now());
   const bool is_flex = trip.has<Submit>() && trip.unopened()->request.precedence.flex;
+  // Those that it had left before so long a wait may have room by now.
+  if (overloaded && !is_flex && clock_.now() - round.sent_at >= kPromptRefusal &&
+      !std::exchange(round.has_queued, true))
+    round.tried = {round.tried.back()};
   const bool room_may_be_near = overloaded && chooser_.table().gateway &&
                                 (!is_flex || clock_.now() - round.progress_at < kPromptRefusal) &&
                                 !watch_.doubts(next_control(trip));

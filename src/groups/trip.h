@@ -85,6 +85,7 @@ class Trip {
     uint8_t times_late = 0;
     bool left_a_copy = false;  // which a coordinator may have carried out
     bool may_fit = false;      // somewhere that has refused it
+    bool has_queued = false;   // in vain
     bool was_starved = false;  // and so left its last coordinator
     Flow flow = Flow::kAwaited;
     uint32_t delivered = 0;

@@ -3,12 +3,11 @@
 import http.client
 import json
 import os
-import re
 import signal
 import time
 
 import pytest
-from harness import completion, free_port, wait_until
+from harness import completion, wait_until
 
 from availability.test_missed_pushes import Files
 
@@ -42,14 +41,12 @@ def own_workers(files):
 
 
 def test_a_second_model_does_not_hide_that_a_coordinator_is_cut_off_from_its_workers(two_models):
-    cut_off, astray = two_models.first_group[2], two_models.whole
-    for worker in own_workers(two_models):
-        astray = re.sub(
-            rf'(?s)(name = "{worker.name}".*?link = )\S+', rf"\g<1>{free_port()}", astray, count=1
-        )
+    cut_off, workers = two_models.first_group[2], own_workers(two_models)
     two_models.give(cut_off, two_models.whole)
     cut_off.kill()
-    two_models.give(cut_off, astray)
+    for worker in workers:
+        two_models.give(worker, two_models.with_wrong_ports([cut_off]))
+    two_models.give(cut_off, two_models.with_wrong_ports(workers))
     cut_off.restart()
 
     def says_so():

@@ -35,8 +35,14 @@ class Files:
         if str(self.shared) in node.argv:
             node.argv[node.argv.index(str(self.shared))] = str(own)
             node.restart()
-            wait_until(node.healthy, f"{node} to serve")
+            wait_until(lambda: not node.url or node.healthy(), f"{node} to serve")
         return own
+
+    def with_wrong_ports(self, nodes):
+        text = self.whole
+        for node in nodes:
+            text = re.sub(rf'(?s)(name = "{node.name}".*?link = )\S+', rf"\g<1>{free_port()}", text, count=1)
+        return text
 
     def kill_others(self):
         for node in self.others:
@@ -174,10 +180,7 @@ def test_a_gateway_uses_both_groups_though_they_do_not_reach_each_other(start_cl
     cluster = start_cluster("--gateway", groups=2, workers=4, coordinators=1)
     files = Files(cluster)
     for node, other in (cluster.coordinators, reversed(cluster.coordinators)):
-        astray = re.sub(
-            rf'(?s)(name = "{other.name}".*?link = )\S+', rf"\g<1>{free_port()}", files.whole, count=1
-        )
-        files.give(node, astray)
+        files.give(node, files.with_wrong_ports([other]))
     wait_until(lambda: states_of_others(cluster.coordinators[0]) == {"silent"}, "the split")
     answers = [cluster.gateway.stream(completion(seed, max_tokens=30_000)).read(1) for seed in range(20)]
     assert {answer.stream_id[:4] for answer in answers} == {"0000", "0001"}

@@ -113,7 +113,7 @@ TEST_F(Liveness, CoverageLacksBeforeSilentHoldersAreTakenForDead) {
   EXPECT_TRUE(network.run_until(is(Coverage::kLeaving), 30 * kMillisecond));
 }
 
-// This is open: journal/bugs/gateway-waits-on-a-coordinator-with-slow-links-to-one-part.md.
+// This is open: journal/bugs/gateway-waits-on-coordinator-that-is-slow-to-one-part.md.
 TEST_F(Liveness, ACoordinatorThatIsFarFromOnePartsHoldersShouldLag) {
   for (const char* name : {"c0", "c1", "c2"}) membership(name).set_health({true, ""});
   for (const std::string& holder : holders_of(0))
