@@ -1,6 +1,6 @@
 # After keys have moved, one absent group gives every new keyed request 503
 
-Rank 3, open.
+Rank 2, open.
 
 **Found by** a model that read the manual and the code.
 
