@@ -181,7 +181,11 @@ def test_a_gateway_uses_both_groups_though_they_do_not_reach_each_other(start_cl
     files = Files(cluster)
     for node, other in (cluster.coordinators, reversed(cluster.coordinators)):
         files.give(node, files.with_wrong_ports([other]))
-    wait_until(lambda: states_of_others(cluster.coordinators[0]) == {"silent"}, "the split")
+    for node in cluster.coordinators:
+        wait_until(
+            lambda node=node: "silent" in [group["state"] for group in node.status()["groups"]], "the split"
+        )
+    time.sleep(1)  # for the gateway's last news to age too
     answers = [cluster.gateway.stream(completion(seed, max_tokens=30_000)).read(1) for seed in range(20)]
     assert {answer.stream_id[:4] for answer in answers} == {"0000", "0001"}
 
