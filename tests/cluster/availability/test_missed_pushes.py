@@ -177,7 +177,7 @@ def test_a_gateway_goes_by_its_own_file(start_cluster):
 
 
 def test_a_gateway_uses_both_groups_though_they_do_not_reach_each_other(start_cluster):
-    cluster = start_cluster("--gateway", groups=2, workers=4, coordinators=1)
+    cluster = start_cluster("--gateway", preset=["tiny", "fernhollow"], workers=4, coordinators=1)
     files = Files(cluster)
     for node, other in (cluster.coordinators, reversed(cluster.coordinators)):
         files.give(node, files.with_wrong_ports([other]))
@@ -186,8 +186,8 @@ def test_a_gateway_uses_both_groups_though_they_do_not_reach_each_other(start_cl
             lambda node=node: "silent" in [group["state"] for group in node.status()["groups"]], "the split"
         )
     time.sleep(1)  # for the gateway's last news to age too
-    answers = [cluster.gateway.stream(completion(seed, max_tokens=30_000)).read(1) for seed in range(20)]
-    assert {answer.stream_id[:4] for answer in answers} == {"0000", "0001"}
+    for model in ("tiny", "fernhollow"):
+        assert cluster.gateway.stream(completion(1, max_tokens=2, model=model)).status == 200
 
 
 @pytest.mark.parametrize("clock_is_right", [False, True])
