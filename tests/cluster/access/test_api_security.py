@@ -27,7 +27,7 @@ def test_every_described_route_exists_and_all_but_two_need_a_key(keyed):
     node = keyed.coordinators[0]
     open_paths = []
     for template, operations in node.get("/openapi.json").json()["paths"].items():
-        path = template.format(id="0" * 32, model=keyed.model_id, name="nobody")
+        path = template.format(id="0" * 32, model=keyed.model_id, name="nobody", number=99)
         for method in map(str.upper, operations):
             statuses = {node.request(method, path, key=key).status for key in (None, "wrong")}
             assert statuses in ({200}, {401}), path
