@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "kernels/isa_choice.h"
 #include "kernels/vector/tables.h"
 
 namespace moehub {
@@ -16,7 +17,7 @@ namespace moehub {
 namespace {
 
 std::atomic<Isa>& active() {
-  static std::atomic<Isa> isa = configured_isa().value_or(supported_isas().back());
+  static std::atomic<Isa> isa = configured_isa().value_or(*choose_isa("", supported_isas()));
   return isa;
 }
 
@@ -54,15 +55,19 @@ bool is_amd_processor() {
 #endif
 }
 
-Result<Isa> configured_isa() {
-  const char* wanted = std::getenv("MOEHUB_ISA");
-  if (wanted == nullptr || *wanted == '\0') return supported_isas().back();
+Result<Isa> choose_isa(std::string_view name, std::span<const Isa> supported) {
+  if (name.empty()) return std::min(supported.back(), Isa::kAvx512);
   std::string names;
-  for (const Isa isa : supported_isas()) {
-    if (isa_name(isa) == wanted) return isa;
+  for (const Isa isa : supported) {
+    if (isa_name(isa) == name) return isa;
     names.append(names.empty() ? "" : ", ").append(isa_name(isa));
   }
-  return fail(std::string("MOEHUB_ISA is \"") + wanted + "\", but this processor runs only: " + names);
+  return fail("MOEHUB_ISA is \"" + std::string(name) + "\", but this processor runs only: " + names);
+}
+
+Result<Isa> configured_isa() {
+  const char* name = std::getenv("MOEHUB_ISA");
+  return choose_isa(name == nullptr ? "" : name, supported_isas());
 }
 
 Isa active_isa() { return active().load(std::memory_order_relaxed); }

@@ -17,9 +17,9 @@ std::string_view isa_name(Isa isa);
 // What this processor can run, slowest first.
 std::vector<Isa> supported_isas();
 bool is_amd_processor();
-// The one that the environment variable MOEHUB_ISA names, or else the fastest.
+// The one that the environment variable MOEHUB_ISA names, or else the default: see choose_isa().
 Result<Isa> configured_isa();
-// The configured one (the fastest if MOEHUB_ISA is wrong), until force_isa() is called.
+// The configured one (the default if MOEHUB_ISA is wrong), until force_isa() is called.
 Isa active_isa();
 // For the whole process, between products: weights and caches have one layout. `isa` must be supported.
 void force_isa(Isa isa);
