@@ -46,6 +46,7 @@ struct PromptBegun {
   StreamId id;
   bool may_be_put_off = false;  // so only its like wait for it
   std::vector<BlockName> names;
+  int32_t priority = 0;
 };
 
 // Whenever it gets further, and in any case several times a second.

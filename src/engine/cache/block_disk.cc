@@ -21,6 +21,10 @@ constexpr Micros kWipeRetry = 5 * kSecond;
 constexpr Micros kReadyRetry = kSecond;
 constexpr Micros kWaitForLabels = 200 * kMillisecond;
 
+SlotLabel label_of(const Block& block, const Claimant& claimant) {
+  return {block.name, block.parent ? block.parent->name : BlockName{}, block.number, claimant};
+}
+
 }  // namespace
 
 BlockDisk::BlockDisk(const EngineContext& context, BlockStore& store, Claims& claims)
@@ -275,12 +279,8 @@ void BlockDisk::start_writes(Micros now) {
     Unwritten next = next_unwritten();
     if (is_wanted) half.awaits_disk = fits;
     if (!fits) continue;
-    const Block& block = *half.block;
     job->transfers.push_back(
-        {&shelves_[shelf],
-         slots_[shelf].take(),
-         {block.name, block.parent ? block.parent->name : BlockName{}, block.number, next.claimant},
-         half.pages});
+        {&shelves_[shelf], slots_[shelf].take(), label_of(*half.block, next.claimant), half.pages});
     job->halves.push_back(std::move(next.half));
     bytes += shelves_[shelf].slot_bytes();
     bytes_ += shelves_[shelf].slot_bytes();
@@ -305,6 +305,25 @@ void BlockDisk::start_writes(Micros now) {
       }
     }
   };
+  start(std::move(job), now);
+}
+
+// A slot that is freed meanwhile is wiped or used again only by a later job.
+void BlockDisk::start_labels(Micros now) {
+  auto job = std::make_unique<DiskJob>();
+  auto& labels = claims_.new_labels();
+  while (!labels.empty() && job->transfers.size() < kMostTransfers) {
+    const auto next = labels.extract(labels.begin());
+    const Block* block = store_.find(next.key().first, next.key().second);
+    if (const std::optional<uint32_t> slot = block ? block->halves[kFullLayers].slot : std::nullopt)
+      job->transfers.push_back(
+          {&shelves_[shelf_of(block->span, kFullLayers)], *slot, label_of(*block, next.mapped())});
+  }
+  job->work = [](DiskJob& self) {
+    for (const Transfer& transfer : self.transfers)
+      transfer.shelf->write_label(transfer.slot, transfer.label);
+  };
+  job->then = [](DiskJob&) {};
   start(std::move(job), now);
 }
 
@@ -354,6 +373,7 @@ Micros BlockDisk::poll(Micros now) {
   collect_freed_slots();
   if (!job_ && now >= wipe_at_ && (loads_.empty() || !last_job_was_a_wipe_)) start_wipe(now);
   if (!job_ && !loads_.empty()) start_reads(now);
+  if (!job_ && !claims_.new_labels().empty()) start_labels(now);
   if (!job_ && !unwritten_.empty()) start_writes(now);
   if (!job_) return wipe_at_;
   Micros next = job_->halves.empty() ? kNever : job_since_ + kLongestWait;

@@ -86,6 +86,7 @@ class BlockDisk {
   void start_wipe(Micros now);
   void start_reads(Micros now);
   void start_writes(Micros now);
+  void start_labels(Micros now);
   Unwritten next_unwritten();
   void finish_loads(Micros now);
   void give_up_late_work(Micros now);

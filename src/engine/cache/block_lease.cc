@@ -37,7 +37,10 @@ uint32_t BlockLease::shared_blocks(const BlockStore& store, PartId span, std::sp
 }
 
 uint64_t BlockLease::unshared_bytes() const {
-  const auto is_shared = [this](const Block* block) { return block->leases[static_cast<size_t>(rank_)] > 1; };
+  const auto is_shared = [this](const Block* block) {
+    const auto rank = static_cast<size_t>(rank_);
+    return block->leases[rank] > 1 || best_rank(*block) < rank;
+  };
   const size_t unshared = blocks_.end() - std::ranges::partition_point(blocks_, is_shared);
   return own_bytes_ + unshared * store_.shape(span_).block_bytes(kFullLayers);
 }

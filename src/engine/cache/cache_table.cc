@@ -58,7 +58,8 @@ CachePtr CacheTable::open(const Need& need) {
     return nullptr;
   }
 
-  Wish wish{name.stream, span, capacity, {}, cache.get()};
+  const bool flex = outline ? outline->flex : cache && cache->juniority().first;
+  Wish wish{name.stream, span, capacity, {}, cache.get(), flex};
   if (outline && outline->first_block == 0) wish.names = outline->names;
   if ((!cache || capacity > cache->lease().capacity()) && !find_room(wish, need)) {
     if (cache && rank != Rank::kPrimary) retire(cache);
@@ -98,6 +99,28 @@ uint64_t CacheTable::excess(const Wish& wish, Rank rank, uint64_t room) const {
   return total - std::min(total, room);
 }
 
+// To a person's request the room of flex streams is free, since its stream will displace them.
+bool CacheTable::has_room_for_request(const Wish& wish, uint64_t room, bool may_displace_mirrors) const {
+  uint64_t lacking = may_displace_mirrors
+                         ? excess(wish, Rank::kPromise, room + store_.leased_at(Rank::kMirror))
+                         : excess(wish, Rank::kWaitingMirror, room);
+  if (lacking == 0 || wish.flex) return lacking == 0;
+  const auto count_as_free = [&](const BlockLease& lease) {
+    const bool is_a_mirror = lease.rank() == Rank::kMirror || lease.rank() == Rank::kWaitingMirror;
+    if (lease.rank() != Rank::kSpare && !(is_a_mirror && may_displace_mirrors))
+      lacking -= std::min(lacking, lease.unshared_bytes());
+  };
+  for (const auto& [name, stream] : streams_) {
+    for (const CachePtr& cache : stream.caches) {
+      if (cache->juniority().first) count_as_free(cache->lease());
+    }
+  }
+  for (const auto& [key, promised] : promises_) {
+    if (promised.flex) count_as_free(promised.lease);
+  }
+  return lacking == 0;
+}
+
 // Only a stream that grows or has waited displaces others. Any other may find free room elsewhere.
 bool CacheTable::find_room(const Wish& wish, const Need& need) {
   if (need.rank == Rank::kSpare)
@@ -107,8 +130,7 @@ bool CacheTable::find_room(const Wish& wish, const Need& need) {
   short_of_room_ = true;
   const auto promised = promises_.find({wish.id, wish.span});
   const bool has_waited = promised != promises_.end() && promised->second.is_for_waiting_stream;
-  const Juniority juniority{need.outline ? need.outline->flex : wish.cache && wish.cache->juniority().first,
-                            need.stamp.driver};
+  const Juniority juniority{wish.flex, need.stamp.driver};
   if (need.rank != Rank::kPrimary || !(wish.cache || has_waited) ||
       room_for(wish, juniority) != RoomOffer::kOfYoungerStreams)
     return false;
@@ -183,6 +205,7 @@ void CacheTable::note_leases() {
 CacheTable::Promise& CacheTable::promise(const Wish& wish, Rank rank, Micros now) {
   Promise& made = promises_.try_emplace({wish.id, wish.span}, store_, wish.span).first->second;
   made.renewed_at = now;
+  made.flex |= wish.flex;
   made.lease.set_rank(rank);
   made.lease.grow_to(wish.capacity);
   made.lease.add_names(0, wish.names);
@@ -213,14 +236,12 @@ Room CacheTable::reserve(const Reserve& request, Micros now) {
     request_queue_.leave(place);
     return Room::kNever;
   }
-  const Wish wish{id, span, request.capacity, request.names};
+  const Wish wish{id, span, request.capacity, request.names, nullptr, request.flex};
   const uint64_t kept = std::min(room, request_queue_.kept_from(place, now));
   if (kept > 0) MOEHUB_PROBE("engine.room_kept");
   // It leaves the room that people are likely to need, and none is kept for it.
   if (request.flex && store_.leased_up_to(Rank::kMirror) > room / 2) return Room::kLacking;
-  const bool fits = (request.may_displace_mirrors
-                         ? excess(wish, Rank::kPromise, room - kept + store_.leased_at(Rank::kMirror))
-                         : excess(wish, Rank::kWaitingMirror, room - kept)) == 0;
+  const bool fits = has_room_for_request(wish, room - kept, request.may_displace_mirrors);
   request_queue_.note_question(place, bytes_of_all_spans(request.capacity), !fits && !request.flex, now);
   short_of_room_ |= !fits;
   if (fits) promise(wish, Rank::kPromise, now);
@@ -241,16 +262,18 @@ PrefixesHeld CacheTable::hold_prefixes(const HoldPrefixes& request, Micros now) 
   for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
     if (!can_hold(span, request.capacity, request.names.size())) continue;
     SpanOffer offer = offer_to_requests(span, request.names, now);
-    const Wish wish{request.id, span, request.capacity, request.names};
+    const auto reserved = promises_.find({request.id, span});
+    const bool may_be_flex = reserved == promises_.end() || reserved->second.flex;
+    const Wish wish{request.id, span, request.capacity, request.names, nullptr, may_be_flex};
     if (offer.anywhere.empty()) continue;
     // The room of mirrors is worth less than the prefix.
-    if (excess(wish, Rank::kPromise, holdings_.cache_capacity_bytes + store_.leased_at(Rank::kMirror)) > 0) {
+    if (!has_room_for_request(wish, holdings_.cache_capacity_bytes, /*may_displace_mirrors=*/true)) {
       MOEHUB_PROBE("engine.prefix_lacked_room");
       continue;
     }
     const uint32_t latest = offer.anywhere.back().last;
     const uint32_t earliest = latest - std::min(latest, kHeldStarts - 1);
-    promise(wish, Rank::kPromise, now)
+    promise({request.id, span, request.capacity, request.names}, Rank::kPromise, now)
         .lease.hold_windows(store_.shape(span).first_window_block(earliest), latest);
     answer.offers.push_back(std::move(offer));
   }
@@ -300,7 +323,8 @@ Located CacheTable::locate(const Locate& question, Micros now) {
   for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
     if (!can_hold(span, question.capacity, question.names.size())) continue;
     const CachePtr cache = find(question.name, span);
-    const Wish wish{question.name.stream, span, question.capacity, question.names, cache.get()};
+    const Wish wish{question.name.stream, span,        question.capacity,
+                    question.names,       cache.get(), question.flex};
     const std::vector<Block*> chain = store_.chain(span, question.names);
     SpanOffer& offer =
         answer.offers.emplace_back(SpanOffer{.span = span,
@@ -340,6 +364,7 @@ void CacheTable::sweep(Micros now) {
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     const Stream& stream = entry->second;
     for (const CachePtr& cache : stream.caches) {
+      cache->age_outputs(now, context_.settings.stall_timeout);
       if (!holdings_.holds(cache->span()) || now - cache->last_used() >= idle_limit)
         abandoned.push_back(cache);
     }

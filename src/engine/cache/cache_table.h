@@ -61,6 +61,7 @@ class CacheTable {
     BlockLease lease;
     Micros renewed_at = 0;
     bool is_for_waiting_stream = false;
+    bool flex = false;
   };
   // The room that one span of a stream wants, and any that it has.
   struct Wish {
@@ -69,6 +70,7 @@ class CacheTable {
     uint32_t capacity = 0;
     std::span<const BlockName> names;
     const StreamCache* cache = nullptr;
+    bool flex = false;
   };
 
   bool can_hold(PartId span, uint32_t capacity, size_t blocks) const;
@@ -78,6 +80,7 @@ class CacheTable {
   uint64_t excess(const Wish& wish, Rank rank) const {
     return excess(wish, rank, holdings_.cache_capacity_bytes);
   }
+  bool has_room_for_request(const Wish& wish, uint64_t room, bool may_displace_mirrors) const;
   bool find_room(const Wish& wish, const Need& need);
   RoomOffer room_for(const Wish& wish, Juniority juniority);
   Promise& promise(const Wish& wish, Rank rank, Micros now);

@@ -63,6 +63,8 @@ void Claims::on_answer(const FoundKept& answer) {
     Claim& claim = found->second;
     if (answer.is_kept[index]) {
       claim.kept_at = std::max(claim.kept_at, asked_at_);
+      claim.denials = 0;
+      if (!claim.is_on_label && claim.last->halves[kFullLayers].slot) label_if_latest(found->first);
       if (!claim.last->is_vouched_for) MOEHUB_PROBE("engine.disk_vouched_for");
       for (Block* block = claim.last.get(); block && !block->is_vouched_for; block = block->parent)
         block->is_vouched_for = true;
@@ -73,6 +75,15 @@ void Claims::on_answer(const FoundKept& answer) {
   }
   asked_.erase(asked);
   if (is_hurried_ && asked_.empty() && reviewed_to_) review_at_ = 0;
+}
+
+void Claims::label_if_latest(const Key& key) {
+  const auto& [span, name, claimant] = key;
+  const auto end = claims_.upper_bound({span, name, {INT64_MAX}});
+  if (std::prev(end)->first != key) return;
+  for (auto claim = claims_.lower_bound({span, name, {INT64_MIN}}); claim != end; ++claim)
+    claim->second.is_on_label = claim->first == key;
+  new_labels_[{span, name}] = claimant;
 }
 
 void Claims::poll(Micros now) {

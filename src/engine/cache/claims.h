@@ -22,22 +22,28 @@ class Claims {
   void on_message(const Envelope& envelope);
   void poll(Micros now);
   Micros next_due() const;
+  // For the disk to take. After a restart a block has only the claim that its label names, so that should be
+  // the one that will last longest.
+  std::map<std::pair<PartId, BlockName>, Claimant>& new_labels() { return new_labels_; }
 
  private:
   using Key = std::tuple<PartId, BlockName, Claimant>;
   struct Claim {
     BlockPtr last;
     Micros kept_at = 0;
-    uint32_t denials = 0;
+    uint32_t denials = 0;  // in a row
+    bool is_on_label = false;
   };
 
   void insert(const Claimant& claimant, Claim claim);
   void review_next_claims(Micros now);
   void ask(Micros now);
   void on_answer(const FoundKept& answer);
+  void label_if_latest(const Key& key);
 
   EngineContext context_;
   std::map<Key, Claim> claims_;
+  std::map<std::pair<PartId, BlockName>, Claimant> new_labels_;
   std::map<NodeId, Micros> coordinators_;  // when each last called the roll
   NodeId last_asked_ = 0;
   std::optional<Key> reviewed_to_;  // in this round

@@ -91,13 +91,16 @@ void Shelf::encode(const PageSet& pages, const BlockName& name, Bytes& contents)
 }
 
 bool Shelf::write(uint32_t slot, const SlotLabel& label, ByteView contents) const {
+  return disk_->write(rows_file_, slot * rows_bytes_, contents) && write_label(slot, label);
+}
+
+bool Shelf::write_label(uint32_t slot, const SlotLabel& label) const {
   Bytes stored(kChecksumBytes);
   wire::encode(label, stored);
   MOEHUB_CHECK(stored.size() == kLabelBytes);
   const uint64_t sum = checksum(ByteView(stored).subspan(kChecksumBytes));
   std::memcpy(stored.data(), &sum, kChecksumBytes);
-  return disk_->write(rows_file_, slot * rows_bytes_, contents) &&
-         disk_->write(labels_file_, slot * kLabelBytes, stored);
+  return disk_->write(labels_file_, slot * kLabelBytes, stored);
 }
 
 bool Shelf::wipe(const Wipe& wipe) const {

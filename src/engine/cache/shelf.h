@@ -13,7 +13,7 @@
 
 namespace moehub {
 
-// Says what is in a slot, and for whom it was written.
+// Says what is in a slot, and names a stream that contains it.
 struct SlotLabel {
   BlockName name{};
   BlockName parent{};
@@ -50,6 +50,7 @@ class Shelf {
   // Does not touch the disk.
   void encode(const PageSet& pages, const BlockName& name, Bytes& contents) const;
   bool write(uint32_t slot, const SlotLabel& label, ByteView contents) const;
+  bool write_label(uint32_t slot, const SlotLabel& label) const;
   bool wipe(const Wipe& wipe) const;
 
  private:

@@ -51,17 +51,24 @@ void StreamCache::note_result(uint32_t end, ByteView outputs, size_t row_bytes, 
   const uint32_t added = end - std::min(end, rows_.length());
   rows_.note_written(end);
   if (added == 0) return;
-  if (outputs_to_keep == 0) {
-    kept_outputs_ = 0;
-    outputs_ = {};
-    return;
-  }
+  if (outputs_to_keep == 0) return drop_outputs();
+  outputs_idle_since_ = kNever;
   kept_outputs_ = std::min(kept_outputs_, outputs_to_keep);
   // Seldom, since it moves the rest.
   if (outputs_.size() > 2 * kept_outputs_ * row_bytes)
     outputs_.erase(outputs_.begin(), outputs_.end() - kept_outputs_ * row_bytes);
   outputs_.insert(outputs_.end(), outputs.end() - added * row_bytes, outputs.end());
   kept_outputs_ += added;
+}
+
+void StreamCache::age_outputs(Micros now, Micros limit) {
+  outputs_idle_since_ = std::min(outputs_idle_since_, now);
+  if (!is_busy() && now - outputs_idle_since_ >= limit) drop_outputs();
+}
+
+void StreamCache::drop_outputs() {
+  kept_outputs_ = 0;
+  outputs_ = Bytes();  // `= {}` would keep the capacity
 }
 
 void StreamCache::end_step() {
@@ -72,7 +79,7 @@ void StreamCache::end_step() {
 bool StreamCache::import_block(RowBlock block, ByteView rows) {
   if (block.to <= rows_.length()) return true;
   if (is_busy() || !rows_.import_block(block, rows)) return false;
-  kept_outputs_ = 0;
+  drop_outputs();
   return true;
 }
 
@@ -80,7 +87,7 @@ void StreamCache::take_blocks(uint32_t count, bool with_window_layers) {
   MOEHUB_CHECK(!is_lent());
   rows_.take_blocks(count, with_window_layers);
   if (with_window_layers) lease().mark_landmark(count);
-  kept_outputs_ = 0;
+  drop_outputs();
 }
 
 bool StreamCache::add_names(const Outline& outline) {
@@ -102,7 +109,7 @@ Outline StreamCache::whole_outline() const {
 
 void StreamCache::retire() {
   is_retired_ = true;
-  kept_outputs_ = 0;
+  drop_outputs();
   lease().end();
   if (!is_busy()) rows_.drop_pages();
 }

@@ -60,6 +60,9 @@ class StreamCache {
   // that a prompt can step back further than the rings reach.
   void note_result(uint32_t end, ByteView outputs, size_t row_bytes, uint32_t outputs_to_keep);
   void end_step();
+  // Call now and then. Frees the kept outputs once no step has added to them for `limit`.
+  void age_outputs(Micros now, Micros limit);
+  size_t output_bytes() const { return outputs_.capacity(); }
 
   // False if the rows would leave a gap, or a step is under way.
   bool import_block(RowBlock block, ByteView rows);
@@ -74,6 +77,8 @@ class StreamCache {
  private:
   enum class Stage : uint8_t { kIdle, kBusy, kLent };
 
+  void drop_outputs();
+
   CacheName name_;
   PartId span_;
   Stage stage_ = Stage::kIdle;
@@ -82,6 +87,7 @@ class StreamCache {
   Micros last_used_ = 0;
   uint32_t kept_outputs_ = 0;  // for the positions just before rows_.length()
   Bytes outputs_;
+  Micros outputs_idle_since_ = kNever;
   uint32_t next_position_ = 0;  // of the step under way
   uint32_t prompt_blocks_ = 0;
   Micros created_wall_ = 0;

@@ -47,7 +47,8 @@ void Usher::on_begun(Address from, PromptBegun& begun) {
   Line& line = lines_[begun.names.front()];
   const bool is_new = first_blocks_.emplace(begun.id, begun.names.front()).second;
   Prompt& prompt = is_new ? line.emplace_back() : *std::ranges::find(line, begun.id, &Prompt::id);
-  prompt = {begun.id, from, begun.may_be_put_off, std::move(begun.names), clock_.now(), prompt.heard_at};
+  prompt = {begun.id,     from,           begun.may_be_put_off, begun.priority, std::move(begun.names),
+            clock_.now(), prompt.heard_at};
   tell(line, prompt);
 }
 
@@ -72,8 +73,10 @@ void Usher::tell(const Line& line, Prompt& prompt) {
   for (const Prompt& earlier : line) {
     if (&earlier == &prompt) break;
     if (prompt.heard_before - earlier.heard_at > kLongestSilence) continue;
-    // Short prompts go first, so a much longer one may not get its turn for a good while.
-    const bool is_soon = earlier.is_under_way || earlier.names.size() <= 2 * prompt.names.size();
+    // Short and urgent prompts go first, so a much longer or a less urgent one may not get its turn for a
+    // good while.
+    const bool is_soon = earlier.is_under_way || (earlier.names.size() <= 2 * prompt.names.size() &&
+                                                  earlier.priority <= prompt.priority);
     const uint32_t common = common_blocks(earlier.names, prompt.names);
     if (earlier.may_be_put_off <= prompt.may_be_put_off && is_soon &&
         common > std::max({earlier.done_blocks, prompt.done_blocks, answer.blocks}))

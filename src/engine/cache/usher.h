@@ -23,6 +23,7 @@ class Usher {
     StreamId id;
     Address hub;
     bool may_be_put_off = false;
+    int32_t priority = 0;
     std::vector<BlockName> names;
     Micros heard_at = 0;
     Micros heard_before = 0;

@@ -167,6 +167,7 @@ class Hub final : public Actor {
 
   void forget(HubStream& stream) {
     routes_.leave(stream.track);
+    recovery_.leave_room_line(stream, now_);
     prompts_.end(stream.id);
     streams_.erase(stream.id);
     report_is_owed_ = true;
@@ -267,22 +268,34 @@ class Hub final : public Actor {
     queue_decoding(stream);
   }
 
-  // Keeps their caches from being freed, and tells their readers that the queue ahead of them is moving.
+  // The prompts ahead of it are getting done.
+  bool is_in_a_moving_line(const HubStream& stream) const {
+    const Micros moved_at = std::max(piece_done_at_, stream.is_scoring() ? tokens_.scored_at() : 0);
+    return !stream.decoding && stream.setbacks <= kMostExcusedSetbacks &&
+           now_ - moved_at < waits::kCacheRenewal;
+  }
+
+  // Keeps their caches from being freed. To wait for the budget, a mask or a line that moves is no stall, so
+  // their readers and their followers hear of that.
   Micros renew_waiting_streams() {
     if (streams_.size() == 0) return kNever;
     if (now_ < renew_at_) return renew_at_;
     const Micros period = waits::keep_alive_period(context_.settings.stall_timeout);
+    std::vector<StreamId> held = sender_.held_streams();
+    tokens_.masks().add_waiting(held);
+    std::ranges::sort(held);
     std::map<Address, RenewCaches> renewals;
     StreamsInLine in_line;
     streams_.for_each([&](const HubStream& stream) {
       if (now_ - stream.progress_at < period || stream.phase != Phase::kRunning || stream.awaits_saving)
         return;
       for (const Address runner : runners_of(stream.route)) renewals[runner].names.push_back(stream.name());
-      if (!stream.decoding && stream.setbacks <= kMostExcusedSetbacks) in_line.ids.push_back(stream.id);
+      if (!is_in_a_moving_line(stream) && !std::ranges::binary_search(held, stream.id)) return;
+      in_line.ids.push_back(stream.id);
+      prompts_.note_in_line(stream.id, now_);
     });
     for (const auto& [runner, renewal] : renewals) context_.transport.send(runner, renewal);
-    if (!in_line.ids.empty() && now_ - piece_done_at_ < waits::kCacheRenewal)
-      context_.transport.send(control_, in_line);
+    if (!in_line.ids.empty()) context_.transport.send(control_, in_line);
     return renew_at_ = now_ + period;
   }
 

@@ -25,6 +25,9 @@ class MaskQueue {
   void add(const HubStream& stream, ByteView hidden);
   // Returns when to call it again.
   Micros poll();
+  void add_waiting(std::vector<StreamId>& ids) const {
+    for (const auto& [due, waiting] : waiting_) ids.push_back(waiting.ticket.id);
+  }
 
  private:
   struct Waiting {

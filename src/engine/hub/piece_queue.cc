@@ -68,23 +68,31 @@ bool PieceQueue::may_send(const HubStream& stream) const {
          stream.sent - settled + tuning_.piece_rows(stream.sent) <= tuning_.prompt_window;
 }
 
-HubStream* PieceQueue::first_in(Line& line) {
+Ticket* PieceQueue::first_in(Line& line) {
   for (auto entry = line.by_turn.begin(); entry != line.by_turn.end();) {
     HubStream* stream = streams_.find(entry->second);
-    if (stream && may_send(*stream)) return stream;
+    if (stream && may_send(*stream)) return &entry->second;
     const bool is_done = !stream || stream->decoding || rows_left(*stream) == 0;
     entry = is_done ? line.by_turn.erase(entry) : std::next(entry);
   }
   return nullptr;
 }
 
-HubStream* PieceQueue::most_urgent_of_its_owner(const Line& line, HubStream* stream) const {
-  for (const auto& [turn, ticket] : line.by_turn) {
+// The two swap turns, and a prompt that has begun keeps its own. So a turn serves one prompt, and an owner's
+// priorities cost the others nothing.
+HubStream* PieceQueue::give_turn_to_most_urgent(Line& line, Ticket& first) {
+  HubStream* stream = streams_.find(first);
+  if (stream->sent > stream->start) return stream;
+  Ticket* chosen = &first;
+  for (auto& [turn, ticket] : line.by_turn) {
     HubStream* other = streams_.find(ticket);
     if (other && other->precedence.priority < stream->precedence.priority && other->owner == stream->owner &&
-        may_send(*other))
+        may_send(*other)) {
       stream = other;
+      chosen = &ticket;
+    }
   }
+  std::swap(first, *chosen);
   return stream;
 }
 
@@ -95,10 +103,10 @@ HubStream* PieceQueue::next(Micros now) {
     // No line shuts out another.
     if (is_full() && line.rows_away >= tuning_.prompt_window) continue;
     const bool is_allowed = line.rows_away < line.allowed_rows + line.credit_rows;
-    HubStream* stream = is_allowed || !line.is_held ? first_in(line) : nullptr;
-    if (!stream) continue;
+    Ticket* first = is_allowed || !line.is_held ? first_in(line) : nullptr;
+    if (!first) continue;
     chosen_line_ = kind;
-    if (is_allowed) return most_urgent_of_its_owner(line, stream);
+    if (is_allowed) return give_turn_to_most_urgent(line, *first);
     line.is_held = true;
   }
   return nullptr;

@@ -50,8 +50,8 @@ class PieceQueue {
 
   bool is_full() const { return rows_away_ >= most_rows_away_; }
   bool may_send(const HubStream& stream) const;
-  HubStream* first_in(Line& line);
-  HubStream* most_urgent_of_its_owner(const Line& line, HubStream* stream) const;
+  Ticket* first_in(Line& line);
+  HubStream* give_turn_to_most_urgent(Line& line, Ticket& first);
   void advance(Micros now);
 
   const HubStreams& streams_;

@@ -16,6 +16,8 @@ using Standing = RouteTable::Standing;
 // After this many losses in a row the copies are taken to be out of each other's reach.
 constexpr uint32_t kLossesBeforeStartingAfresh = 5;
 constexpr uint32_t kMostBackOffs = 4;
+// Each question takes the time of a runner's lane, so thousands would stop its running streams.
+constexpr size_t kMostAskingForRoom = 16;
 // It is worth looking twice for a checkpoint that would save this many rows.
 constexpr uint32_t kLongReplay = 512;
 // For a runner that may have the prefix which a new stream's clients were told of.
@@ -117,7 +119,8 @@ void Recovery::ask_everyone(HubStream& stream, Micros now) {
   if (stream.search.unanswered.empty()) return wait(stream, now);
   stream.block_names.extend(stream.tokens);
   if ((!stream.decoding || stream.search.has_waited) && !stream.is_scoring())
-    prompts_.begin({stream.id, stream.precedence.flex || !stream.has_reader, stream.block_names.all()});
+    prompts_.begin({stream.id, stream.precedence.flex || !stream.has_reader, stream.block_names.all(),
+                    stream.precedence.priority});
   ask_unanswered(stream, now);
 }
 
@@ -252,6 +255,7 @@ bool Recovery::follows_another(HubStream& stream, uint32_t start, uint32_t limit
   if (std::min(forecast.coming, most) > start) {
     MOEHUB_PROBE("engine.followed_a_prompt");
     stream.phase = Phase::kFollowing;
+    leave_room_line(stream, now);
     set_due(stream, now + waits::kCacheRenewal);
     return true;
   }
@@ -287,7 +291,8 @@ void Recovery::keep_alive(HubStream& stream, Micros now) {
 void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
   set_route(stream, std::move(start.route), now);
   set_due(stream, kNever);
-  stream.search.offers = {};
+  leave_room_line(stream, now);
+  stream.search.offers = std::vector<RunnerOffer>();
   stream.search.reserved_at.clear();
   stream.search.may_have_rows = true;
   stream.search.has_waited = false;
@@ -313,6 +318,10 @@ void Recovery::wait(HubStream& stream, Micros now) {
   if (waits_only_for_room(stream)) {
     keep_alive(stream, now);
     stream.setbacks = 0;
+    room_line_.insert(turn_of(stream));
+    room_lacked_at_ = now;
+  } else {
+    leave_room_line(stream, now);
   }
   if (stream.confirmed == 0 && !stream.route.empty()) {
     // All or nothing: streams that each held part of their room could wait for each other for ever.
@@ -324,6 +333,25 @@ void Recovery::wait(HubStream& stream, Micros now) {
   // At random, or the same streams would share out the room again in the same way.
   set_due(stream, now + waits::kRoomRetry / 2 +
                       static_cast<Micros>(random_() % (waits::kRoomRetry << search.collisions)));
+}
+
+const Recovery::RoomTurn* Recovery::last_to_ask() const {
+  return room_line_.size() < kMostAskingForRoom ? nullptr
+                                                : &*std::next(room_line_.begin(), kMostAskingForRoom - 1);
+}
+
+void Recovery::ask_for_room_in_turn(HubStream& stream, Micros now) {
+  const RoomTurn* last = last_to_ask();
+  if (!last || turn_of(stream) <= *last || !room_line_.contains(turn_of(stream))) return locate(stream, now);
+  if (now - room_lacked_at_ < waits::kRoomPlaceLife) keep_alive(stream, now);
+  set_due(stream, now + waits::keep_alive_period(context_.settings.stall_timeout));
+}
+
+void Recovery::leave_room_line(const HubStream& stream, Micros now) {
+  if (room_line_.erase(turn_of(stream)) == 0) return;
+  const RoomTurn* last = last_to_ask();
+  HubStream* next = last && *last > turn_of(stream) ? streams_.find(std::get<StreamId>(*last)) : nullptr;
+  if (next && next->phase == Phase::kWaiting) set_due(*next, now);
 }
 
 void Recovery::set_due(HubStream& stream, Micros due) {
@@ -360,7 +388,7 @@ void Recovery::poll(Micros now) {
     HubStream* stream = streams_.find(id);
     if (!stream || stream->search.due != due) continue;
     if (stream->phase == Phase::kWaiting) {
-      locate(*stream, now);
+      ask_for_room_in_turn(*stream, now);
     } else if (stream->phase == Phase::kFollowing) {
       for (const Address runner : room_holders(*stream))
         context_.transport.send(runner, RenewCaches{{stream->name()}});

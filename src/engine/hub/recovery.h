@@ -3,6 +3,7 @@
 #include <functional>
 #include <random>
 #include <set>
+#include <tuple>
 
 #include "engine/hub/hub_stream.h"
 #include "engine/hub/runner_watch.h"
@@ -33,12 +34,23 @@ class Recovery {
   }
   // Ends the leases of a stream that is about to be erased.
   void release(HubStream& stream);
+  // For every stream that is about to be erased.
+  void leave_room_line(const HubStream& stream, Micros now);
   void on_located(Address from, const Located& located, Micros now);
   void on_forecast(const StreamId& id, Micros now);
   void poll(Micros now);
   Micros next_due() const { return due_.empty() ? kNever : due_.begin()->first; }
 
  private:
+  // In the order in which runners give room.
+  using RoomTurn = std::tuple<bool /*flex*/, uint64_t /*driver*/, StreamId>;
+
+  static RoomTurn turn_of(const HubStream& stream) {
+    return {stream.precedence.flex, stream.stamp.driver, stream.id};
+  }
+  // The last that may ask for room, or null if all may.
+  const RoomTurn* last_to_ask() const;
+  void ask_for_room_in_turn(HubStream& stream, Micros now);
   bool revise_route(HubStream& stream, Micros now);
   void set_route(HubStream& stream, Route route, Micros now);
   void note_return(Micros now);
@@ -64,6 +76,8 @@ class Recovery {
   HubReport& report_;
   Callbacks callbacks_;
   std::set<std::pair<Micros, StreamId>> due_;
+  std::set<RoomTurn> room_line_;  // the streams that lack nothing but room
+  Micros room_lacked_at_ = 0;     // by the runners' latest word
   uint32_t routes_version_ = 0;
   size_t runner_count_ = 0;
   Micros returned_at_ = -kNever;  // when that last grew

@@ -48,6 +48,7 @@ class RoomFinder {
     enum class Phase : uint8_t { kAsking, kWaiting, kHolding, kFound };
 
     Reserve request;  // what all of its questions share
+    int32_t priority = 0;
     uint32_t track = 0;
     Phase phase = Phase::kWaiting;
     Micros since = 0;

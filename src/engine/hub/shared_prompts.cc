@@ -33,8 +33,13 @@ void SharedPrompts::begin(PromptBegun prompt) {
   entry = {std::move(prompt), usher, 0, {.coming = entry.forecast.coming}, entry.answered_at};
 }
 
+void SharedPrompts::note_in_line(const StreamId& id, Micros now) {
+  if (const auto found = entries_.find(id); found != entries_.end())
+    found->second.moves_until = now + kUsherPatience;
+}
+
 void SharedPrompts::note_progress(const StreamId& id, uint32_t positions, Micros now) {
-  moves_until_ = now + kUsherPatience;
+  note_in_line(id, now);
   const auto found = entries_.find(id);
   if (found == entries_.end() || positions / kBlockRows <= found->second.done_blocks) return;
   found->second.done_blocks = positions / kBlockRows;
@@ -43,7 +48,7 @@ void SharedPrompts::note_progress(const StreamId& id, uint32_t positions, Micros
 }
 
 void SharedPrompts::send_progress(const Entry& entry, Micros now) {
-  const bool line_moves = entry.forecast.coming > 0 ? entry.forecast.line_moves : now < moves_until_;
+  const bool line_moves = entry.forecast.coming > 0 ? entry.forecast.line_moves : now < entry.moves_until;
   context_.transport.send(entry.usher, PromptProgress{entry.prompt.id, entry.done_blocks, line_moves});
 }
 

@@ -24,8 +24,9 @@ class SharedPrompts {
   Address usher_of(const BlockName& first_block) const;
   // The usher answers this before any question that is sent to it afterwards.
   void begin(PromptBegun prompt);
-  // A piece of any prompt has come back.
   void note_progress(const StreamId& id, uint32_t positions, Micros now);
+  // Its readers have been told that it is not stuck, and so will those of the prompts that wait for it.
+  void note_in_line(const StreamId& id, Micros now);
   void end(const StreamId& id);
   Forecast forecast(const StreamId& id, Micros now) const;
   void on_answer(Address from, const BlocksComing& answer, Micros now);
@@ -40,6 +41,7 @@ class SharedPrompts {
     Forecast forecast;
     Micros answered_at = 0;
     uint32_t unanswered_words = 0;  // while it waits for another
+    Micros moves_until = 0;
   };
 
   void send_progress(const Entry& entry, Micros now);
@@ -50,7 +52,6 @@ class SharedPrompts {
   std::map<StreamId, Entry> entries_;
   Address shunned_;  // the last usher that stopped answering
   Micros shunned_until_ = 0;
-  Micros moves_until_ = 0;
   Micros next_word_ = 0;
 };
 

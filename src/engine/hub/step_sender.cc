@@ -1,7 +1,5 @@
 #include "engine/hub/step_sender.h"
 
-#include "engine/waits.h"
-
 namespace moehub {
 namespace {
 
@@ -141,22 +139,17 @@ Micros StepSender::report_load() {
   if (streams_.size() == 0) load_ = {.wire_us = load_.wire_us, .sizes = load_.sizes};
   context_.transport.send(Address::of(context_.transport.self().node()), load_);
   load_.gaps = load_.late_gaps = 0;
-  excuse_held_streams();
   return report_at_ = streams_.size() == 0 ? kNever : now_ + kSchedulingPeriod;
 }
 
-// To wait for the budget is no stall.
-void StepSender::excuse_held_streams() {
-  if (now_ < excuse_at_) return;
-  StreamsInLine in_line;
-  for (const Ticket& ticket : flex_.paused()) in_line.ids.push_back(ticket.id);
+std::vector<StreamId> StepSender::held_streams() const {
+  std::vector<StreamId> ids;
+  for (const Ticket& ticket : flex_.paused()) ids.push_back(ticket.id);
   for (const PromptKind kind : {kShortPrompts, kLongPrompts, kFlexPrompts}) {
     const PromptLoad& prompts = load_.prompts[kind];
-    if (prompts.is_held && prompts.rows_away == 0) pieces_.add_streams_of(kind, in_line.ids);
+    if (prompts.is_held && prompts.rows_away == 0) pieces_.add_streams_of(kind, ids);
   }
-  if (in_line.ids.empty()) return;
-  context_.transport.send(Address::of(context_.transport.self().node()), in_line);
-  excuse_at_ = now_ + std::min(waits::kCacheRenewal, context_.settings.stall_timeout / 4);
+  return ids;
 }
 
 }  // namespace moehub

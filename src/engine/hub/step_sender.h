@@ -32,6 +32,8 @@ class StepSender {
   void note_back(const Flight& flight, Micros now);
   void suspect(const Route& route, Micros now) { detours_.suspect(route, now); }
   Micros poll(Micros now);
+  // Those that wait for nothing but the budget.
+  std::vector<StreamId> held_streams() const;
 
  private:
   void send_pieces();
@@ -40,7 +42,6 @@ class StepSender {
   void add_step(Flight& flight, HubStream& stream, uint32_t count);
   void send(Flight flight);
   Micros report_load();
-  void excuse_held_streams();
 
   EngineContext context_;
   Tuning tuning_;
@@ -62,7 +63,6 @@ class StepSender {
   uint32_t landed_steps_ = 0;  // since the last report
   Micros landed_us_ = 0;
   Micros report_at_ = kNever;
-  Micros excuse_at_ = 0;
 };
 
 }  // namespace moehub

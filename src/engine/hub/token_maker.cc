@@ -130,7 +130,10 @@ void TokenMaker::hand_over(const Row& row, std::span<const uint32_t> entry, Micr
   // An earlier driver may have saved the start of it.
   for (const uint32_t word : entry.subspan(stream->words % entry.size()))
     made_.tokens.push_back({stream->id, stream->words++, word, Finish::kNone, stream->stamp.driver});
-  if (row.position < stream->prompt_length) return;
+  if (row.position < stream->prompt_length) {
+    scored_at_ = now;
+    return;
+  }
 
   const Token token = entry.back();
   made_.tokens.back().finish = stream->answer.push_for_finish(token);

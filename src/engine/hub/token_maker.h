@@ -31,6 +31,9 @@ class TokenMaker {
   bool take(const Envelope& envelope);
   // Returns when to call it again.
   Micros poll();
+  const MaskQueue& masks() const { return masks_; }
+  // When a row of any prompt last got its score.
+  Micros scored_at() const { return scored_at_; }
 
  private:
   // A stream that has since begun to recover computes its rows again, so those with void tickets are dropped.
@@ -67,6 +70,7 @@ class TokenMaker {
   SplitHead split_head_;
   std::deque<std::vector<Row>> batches_;  // as in `split_head_`
   size_t batches_until_scored_ = 0;       // the last of so many is the one with scores
+  Micros scored_at_ = 0;
 
   std::vector<Draw> draws_;
   std::vector<uint32_t> words_;

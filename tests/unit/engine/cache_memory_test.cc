@@ -79,5 +79,81 @@ TEST_F(CacheMemory, ALongStreamKeepsFewWindowsOnDiskAndComesBack) {
   EXPECT_TRUE(restored->can_step(100 * kBlockRows));
 }
 
+TEST_F(CacheMemory, APromptsOutputsAreFreedOnceItDecodesEndsOrStandsStill) {
+  const auto take_step = [](StreamCache& cache, uint32_t rows, uint32_t outputs_to_keep) {
+    const uint32_t position = cache.rows().length();
+    Bytes hidden(rows);
+    cache.begin_step();
+    cache.prepare_step({.position = position, .count = rows}, hidden);
+    cache.lend(position + rows);
+    cache.note_result(position + rows, hidden, 1, outputs_to_keep);
+    cache.end_step();
+  };
+  std::array<CachePtr, 3> caches;
+  for (CachePtr& cache : caches) {
+    cache = desk_->open(first_step("a"), 0);
+    take_step(*cache, 100, 100);
+  }
+  const auto& [decoding, ended, paused] = caches;
+  take_step(*decoding, 1, 0);
+  deliver(Release{ended->name(), ended->newest()});
+  run_for(settings_.stall_timeout - kSecond);
+  EXPECT_EQ(decoding->output_bytes(), 0);
+  EXPECT_EQ(ended->output_bytes(), 0);
+  EXPECT_GE(paused->output_bytes(), 100);
+  run_for(2 * kSecond);
+  EXPECT_EQ(paused->output_bytes(), 0);
+}
+
+TEST_F(CacheMemory, APersonsRequestGetsTheRoomThatFlexStreamsHaveFilled) {
+  Step flex = first_step("ab");
+  flex.outline = Outline{.flex = true, .names = names_of("ab")};
+  const CachePtr running = desk_->open(flex, 0);
+  holdings_.cache_capacity_bytes = holdings_.cache_leased_bytes;
+  const Step waiting = first_step("cd");
+  deliver(Locate{waiting.name(), waiting.stamp, waiting.capacity, names_of("cd"), true, true});
+  const auto reserve = [&](const Step& step, bool is_flex) {
+    Reserved answer;
+    network_.on_send = [&](Address, const Envelope& envelope) { std::ignore = envelope.read(answer); };
+    deliver(Reserve{.name = step.name(), .capacity = step.capacity, .flex = is_flex});
+    network_.on_send = [](Address, const Envelope&) {};
+    return answer.room;
+  };
+  const Step person = first_step("ef");
+  EXPECT_EQ(reserve(first_step("gh"), true), Room::kLacking);
+  EXPECT_EQ(reserve(person, false), Room::kReserved);
+  EXPECT_EQ(reserve(first_step("ij"), false), Room::kLacking);
+  deliver(Locate{person.name(), person.stamp, person.capacity, names_of("ef"), true});
+  EXPECT_NE(desk_->open(person, 0), nullptr);
+  EXPECT_TRUE(running->is_retired());
+}
+
+TEST_F(CacheMemory, APrefixOutlastsARestartWhicheverOfItsStreamsAreErased) {
+  for (uint32_t kept = 0; kept < 3; ++kept) {
+    const std::string text(4, static_cast<char>('a' + kept));
+    std::vector<StreamId> ids(3);
+    for (StreamId& id : ids) {
+      id = finish(text);
+      run_for(5 * kSecond);
+    }
+    ids.erase(ids.begin() + kept);
+    erased_.insert(ids.begin(), ids.end());
+    run_for(20 * kSecond);
+    restart();
+    run_for(20 * kSecond);
+    EXPECT_EQ(blocks_offered(text), 4) << kept;
+  }
+}
+
+TEST_F(CacheMemory, DenialsWithAVouchingBetweenThemDropNothing) {
+  const StreamId id = finish("aaaa");
+  run_for(2 * kSecond);
+  for (int review = 0; review < 6; ++review) {
+    erased_ = review % 2 == 0 ? std::set{id} : std::set<StreamId>{};
+    run_for(4 * kSecond);
+  }
+  EXPECT_EQ(blocks_offered("aaaa"), 4);
+}
+
 }  // namespace
 }  // namespace moehub
