@@ -84,6 +84,26 @@ std::optional<ReaderKey> Admission::pop_excess() {
   return request;
 }
 
+std::vector<ReaderKey> Admission::take_unsurveyed() {
+  std::vector<ReaderKey> requests;
+  if (positions_ahead_of(UINT32_MAX) <= max_prompt_positions_) return requests;
+  for (auto& [owner, use] : owners_) {
+    for (Waiting& one : use.waiting) {
+      if (is_long(one.prompt_positions) && !std::exchange(one.is_surveyed, true))
+        requests.push_back(one.request);
+    }
+  }
+  return requests;
+}
+
+void Admission::note_cached(OwnerId owner, ReaderKey request, uint32_t positions) {
+  const auto use = owners_.find(owner);
+  if (use == owners_.end()) return;
+  for (Waiting& one : use->second.waiting) {
+    if (one.request == request) one.prompt_positions -= std::min(one.prompt_positions, positions);
+  }
+}
+
 std::vector<ReaderKey> Admission::waiting_since(Micros time) const {
   std::vector<ReaderKey> requests;
   for (const auto& [owner, use] : owners_) {

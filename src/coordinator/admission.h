@@ -34,6 +34,7 @@ class Admission {
     int32_t priority = 0;
     uint32_t prompt_positions = 0;
     Micros head_start = 0;  // from earlier waits, which count towards no timeout
+    bool is_surveyed = false;
 
     Micros turn() const { return since - head_start; }
   };
@@ -76,6 +77,10 @@ class Admission {
   std::optional<ReaderKey> pop_next();
   // The last request of the owner that asks for most, if the queue is too long.
   std::optional<ReaderKey> pop_excess();
+  // Names each long prompt once, while such prompts are kept waiting. The caller finds out how much of it is
+  // cached, which may make it short.
+  std::vector<ReaderKey> take_unsurveyed();
+  void note_cached(OwnerId owner, ReaderKey request, uint32_t positions);
   std::vector<ReaderKey> waiting_since(Micros time) const;
   // Of the requests that are waiting now.
   Micros longest_wait(Micros now) const;
@@ -117,6 +122,7 @@ struct Admissions {
   Admission flex;
   Micros computed_at = 0;         // by this coordinator's hubs
   Micros stalled_since = kNever;  // the group has requests, but computes nothing
+  Micros flex_returns_by = 0;     // a request that was sent back to its lane's line
 
   Admission& of(const Precedence& precedence) { return precedence.flex ? flex : people; }
   uint32_t running() const { return people.running() + flex.running(); }

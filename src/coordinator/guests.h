@@ -41,6 +41,7 @@ class Guests {
 
   // For what comes out of Admission's queues.
   bool has_queued(ReaderKey key) const { return queued_.contains(key); }
+  const FindRoom& queued_order(ReaderKey key) const { return queued_.at(key); }
   void admit(ReaderKey key);
   void decline(ReaderKey key);
 

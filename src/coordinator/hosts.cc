@@ -69,15 +69,15 @@ void Hosts::leave_closed_hosts() {
   std::set<NodeId> closed;
   for (const GroupNews& group : groups_.groups) {
     for (const CoordinatorLoad& one : group.coordinators) {
-      if (!one.hosts) closed.insert(one.node);
+      if (!one.hosts || (one.lags && one.node != self_)) closed.insert(one.node);
     }
   }
   size_t in_flight = std::ranges::count_if(stays_, [](const auto& it) { return it.second.is_in_flight; });
   for (auto& [id, stay] : stays_) {
     const bool is_stuck = stay.host == self_ && coverage_ == Coverage::kLacking;
-    if (!closed.contains(stay.host) || (!is_stuck && in_flight >= kMostInFlightAtLeisure) ||
-        candidates({id, stay.model_fingerprint}).empty())
-      continue;
+    if (!closed.contains(stay.host) || (!is_stuck && in_flight >= kMostInFlightAtLeisure)) continue;
+    const std::vector<HostCandidate> others = candidates({id, stay.model_fingerprint});
+    if (others.empty() || (news_of(stay.host).hosts && closed.contains(others.front().host))) continue;
     ++in_flight;
     MOEHUB_PROBE("guests.left_failing_workers");
     stay.is_in_flight = true;

@@ -56,6 +56,7 @@ class Hosts {
   // Instead of stop(), after its last token.
   void note_finished(const StreamId& id);
 
+  RowSeeker& seeker() { return seeker_; }
   // For the RowSeeker's findings.
   void on_chosen(const StreamId& id, NodeId host);
   // Returns what a host in another group has sent.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "plan/cost_model.h"
+#include "protocol/block_names.h"
 #include "text/request_check.h"
 
 namespace moehub {
@@ -172,6 +173,7 @@ void Intake::try_again(Reader& reader) {
 }
 
 void Intake::tick() {
+  if (condition_.health.serving) served_at_ = clock_.now();
   join_twins();
   if (!closure_.is_open()) {
     for (const ReaderKey& key : waiting_since(clock_.now())) {
@@ -182,6 +184,22 @@ void Intake::tick() {
   if (condition_.health.serving) send_queued_away();
   for (const ReaderKey& key : waiting_since(clock_.now() - longest_wait())) turn_away(readers_.at(key));
   review_room_requests();
+  survey_long_prompts(admissions_.people);
+  survey_long_prompts(admissions_.flex);
+}
+
+void Intake::survey_long_prompts(Admission& admission) {
+  for (const ReaderKey& key : admission.take_unsurveyed()) {
+    const auto survey = [&](const auto& request) {
+      const SharingScope scope{request.owner, request.team, request.cache_salt};
+      hosts_.seeker().count_at_home(reusable_blocks(request.model_fingerprint, scope, request.generation),
+                                    [this, &admission, key, owner = request.owner](uint32_t blocks) {
+                                      admission.note_cached(owner, key, blocks * kBlockRows);
+                                      note_room();
+                                    });
+    };
+    guests_.has_queued(key) ? survey(guests_.queued_order(key)) : survey(request_of(readers_.at(key)));
+  }
 }
 
 void Intake::count_unrecorded(std::map<uint64_t, uint64_t>& counts) {
@@ -260,8 +278,14 @@ bool Intake::look_for_twin(Reader& reader) {
   return true;
 }
 
+bool Intake::is_in_young_outage() const {
+  return condition_.in_outage() && clock_.now() - served_at_ < kHoldTime;
+}
+
+// kHoldTime counts from a request's arrival or the outage's start, whichever is later.
 Micros Intake::longest_wait() const {
   if (condition_.health.serving) return options_.settings.queue_timeout;
+  if (is_in_young_outage()) return std::max(kHoldTime, options_.settings.queue_timeout);
   return condition_.in_outage() ? kHoldTime : 0;
 }
 
@@ -405,8 +429,10 @@ void Intake::turn_away(Reader& reader) {
     // Its lane would go on waiting in a line that does not move.
     MOEHUB_PROBE("admission.flex_line_stalled");
     readers_.refuse(reader, Refusal::kUnavailable, "the group has computed nothing for `stall_timeout_s`");
-  } else if (condition_.health.serving) {
+  } else if (condition_.health.serving ||
+             (reader.unsaved && reader.precedence.flex && is_in_young_outage())) {
     MOEHUB_PROBE("admission.overloaded");
+    if (reader.precedence.flex) admissions_.flex_returns_by = clock_.now() + kHoldTime;
     const Admission& admission = admissions_.of(reader.precedence);
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
     const Micros retry_after = std::clamp(admission.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);

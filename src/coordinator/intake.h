@@ -48,10 +48,12 @@ class Intake {
 
   bool is_shut_out(const Reader& reader) const;
   void enqueue(Reader& reader);
+  bool is_in_young_outage() const;
   Micros longest_wait() const;
   std::vector<ReaderKey> waiting_since(Micros time) const;
   void join_twins();
   void send_queued_away();
+  void survey_long_prompts(Admission& admission);
   void trim_queues();
   void let_in(ReaderKey key);
   void find_room(Reader& reader);
@@ -85,6 +87,7 @@ class Intake {
   // The requests that no majority has yet. Others stay in the list until the total matters.
   std::vector<BeingSaved> being_saved_;
   size_t bytes_being_saved_ = 0;
+  Micros served_at_ = -kNever / 2;
   bool may_admit_ = false;
 };
 

@@ -23,7 +23,9 @@ void vouch_for_kept_streams(const Envelope& envelope, const Replica& replica, co
       return;
     }
     const ReplicaHealth health = replica.health();
-    if (!health.has_majority || health.catching_up || health.disk_suspect) return;
+    // A member that cannot write takes no new record, so it would deny every newer stream.
+    if (!health.has_majority || health.catching_up || health.disk_suspect || !health.store_error.empty())
+      return;
     FoundKept answer{question.serial, question.group, question.runner};
     for (const auto& [created_wall, id] : question.streams)
       answer.is_kept.push_back(replica.created_wall_of(id).value_or(kNever) <= created_wall);

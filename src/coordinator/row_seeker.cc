@@ -25,6 +25,11 @@ std::optional<NodeId> RowSeeker::choose(const StreamId& id, std::vector<BlockNam
   return std::nullopt;
 }
 
+void RowSeeker::count_at_home(std::vector<BlockName> names, std::function<void(uint32_t)> then) {
+  counts_[++last_serial_] = std::move(then);
+  transport_.send(transport_.self(), AskRows{{transport_.self().node(), last_serial_}, std::move(names)});
+}
+
 void RowSeeker::forget(const StreamId& id) {
   if (const auto serial = serials_.extract(id))
     due_.erase({searches_.extract(serial.mapped()).mapped().due, serial.mapped()});
@@ -43,6 +48,7 @@ void RowSeeker::on_message(const Envelope& envelope) {
 
 void RowSeeker::on_answer(NodeId host, const RowsHeld& answer) {
   silent_.erase(host);
+  if (const auto count = counts_.extract(answer.question.serial)) return count.mapped()(answer.blocks);
   const auto found = searches_.find(answer.question.serial);
   if (found == searches_.end()) return;
   Search& search = found->second;

@@ -22,6 +22,8 @@ class RowSeeker {
   // gives the host. Replaces an earlier search for the stream.
   std::optional<NodeId> choose(const StreamId& id, std::vector<BlockName> names,
                                std::span<const HostCandidate> candidates);
+  // Calls `then` later, with the number of these blocks that this group's own workers have.
+  void count_at_home(std::vector<BlockName> names, std::function<void(uint32_t blocks)> then);
   void forget(const StreamId& id);
 
   void on_message(const Envelope& envelope);
@@ -46,7 +48,8 @@ class RowSeeker {
   Transport& transport_;
   const uint32_t hub_lanes_;
   uint64_t last_serial_;
-  std::map<uint64_t, Search> searches_;  // by serial
+  std::map<uint64_t, Search> searches_;                       // by serial
+  std::map<uint64_t, std::function<void(uint32_t)>> counts_;  // likewise
   std::map<StreamId, uint64_t> serials_;
   std::set<std::pair<Micros, uint64_t>> due_;
   std::set<NodeId> silent_;  // they are asked, but not awaited until they have answered again

@@ -50,10 +50,13 @@ void Scheduler::on_message(const Envelope& envelope) {
 }
 
 MemberLoad Scheduler::own_load() const {
-  return {.people = demand_of(admissions_.people),
-          .flex = demand_of(admissions_.flex),
-          .flex_at_lanes = std::reduce(flex_at_lanes_.begin(), flex_at_lanes_.end()),
-          .computes = clock_.now() - admissions_.computed_at < kNewsLife};
+  MemberLoad load{.people = demand_of(admissions_.people),
+                  .flex = demand_of(admissions_.flex),
+                  .flex_at_lanes = std::reduce(flex_at_lanes_.begin(), flex_at_lanes_.end()),
+                  .computes = clock_.now() - admissions_.computed_at < kNewsLife};
+  // Its line may be at another node. If the group passed for idle meanwhile, no stall would ever last.
+  if (!is_busy(load) && clock_.now() < admissions_.flex_returns_by) load.flex_at_lanes = 1;
+  return load;
 }
 
 SchedulingState Scheduler::state(uint32_t queued_here) const {

@@ -272,7 +272,7 @@ void StreamService::set_condition(const Condition& condition) {
     condition_.can_drive = false;
     condition_.health = {false, "this stream's group is being removed, with the streams that it has saved"};
   }
-  guests_.set_open(hosts_.coverage() != Coverage::kLacking && !condition.hands_over());
+  guests_.set_open(hosts_.coverage() != Coverage::kLacking && !condition.draining);
 }
 
 void StreamService::set_workers(GroupTable groups, Coverage coverage) {

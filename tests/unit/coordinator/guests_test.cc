@@ -35,8 +35,10 @@ struct GuestsTest : testing::Test {
       if (node % 3 == 1)
         table.groups.push_back(
             {.group = group_of(node), .age = 0, .model_fingerprint = hosting.model_fingerprint});
-      table.groups.back().coordinators.push_back(
-          {.node = node, .hosts = hosting.takes_guests, .spare_streams = hosting.spare_streams});
+      table.groups.back().coordinators.push_back({.node = node,
+                                                  .lags = !at(node).lag.empty(),
+                                                  .hosts = hosting.takes_guests,
+                                                  .spare_streams = hosting.spare_streams});
     }
     for (NodeId node = 1; node <= all.size(); ++node) {
       table.home = group_of(node);
@@ -305,6 +307,19 @@ TEST(HostCandidates, ShareStreamsBySpeedAndPutStandbyFullAndDistantGroupsLast) {
   EXPECT_NEAR(at_the_quick_one, 750, 50);
   EXPECT_THAT(groups_for({}), testing::UnorderedElementsAre(1, 2, 3, 4));
   EXPECT_EQ(groups_for({.is_saved = true, .rows_at = 5})[0], 5);
+}
+
+TEST_F(GuestsTest, ALaggardIsAHostOnlyWhileNoOtherCanBeReached) {
+  at(7).lag = at(8).lag = "far from the workers";
+  network.cut(1, 9);
+  network.run_for(kSecond);
+  submit_for_other_model(1);
+  ASSERT_TRUE(comes_to(2, 5 * kSecond));
+  network.run_for(kSecond);
+  EXPECT_EQ(at(7).hub.starts.size() + at(8).hub.starts.size(), 1);
+  network.heal();
+  EXPECT_TRUE(network.run_until([&] { return host() == 9; }, 5 * kSecond));
+  expect_a_clean_end();
 }
 
 }  // namespace

@@ -80,7 +80,8 @@ class SimulatedCoordinator final : public Actor {
 
   void on_message(const Envelope& /*envelope*/) override {}
   Micros poll() override {
-    service.set_condition(assess_condition(service.replica().health(), missing_coverage, draining));
+    service.set_condition(
+        assess_condition(service.replica().health(), missing_coverage, draining, false, lag));
     return control.now() + 50 * kMillisecond;
   }
 
@@ -119,6 +120,7 @@ class SimulatedCoordinator final : public Actor {
   RoomGiver room;
   Mailbox mail;
   std::string missing_coverage;
+  std::string lag;
   bool draining = false;
 };
 
