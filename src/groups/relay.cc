@@ -290,6 +290,7 @@ void Relay::on_message(const Envelope& envelope) {
     Trip* trip = find_sent(from, opened.reader);
     if (!trip || trip->stage() == kReading) return;
     trip->on_opened(now);
+    trip->round_.may_pause = opened.request.precedence.flex;
     opened.reader = trip->reader();
     const Micros sent_after = std::max(as_of, trip->round_.sent_at);
     hand_over_if_lagging(*trip);
@@ -317,7 +318,7 @@ void Relay::on_delivered(NodeId from, Micros now, Micros as_of) {
   if (!trip || !trip->on_delivered(delivered_)) return;
   Trip::Round& round = trip->round_;
   const bool flowed = round.flow == Trip::Flow::kFlowing;
-  const bool flows = !is_own(from) && !delivered_.tokens.empty();
+  const bool flows = !is_own(from) && !delivered_.tokens.empty() && !round.may_pause;
   // Otherwise nothing would teach the watch that so long a gap is usual.
   if (flows && std::exchange(round.was_starved, false)) watch_.note_gap(from, now - round.progress_at);
   if (flows) watch_.on_tokens(from, flowed ? std::optional(now - round.progress_at) : std::nullopt, now);

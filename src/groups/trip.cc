@@ -150,7 +150,10 @@ bool Trip::on_delivered(Delivered& delivered) {
 
 void Trip::on_refused(Refused& refused) {
   const bool says_unsaved = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOverloaded;
-  if (says_unsaved && round_.left_a_copy && (saves() || ends_a_stream()))
+  round_.lacked_room = refused.why == Refusal::kOverloaded;
+  // A flex request may wait on for many rounds after the one that left a copy.
+  const bool left_one_earlier = may_be_saved_ && saves() && unopened()->request.precedence.flex;
+  if (says_unsaved && (round_.left_a_copy || left_one_earlier) && (saves() || ends_a_stream()))
     refused.why = Refusal::kOutcomeUnknown;
   refused.never_fits &= !round_.may_fit && !round_.left_a_copy;
   refused.reader = reader_;

@@ -41,6 +41,8 @@ class Trip {
   bool is_unanswered() const {
     return round_.left_a_copy || (stage_ == RequestStage::kSent && round_.control != 0);
   }
+  // Its last round ended for lack of room, even if its outcome is unknown.
+  bool lacked_room() const { return round_.lacked_room; }
   uint32_t rounds() const { return rounds_; }
 
   template <typename Order>
@@ -87,6 +89,8 @@ class Trip {
     bool may_fit = false;      // somewhere that has refused it
     bool has_queued = false;   // in vain
     bool was_starved = false;  // and so left its last coordinator
+    bool lacked_room = false;
+    bool may_pause = false;  // its stream is flex, so a lack of tokens says nothing about its coordinator
     Flow flow = Flow::kAwaited;
     uint32_t delivered = 0;
     Micros progress_at = 0;  // of the beginning, the opening or the last new token

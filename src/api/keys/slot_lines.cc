@@ -1,5 +1,7 @@
 #include "api/keys/slot_lines.h"
 
+#include <fmt/core.h>
+
 #include "base/probe.h"
 
 namespace moehub {
@@ -34,7 +36,16 @@ void SlotLines::on_answer(const Place& place, ApiResult<std::vector<KeyLimits::S
   Waiter& waiter = found->second;
   waiter.is_asking = false;
   if (waiter.place && waiter.caller->revoked()) slots = revocation();
-  const bool is_full = !slots && slots.error().code == KeyLimits::kTooManyStreams;
+  const auto lacks_slots = [&] { return !slots && slots.error().code == KeyLimits::kTooManyStreams; };
+  // The limit may have been lowered since it came, and it would then keep all behind it waiting.
+  if (const uint32_t limit = lacks_slots() ? waiter.caller->holder().max_streams : 0;
+      limit > 0 && waiter.streams.size() > limit) {
+    slots = refuse(
+        400, "invalid_value",
+        fmt::format("the request makes {} choices in all, but this key may now have {} streams open at once",
+                    waiter.streams.size(), limit));
+  }
+  const bool is_full = lacks_slots();
   if (is_full && !waiter.place) waiter.place = front_.slot_places.take(owner);
   if (is_full && waiter.place) {
     MOEHUB_PROBE("api.waited_for_a_slot");

@@ -23,7 +23,7 @@ bool FlexLine::keeps(OpenRequest& request, const Refused& refused) {
   sent_.erase(id);
   auto earlier = waiters_.extract(id);
   const Submit* submit = request.trip().unopened();
-  if (submit == nullptr || !submit->request.precedence.flex || refused.why != Refusal::kOverloaded ||
+  if (submit == nullptr || !submit->request.precedence.flex || !request.trip().lacked_room() ||
       refused.never_fits || has_waited_enough(request)) {
     return false;
   }

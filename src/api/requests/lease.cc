@@ -69,7 +69,10 @@ void Lease::pause_unless_held(Micros now) {
   // A client that has had every token is waiting only for an error.
   HttpExchange& exchange = *reply_.reading().exchange;
   if (trip_.stage() != kEnded && !exchange.backed_up()) return;
-  pause_ = exchange.pause();
+  // With no text on its way it is enough that none is worded, and keep-alives still pass.
+  const bool has_sent_all =
+      reply_.reading().form == Reading::Form::kEvents && !exchange.backed_up() && !exchange.closed();
+  pause_ = has_sent_all ? reply_.reading().exchange : exchange.pause();
   paused_at_ = now;
   if (pause_) MOEHUB_PROBE("api.reader_paused");
 }

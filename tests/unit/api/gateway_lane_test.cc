@@ -1,5 +1,7 @@
 // A gateway's API lane and control lane, across a link to three coordinators that the test plays.
 
+#include <gtest/gtest-spi.h>
+
 #include "groups/gossiper.h"
 #include "groups/lookout.h"
 #include "protocol/gateway.h"
@@ -15,6 +17,10 @@ constexpr uint32_t kTokens = 400;
 
 struct Group {
   bool erased = false;
+  bool is_full = false;
+  bool is_paused = false;
+  NodeId last_asked = 0;
+  uint32_t attaches = 0;
   std::vector<Submit> submits;
 };
 
@@ -34,10 +40,18 @@ class PlayedCoordinator final : public Actor {
         [&](const OnBehalf& wrapped) { on_message({envelope.from, wrapped.kind, wrapped.body}); });
     envelope.handle<Submit>([&](const Submit& submit) {
       group_.submits.push_back(submit);
-      lane_.send(client_ = envelope.from, Opened{reader_ = submit.reader, submit.id, submit.request});
+      group_.last_asked = lane_.self().node();
+      client_ = envelope.from;
+      if (group_.is_full) {
+        queued_[submit.reader] = lane_.now() + Settings().queue_timeout;
+        return;
+      }
+      lane_.send(client_, Opened{reader_ = submit.reader, submit.id, submit.request});
     });
-    envelope.handle<Attach>(
-        [&](const Attach& attach) { lane_.send(envelope.from, Refused{attach.reader, Refusal::kNotFound}); });
+    envelope.handle<Attach>([&](const Attach& attach) {
+      ++group_.attaches;
+      lane_.send(envelope.from, Refused{attach.reader, Refusal::kNotFound});
+    });
     envelope.handle<AskWhichErased>([&](const AskWhichErased& question) {
       FoundErased answer{.asked_at = question.asked_at, .speaker = lane_.self().node()};
       for (const HeldStream& held : question.streams)
@@ -47,7 +61,9 @@ class PlayedCoordinator final : public Actor {
   }
 
   Micros poll() override {
-    if (reader_ == 0) return kNever;
+    while (!queued_.empty() && queued_.begin()->second <= lane_.now())
+      lane_.send(client_, Refused{queued_.extract(queued_.begin()).key(), Refusal::kOverloaded});
+    if (reader_ == 0 || group_.is_paused) return lane_.now() + kTokenGap;
     if (lane_.now() < next_token_at_) return next_token_at_;
     if (group_.erased) {
       lane_.send(client_, Refused{std::exchange(reader_, 0), Refusal::kNotFound});
@@ -67,6 +83,7 @@ class PlayedCoordinator final : public Actor {
   LinkDelays delays_{lane_, lane_};
   Gossiper gossiper_;
   Address client_;
+  std::map<ReaderId, Micros> queued_;
   ReaderId reader_ = 0;
   uint32_t sent_ = 0;
   Micros next_token_at_ = 0;
@@ -86,8 +103,9 @@ class GatewayLane : public testing::Test {
     server_.handle({.method = method, .path = path, .body = body.dump()}, client);
     return client;
   }
-  ClientPtr ask() {
-    return call("POST", "/v1/completions", {{"prompt", "hello"}, {"max_tokens", kTokens}, {"stream", true}});
+  ClientPtr ask(const std::string& tier = "auto") {
+    return call("POST", "/v1/completions",
+                {{"prompt", "hello"}, {"service_tier", tier}, {"max_tokens", kTokens}, {"stream", true}});
   }
   // In seconds, by the coordinators' clocks.
   int64_t error_of_created(const ClientPtr& client) {
@@ -171,6 +189,54 @@ TEST_F(GatewayLane, ButAllComeOnceTheLinkRecoversIfTheStreamIsKept) {
   ASSERT_TRUE(network_.run_until([&] { return client->complete; }, 30 * kSecond));
   EXPECT_EQ(client->events().size(), kTokens + 1);
   EXPECT_EQ(client->events().back(), "[DONE]");
+}
+
+TEST_F(GatewayLane, AFlexRequestWaitsOnPastItsCoordinatorsDeathAndItsOutcomeStaysUnknown) {
+  group_.is_full = true;
+  const ClientPtr client = ask("flex");
+  network_.run_for(5 * kSecond);
+  network_.crash(group_.last_asked);
+  network_.run_for(Settings().deadline - 10 * kSecond);
+  ASSERT_FALSE(client->complete);
+  network_.run_for(20 * kSecond);
+  EXPECT_EQ(client->json()["error"]["code"], "outcome_unknown");
+}
+
+TEST_F(GatewayLane, ACoordinatorIsNotLeftForItsPausedFlexStreams) {
+  const ClientPtr client = ask("flex");
+  network_.run_for(10 * kSecond);
+  group_.is_paused = true;
+  network_.run_for(5 * kSecond);
+  EXPECT_EQ(group_.attaches, 0);
+  EXPECT_FALSE(client->complete);
+}
+
+TEST_F(GatewayLane, AReaderThatAwaitsAMajoritysWordGetsKeepAlivesAndNoTokens) {
+  const ClientPtr client = ask();
+  client->can_pause = true;
+  network_.run_for(kTokens * kTokenGap - 7 * kSecond);
+  slow_down_the_way_back();
+  network_.run_for(8 * kSecond);
+  const size_t events = client->events().size();
+  const size_t bytes = client->response.body.size();
+  network_.run_for(11 * kSecond);
+  ASSERT_FALSE(client->complete);
+  EXPECT_TRUE(client->paused.expired());
+  EXPECT_GT(client->response.body.size(), bytes);
+  EXPECT_EQ(client->events().size(), events);
+}
+
+TEST_F(GatewayLane, SoShouldOneThatWasBehindWhenItsPauseBegan) {
+  const ClientPtr client = ask();
+  client->can_pause = true;
+  network_.run_for(kTokens * kTokenGap - 7 * kSecond);
+  client->stalled = true;
+  slow_down_the_way_back();
+  network_.run_for(8 * kSecond);
+  client->stalled = false;
+  network_.run_for(11 * kSecond);
+  ASSERT_FALSE(client->complete);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client->paused.expired()), "paused");
 }
 
 }  // namespace

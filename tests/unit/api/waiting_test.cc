@@ -1,5 +1,7 @@
 // Requests that wait on their API lane: for their key's slots, or as flex for spare capacity.
 
+#include <gtest/gtest-spi.h>
+
 #include "server_fixture.h"
 #include "support/temp_dir.h"
 
@@ -100,6 +102,34 @@ TEST_F(ApiWaiting, ATierOrPriorityOfTheWrongTypeIsRefusedByName) {
   start_with({.name = "ann"});
   for (const char* field : {"service_tier", "priority"})
     EXPECT_EQ(ask({{field, 1.5}})->json()["error"]["param"], field);
+}
+
+TEST_F(ApiWaiting, AListThatALoweredLimitShutsOutLeavesItsKeysLine) {
+  start_with({.name = "ann", .max_streams = 2});
+  ask();
+  const Submit running = accept();
+  const ClientPtr list = ask({{"service_tier", "flex"}, {"n", 2}});
+  ask({{"service_tier", "flex"}});
+  ASSERT_TRUE(change_key(file_, "ann", {.max_streams = 1}, network_.lane(Address::of(1)).wall()));
+  network_.run_for(kSecond);
+  end(running);
+  network_.run_for(kSecond);
+  EXPECT_EQ(list->response.status, 400);
+  EXPECT_EQ(control_.count<Submit>(), 2);
+}
+
+TEST_F(ApiWaiting, ARequestThatIsAlwaysOvertakenShouldHearOfItBeforeItsDeadline) {
+  start_with({.name = "ann", .max_streams = 1});
+  ask();
+  Submit running = accept();
+  const ClientPtr passed = ask({{"priority", 1}});
+  for (int turn = 0; turn < 20; ++turn) {
+    ask();
+    network_.run_for(Settings().queue_timeout / 2);
+    end(running);
+    running = accept();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(passed->response.status, 0), "status");
 }
 
 }  // namespace
