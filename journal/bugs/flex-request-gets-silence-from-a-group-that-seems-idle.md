@@ -13,3 +13,4 @@ through any idle time was the other choice, but rare short requests could then a
 **Cost.** `flex_queued` can show 1 for 3 s after the last such request has left.
 
 **Test.** `QueueWaits.AFlexRequestThatKeepsComingBackLearnsThatNothingIsComputed`.
+0.12.0 with this change alone passes that seed, but the run then takes another course, so that shows little.

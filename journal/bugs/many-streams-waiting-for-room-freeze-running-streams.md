@@ -12,3 +12,4 @@ those are told that only room is lacking.
 **Cost.** A small stream cannot pass 16 older ones that do not fit.
 
 **Test.** `FairWaits.OnlyTheOldestStreamsThatLackRoomAskForItAndAllGetIt`.
+In the tester's run the longest gap is now 2.5 s, on three shared cores.
