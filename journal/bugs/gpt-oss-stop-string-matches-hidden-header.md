@@ -14,5 +14,8 @@ A hub of 0.12.0 would end such a stream at another token. So the rule is used on
 and until then a stop string that can match a header's own words gets a 503. The stream is marked so that a gateway of
 0.12.0 refuses to read it. Matching costs a comparison more for each byte.
 
+With that check the tester's script at first got the 503: a coordinator's API lanes learnt its own format only with the
+roll call, 0.2 s after it began to serve. They are now told at once.
+
 Tests: `test_a_stop_string_skips_gpt_oss_headers` in `tests/trained/test_answer_forms.py`,
 `AStopStringMatchesOnlyWhatIsSaidWithinOneMessage`, and `tests/unit/api/store_format_test.cc`.

@@ -67,7 +67,7 @@ void CensusKeeper::update(const GroupTable& table) {
     note_listings(table);
     note_moving_keys(table.home);
   }
-  gossiper_.on_ledger_read(ledger.complete_as_of(), birth());
+  gossiper_.on_ledger_read(ledger.complete_as_of(), birth(), replica_.health().format);
   for (const GroupFact& fact : census.facts()) keep(fact);
   if (!unsaved_.empty() && !std::exchange(is_saving_, true))
     ledger.save(unsaved_, [this](bool) { is_saving_ = false; });

@@ -85,17 +85,20 @@ void Gossiper::add_own_knowledge_to_census() {
   }
 }
 
-void Gossiper::on_ledger_read(Micros complete_as_of, uint64_t birth) {
+void Gossiper::on_ledger_read(Micros complete_as_of, uint64_t birth, uint32_t store_format) {
   birth_ = birth;
+  const bool has_new_format = std::exchange(store_format_, store_format) != store_format;
   ledger_read_at_ = complete_as_of;
   whole_at_ = std::max(whole_at_, complete_as_of);
   add_own_knowledge_to_census();
-  if (whole_at_ > (whole_at_as_told_ == 0 ? 0 : whole_at_as_told_ + kGossipInterval / 2)) tell_api_lanes();
+  if (has_new_format || whole_at_ > (whole_at_as_told_ == 0 ? 0 : whole_at_as_told_ + kGossipInterval / 2))
+    tell_api_lanes();
 }
 
 Gossiper::OwnNews Gossiper::observe() const {
   OwnNews own = observe_();
   own.news.birth = birth_;
+  own.news.store_format = std::max(own.news.store_format, store_format_);
   return own;
 }
 

@@ -50,7 +50,7 @@ class Gossiper final : public Actor {
 
   Census& census() { return census_; }
   // The census has all that the group had saved at that time, unless that is 0. Call several times a second.
-  void on_ledger_read(Micros complete_as_of, uint64_t birth);
+  void on_ledger_read(Micros complete_as_of, uint64_t birth, uint32_t store_format);
   Micros longest_life_in(GroupId group) const {
     return std::max(longest_life_, census_.of(group).longest_life);
   }
@@ -111,6 +111,7 @@ class Gossiper final : public Actor {
   Micros ledger_read_at_ = 0;
   Micros whole_at_ = 0;  // as in GroupTable; another group's word counts too
   uint64_t birth_ = 0;
+  uint32_t store_format_ = 0;  // sooner than the roll call tells it
   Micros max_clock_skew_ = 0;
   ClockCorrection clock_check_;
   std::vector<NodeId> peers_;      // this group's other coordinators
