@@ -1,13 +1,13 @@
-# A power cut just after `[DONE]` began the stream's retention again
+# A power cut just after `[DONE]` begins the stream's retention again
 
-Rank 3, fixed.
+Rank 3, open.
 
-**Found by** an independent tester, a model. All coordinators lost power as the client got its last token, and stayed down for twice the retention. The answer was then read with 200.
+**Found by** an independent tester, a model. All coordinators lost power as the client got its last token, and stayed down for twice the retention. The answer was then read with 200. Its deadline plus its retention still bounds that.
 
-**Cause.** The last token is delivered one commit before the ending is dated. After a start the ending was found again, and dated then.
+**Cause.** The last token, like a cancel's answer, goes out one commit before the ending is dated. After a start the ending is found again, and dated then.
 
-**Fix.** Each member saves its time with the last token, or with a cancel that it accepts, and lists it to its peers. The ending is dated when a majority had that token. One member's own date would not do: if only it had the token, the answer would expire before anybody could read it.
+**Tried, and undone.** Each member saved its time with the last token, and the ending was dated when a majority had had it. That [lost answers when disks stalled](disk-stall-expires-an-answer-before-it-is-saved.md), which is worse.
 
-**Cost.** A stream's tokens are written once more at its end.
+**Left to try.** Hold the last token until a majority has saved the dated ending. Every stream would end a commit and a round trip later.
 
-**Tests.** `LingeringText.AnOutage*` and `ButALastTokenThatOnlyOneMemberHadBeginsNone`.
+**Test.** `LingeringText.AnOutageJustAfterAnEndingShouldNotBeginTheRetentionAgain` is expected to fail.

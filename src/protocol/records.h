@@ -69,9 +69,7 @@ struct RecordProgress {
   Finish wanted = Finish::kNone;  // the ending called for; it stays until one is chosen
   RecordEnding value;             // of stand.accepted
   Finish ending = Finish::kNone;  // chosen, at tokens.size()
-  // Once it has ended. Until then 0, or as if it had ended when this member got its last token or accepted an
-  // ending.
-  Micros expires_wall = 0;
+  Micros expires_wall = 0;        // once it has ended
 };
 
 struct RecordCopy {
@@ -263,7 +261,6 @@ struct RecordSummary {
   bool ended = false;
   std::optional<uint32_t> cancelled_at;  // these two are as in RecordOrigin
   uint64_t restore = 0;
-  Micros expires_wall = 0;  // as in RecordProgress, if it is unfinished
 };
 
 // Every unfinished record that changed after the cursor, then a page of the finished ones, and one of

@@ -9,15 +9,6 @@
 #include "streams/upgrade/old_retention.h"
 
 namespace moehub {
-namespace {
-
-// Once a majority is so, it has ended.
-bool has_ending_in_sight(const RecordProgress& progress) {
-  return progress.ending != Finish::kNone || progress.value.reason != Finish::kNone ||
-         (progress.complete != Finish::kNone && !has_vote_on_ending(progress));
-}
-
-}  // namespace
 
 HeldRecords::HeldRecords(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
                          const ReplicaOptions& options)
@@ -90,39 +81,15 @@ void HeldRecords::add_unfinished(Record stored) {
 
 void HeldRecords::touch(Record& record, Rewrite rewrite) {
   record.change = ++changes_;
-  RecordProgress& progress = record.progress;
-  if (!has_ending_in_sight(progress)) {
-    progress.expires_wall = 0;
-  } else if (progress.expires_wall == 0 && group_.time().is_known()) {
-    progress.expires_wall =
-        later_by(std::min(group_.wall(), record.origin.request.deadline_wall), record.origin.retention);
-    rewrite = std::max(rewrite, Rewrite::kProgress);
-  }
   if (rewrite == Rewrite::kAll)
     index_.note_created(record.origin.request.owner, record.origin.request.created_wall);
   if (rewrite != Rewrite::kNothing) committer_.mark(record, rewrite);
 }
 
 void HeldRecords::end(Record& record, RecordEnding ending) {
-  std::multiset<Micros> expiries;
-  if (record.progress.expires_wall != 0) expiries.insert(record.progress.expires_wall);
-  if (const auto peers = peers_expiries_.extract(record.id)) {
-    for (const auto& [peer, wall] : peers.mapped()) expiries.insert(wall);
-  }
   record.end(ending, group_.wall());
-  if (expiries.size() >= group_.majority())
-    record.progress.expires_wall = *std::next(expiries.begin(), group_.majority() - 1);
   store_ending(record, /*may_be_misdated=*/!group_.time().is_known());
   touch(record, Rewrite::kProgress);
-}
-
-void HeldRecords::note_summary(Seat peer, const RecordSummary& summary) {
-  if (const auto known = peers_expiries_.find(summary.id); known != peers_expiries_.end())
-    known->second.erase(peer);
-  const Record* record = summary.expires_wall == 0 ? nullptr : find(summary.id);
-  if (record != nullptr && !record->ended() && !record->dropped &&
-      record->origin.request.created_wall == summary.created_wall)
-    peers_expiries_[summary.id][peer] = summary.expires_wall;
 }
 
 void HeldRecords::merge(RecordCopy copy, bool takes_new) {
@@ -143,7 +110,6 @@ void HeldRecords::merge(RecordCopy copy, bool takes_new) {
   } else {
     if (!takes_new) return;
     if (ended && progress.saved <= ended->entry.length) return;
-    if (progress.ending == Finish::kNone) copy.progress.expires_wall = 0;
     record = &insert(Record(std::move(copy)));
     if (ended) {
       MOEHUB_PROBE("records.ending_overruled");
@@ -206,7 +172,6 @@ void HeldRecords::drop(const StreamId& id) {
   Record* record = find(id);
   if (record == nullptr || record->dropped) return;
   record->dropped = true;
-  peers_expiries_.erase(id);
   tally_.charge_own(*record, group_);
   committer_.mark(*record, Rewrite::kAll);
   observer_.on_record_changed(*record);

@@ -71,8 +71,6 @@ class HeldRecords {
   // Call after changing a record in memory.
   void touch(Record& record, Rewrite rewrite);
   void end(Record& record, RecordEnding ending);
-  // An outage may have come between a stream's last token and the commit that dates its ending.
-  void note_summary(Seat peer, const RecordSummary& summary);
   // Brings a finished record into memory, later.
   void load(const StreamId& id);
   // Lets a record leave memory, in a later poll, if nothing needs it.
@@ -123,7 +121,6 @@ class HeldRecords {
   RequestBudget budget_;
   // By the time_seen_to_pass() that ends their retention.
   std::multimap<Micros, std::pair<StreamId, EndedEntry>> misdated_;
-  std::map<StreamId, std::map<Seat, Micros>> peers_expiries_;  // of unfinished records
   std::vector<StreamId> releasing_;
   std::vector<Record*> prefetching_;
   std::set<StreamId> loading_;

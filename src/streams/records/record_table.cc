@@ -293,7 +293,7 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor, const HeldSums& he
   RecordChanges changes;
   for (const auto& [id, record] : records_) {
     if (record->change > cursor.unfinished && !record->ended() && !is_expired(*record)) {
-      changes.summaries.emplace_back(record->summary()).expires_wall = record->progress.expires_wall;
+      changes.summaries.push_back(record->summary());
     }
   }
   changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, held.finished, changes.summaries),

@@ -85,7 +85,6 @@ void Repair::on_changes(Seat from, const RecordChanges& changes) {
   source.listed_due = clock_.now() + (catching_up() || changes.more ? 0 : kInFlightAllowance);
   for (const Erasure& erasure : changes.erasures) table_.erase(erasure);
   for (const RecordSummary& summary : changes.summaries) {
-    table_.note_summary(from, summary);
     if (table_.is_behind(summary)) source.listed.push_back(summary);
   }
 }
