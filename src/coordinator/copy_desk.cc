@@ -19,7 +19,7 @@ void CopyDesk::on_submit(Address from, Submit& submit) {
   for (const StreamId& source : submit.request.sources) {
     if (source.group() == table_.home || replica_.is_copied(submit.request.owner, source)) continue;
     // A DELETE of a removed group's stream excuses no group.
-    if (std::ranges::count(table_.groups, source.group(), &GroupNews::group) > 0) unmarked.insert(source);
+    if (table_.find(source.group()) != nullptr || table_.whole_at == 0) unmarked.insert(source);
   }
   // One with no date is sure to be sent back.
   if (unmarked.empty() || submit.sent_wall == 0) return pass_on_(from, submit);
@@ -76,7 +76,8 @@ void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
     if (read == 0) return;
     for (const StreamId& source : ask.sources) {
       if (replica_.bars()->is_barred(ask.owner, source)) return;
-      if (replica_.bars()->is_doomed(ask.owner, source)) answer.doomed.push_back(source);
+      if (replica_.bars()->is_doomed(ask.owner, source) || replica_.are_follow_ups_erased(ask.owner, source))
+        answer.doomed.push_back(source);
     }
     transport_.send(from, answer);
   };
@@ -125,10 +126,12 @@ void CopyDesk::note_formats() {
   for (const GroupNews& news : table_.groups) {
     if (news.group == table_.home) continue;
     others.push_back(news.group);
-    if (news.fresh() && news.store_format != 0)
-      marks->note_whether_it_asks(news.group, news.store_format >= kFormatWithCopyMarks, replica_.wall());
+    // A new group has the older format until its coordinators have met.
+    const bool asks = news.store_format >= kFormatWithCopyMarks;
+    if (news.fresh() && (asks || std::ranges::any_of(news.coordinators, &CoordinatorLoad::serving)))
+      marks->note_whether_it_asks(news.group, asks, replica_.wall());
   }
-  if (health.current && health.format >= kFormatWithCopyMarks) marks->begin(others);
+  if (health.current && health.format >= kFormatWithCopyMarks && table_.whole_at != 0) marks->begin(others);
 }
 
 }  // namespace moehub

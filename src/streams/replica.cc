@@ -239,8 +239,7 @@ Result<std::optional<DeleteTicket>> Replica::ticket_for(OwnerId owner, const Str
   RecordTable& table = parts_->table;
   const Erasure unseen{id, owner, 0, Erasure::Cause::kErasedUnseen};
   // Anyone may send DELETEs without end, and each ticket leaves rows.
-  if (const Erasure* earlier = table.erasures().find(unseen); earlier != nullptr && earlier->with_follow_ups)
-    return std::nullopt;
+  if (are_follow_ups_erased(owner, id)) return std::nullopt;
   if (!holds(id) && !is_erased(id) && !table.erasures().has_room_for(unseen))
     return fail("this key has named too many unknown or expired streams");
   const Micros lapses_wall = later_by(parts_->group.last_expiry_wall(), options_.erasure_margin());
@@ -251,6 +250,11 @@ Result<std::optional<DeleteTicket>> Replica::ticket_for(OwnerId owner, const Str
 Bars* Replica::bars() { return parts_->table.ready() ? &parts_->table.bars() : nullptr; }
 
 CopyMarks* Replica::copy_marks() { return parts_->table.ready() ? &parts_->table.copy_marks() : nullptr; }
+
+bool Replica::are_follow_ups_erased(OwnerId owner, const StreamId& source) const {
+  const Erasure* erasure = parts_->table.erasures().find({source, owner, 0, Erasure::Cause::kErasedUnseen});
+  return erasure != nullptr && erasure->with_follow_ups;
+}
 
 bool Replica::is_copied(OwnerId owner, const StreamId& source) const {
   return parts_->table.index().follow_ups().is_copied(owner, source);
@@ -267,7 +271,7 @@ void Replica::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, Era
 
 bool Replica::may_be_awaited(const StreamId& id, OwnerId owner) const {
   return !is_gone(id, owner) &&
-         parts_->table.erasures().has_room_for({id, owner, 0, Erasure::Cause::kDenied});
+         parts_->table.erasures().has_room_to_spare_for({id, owner, 0, Erasure::Cause::kDenied});
 }
 
 void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done) {

@@ -222,6 +222,7 @@ class Replica : public Actor {
   // Valid until on_restarted(). Null until the disk has been read.
   Bars* bars();
   CopyMarks* copy_marks();
+  bool are_follow_ups_erased(OwnerId owner, const StreamId& source) const;
   // By any record that this member holds.
   bool is_copied(OwnerId owner, const StreamId& source) const;
   // Lists the owner's records that have one of these sources. With a ticket, no other is acknowledged until

@@ -6,7 +6,7 @@
 namespace moehub {
 namespace {
 
-// This row exists once marks have begun.
+// This row's version is odd while the marks count.
 constexpr const char* kBegun = "";
 
 // This row's version is odd while that group may copy without asking.
@@ -42,7 +42,7 @@ LedgerRow CopyMarks::row_for(GroupId group, const StreamId& source, Micros wall)
 }
 
 bool CopyMarks::may_have_gone_elsewhere(const ExcuseQuery& query) const {
-  return version_of(kBegun) == 0 || std::ranges::any_of(marks_, [&](const auto& entry) {
+  return version_of(kBegun) % 2 == 0 || std::ranges::any_of(marks_, [&](const auto& entry) {
            const auto& [group, marks] = entry;
            if (std::ranges::count(query.answering, group) > 0) return false;
            const auto mark = marks.lower_bound({query.stream, 0});
@@ -55,9 +55,14 @@ bool CopyMarks::may_have_gone_elsewhere(const ExcuseQuery& query) const {
 
 // Peers pull rows in the order of their changes.
 void CopyMarks::begin(std::span<const GroupId> others) {
-  if (version_of(kBegun) != 0) return;
-  for (const GroupId group : others) ledger_.merge({{RowKind::kCopied, name_of_habit(group)}, 1});
-  ledger_.merge({{RowKind::kCopied, kBegun}, 1});
+  if (version_of(kBegun) % 2 == 1) return;
+  for (const GroupId group : others)
+    ledger_.merge({{RowKind::kCopied, name_of_habit(group)}, version_of(name_of_habit(group)) | 1});
+  ledger_.merge({{RowKind::kCopied, kBegun}, version_of(kBegun) + 1});
+}
+
+void CopyMarks::doubt() {
+  if (version_of(kBegun) % 2 == 1) ledger_.merge({{RowKind::kCopied, kBegun}, version_of(kBegun) + 1});
 }
 
 void CopyMarks::note_whether_it_asks(GroupId group, bool asks, Micros wall) {

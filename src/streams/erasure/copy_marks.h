@@ -24,6 +24,8 @@ class CopyMarks {
 
   // Once all of this group's members ask for marks. Until they are heard to do so too, the others may not.
   void begin(std::span<const GroupId> others);
+  // Some may have been lost, so none counts until they begin again.
+  void doubt();
   void note_whether_it_asks(GroupId group, bool asks, Micros wall);
   void forget_before(Micros wall);
 

@@ -53,7 +53,7 @@ class ErasureIndex {
     sums_.add(erasure.lapses_wall, erasure);
     by_change_[head_] = &item.erasure;
     by_time_.emplace(erasure.lapses_wall, head_);
-    if (is_unseen(erasure)) ++unseen_[erasure.owner];
+    if (is_unseen(erasure)) ++unseen_[budget_of(erasure)];
   }
 
   void remove(const Erasure& like) {
@@ -62,7 +62,7 @@ class ErasureIndex {
     sums_.remove(erasure.lapses_wall, erasure);
     by_change_.erase(item.change);
     by_time_.erase({erasure.lapses_wall, item.change});
-    if (is_unseen(erasure) && --unseen_[erasure.owner] == 0) unseen_.erase(erasure.owner);
+    if (is_unseen(erasure) && --unseen_[budget_of(erasure)] == 0) unseen_.erase(budget_of(erasure));
   }
 
   const Erasure* first_to_lapse() const {
@@ -76,7 +76,10 @@ class ErasureIndex {
     return erasures;
   }
 
-  size_t unseen_of(OwnerId owner) const { return unseen_.contains(owner) ? unseen_.at(owner) : 0; }
+  // With its owner and cause.
+  size_t unseen_like(const Erasure& like) const {
+    return unseen_.contains(budget_of(like)) ? unseen_.at(budget_of(like)) : 0;
+  }
   bool has_unseen() const { return !unseen_.empty(); }
 
   uint64_t head() const { return head_; }
@@ -99,6 +102,9 @@ class ErasureIndex {
  private:
   static constexpr size_t kMostPassed = 8192;
 
+  using Budget = std::pair<OwnerId, Cause>;
+
+  static Budget budget_of(const Erasure& erasure) { return {erasure.owner, erasure.cause}; }
   static bool is_unseen(const Erasure& erasure) {
     return (erasure.cause == Cause::kErasedUnseen && (!erasure.with_follow_ups || erasure.of_unknown_id)) ||
            erasure.cause == Cause::kDenied;
@@ -119,7 +125,7 @@ class ErasureIndex {
   absl::btree_map<Scope, std::unique_ptr<Item>> items_;
   absl::btree_map<uint64_t, const Erasure*> by_change_;
   absl::btree_set<std::pair<Micros, uint64_t>> by_time_;
-  std::map<OwnerId, size_t> unseen_;
+  std::map<Budget, size_t> unseen_;
   uint64_t head_ = 0;
   BucketSums sums_;
 };

@@ -61,7 +61,11 @@ Erased HeldErasures::how_far_erased_unseen(const StreamId& id, OwnerId owner, Mi
 }
 
 bool HeldErasures::has_room_for(const Erasure& unseen) const {
-  return erasures_.unseen_of(unseen.owner) < kMostUnseenOfAnOwner || erasures_.find(unseen) != nullptr;
+  return erasures_.unseen_like(unseen) < kMostUnseenOfAnOwner || erasures_.find(unseen) != nullptr;
+}
+
+bool HeldErasures::has_room_to_spare_for(const Erasure& unseen) const {
+  return erasures_.unseen_like(unseen) < kMostUnseenOfAnOwner / 2 || erasures_.find(unseen) != nullptr;
 }
 
 void HeldErasures::load(const Erasure& erasure) {

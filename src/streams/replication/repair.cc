@@ -288,6 +288,7 @@ void Repair::advance_standing() {
   waiting_since_ = (unmerged & ~group_.absent()) == 0 ? kNever : std::min(waiting_since_, clock_.now());
   if (unmerged == 0 || may_do_without_the_lost(read)) {
     spdlog::info("stream records are current");
+    if (!group_.is_majority(read & group_.intact())) table_.copy_marks().doubt();
     group_.become_current();
   } else if (!group_.settled() && (awaited() & ~group_.absent()) == 0) {
     MOEHUB_PROBE("records.settled_without_a_peer");

@@ -122,6 +122,14 @@ TEST_F(GoneStreams, ADeleteThatStopsAfterItsErasureIsFinishedInEveryGroup) {
   EXPECT_THAT(at(4).refusals(), ElementsAre(Refusal::kNotFound));
 }
 
+TEST_F(GoneStreams, AGroupThatADeleteLeftOutCopiesNothingWhileTheBarStands) {
+  const DeleteTicket ticket = at(2).service.replica().ticket_for(kOwner, kStream, 0).value().value();
+  at(2).ask(Erase{.owner = kOwner, .step = Step::kBarFollowUps, .sources = {kStream}, .ticket = ticket});
+  network.run_for(kSecond / 10);
+  follow_up();
+  EXPECT_FALSE(at(4).service.replica().holds(kFollowUp));
+}
+
 TEST_F(GoneStreams, AGroupThatCannotLearnTheVerdictAcknowledgesNoFollowUp) {
   const DeleteTicket ticket = bar_everywhere();
   for (const NodeId near : {1, 2, 3}) {

@@ -1,5 +1,6 @@
 #include "streams/erasure/bars.h"
 
+#include "streams/erasure/copy_marks.h"
 #include "streams/erasure/verdicts.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "unit/streams/group_fixture.h"
@@ -76,6 +77,39 @@ TEST_F(SavedBars, EveryCallerGetsOneVerdictWhateverFails) {
     ever.merge(given);
   }
   EXPECT_EQ(ever.size(), 2);
+}
+
+TEST_F(SavedBars, AMissingMarkProvesNothingOnceAMajorityOfDisksHasGoneBack) {
+  const ExcuseQuery query{kSource, a_->wall(), {0}};
+  a_->copy_marks()->begin({});
+  wait();
+  wipe(b_);
+  wait();
+  ASSERT_FALSE(b_->copy_marks()->may_have_gone_elsewhere(query));
+  const auto backup = a_.disk.salvaged();
+  for (const auto& member : members_) member->crash();
+  restart(a_, backup);
+  wipe(b_);
+  wipe(c_);
+  wait();
+  EXPECT_TRUE(b_->copy_marks()->may_have_gone_elsewhere(query));
+  b_->copy_marks()->begin(std::vector<GroupId>{1});
+  b_->copy_marks()->note_whether_it_asks(1, true, b_->wall());
+  EXPECT_TRUE(b_->copy_marks()->may_have_gone_elsewhere(query));
+  EXPECT_FALSE(b_->copy_marks()->may_have_gone_elsewhere({kId, b_->wall() + 61 * kSecond, {0}}));
+}
+
+TEST_F(SavedBars, ReadsOfUnknownIdsLeaveRoomForDeletesAndForAnAbsence) {
+  for (uint64_t n = 0; a_->may_be_awaited({3, n}, 0); ++n) {
+    a_->deny(0, {3, n}, [](EraseOutcome) {});
+    if (n % 100 == 0) wait(20 * kMillisecond);
+  }
+  wait();
+  int saved = 0;
+  a_->deny(0, kId, [&](EraseOutcome outcome) { saved += outcome.saved; });
+  a_->erase(0, kSource, [&](EraseOutcome outcome) { saved += outcome.saved; });
+  wait();
+  EXPECT_EQ(saved, 2);
 }
 
 TEST_F(SavedBars, UnknownIdsCountThoughTheirFollowUpsAreErasedToo) {
