@@ -35,7 +35,13 @@ ChaosCluster::ChaosCluster(const std::filesystem::path& dir, const std::vector<s
   // Nodes inherit this, so that a write past the file size limit fails and does not kill.
   std::signal(SIGXFSZ, SIG_IGN);
   const std::filesystem::path cluster_dir = dir / "cluster";
-  std::vector<std::string> argv = {own_program(), "up", "--dir", cluster_dir, "--port", "0", "--gateway"};
+  std::vector<std::string> argv = {other_program_.empty() ? own_program() : other_program_,
+                                   "up",
+                                   "--dir",
+                                   cluster_dir,
+                                   "--port",
+                                   "0",
+                                   "--gateway"};
   argv.insert(argv.end(), up_arguments.begin(), up_arguments.end());
   up_ = or_throw(ProcessHandle::spawn(argv, dir / "up.log"));
   try {

@@ -92,6 +92,8 @@ void lose_site_behind_gateway(ChaosStage& stage) {
 void roll_behind_gateway(ChaosStage& stage) {
   under_plain_clients(stage, 0.5, [&](const LoadRun& plain) {
     NodeList nodes = stage.cluster.everyone();
+    // Once the last coordinator is upgraded, there may be no way back.
+    std::erase(nodes, stage.cluster.coordinators().back());
     std::ranges::shuffle(nodes, stage.random);
     // It may stop part-way, so that later faults meet both programs.
     nodes.resize(1 + stage.random() % nodes.size());
