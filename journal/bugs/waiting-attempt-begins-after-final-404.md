@@ -6,7 +6,7 @@ Rank 2, fixed.
 
 **Cause.** Members refuse a request that was sent before a 404, but its lane gave it a new date each time that it sent it. And while all members were up they remembered a 404 for only 19 s, though a request can wait for an hour.
 
-**Fix.** A request is judged by when it reached the cluster, which is its date less its wait. Every 404 for an id without an erasure now saves a denial, and a peer that holds one refuses such a request too. The attempt gets 503.
+**Fix.** A request is judged by when it reached the cluster, which is its date less its age. Every 404 for an id without an erasure now saves a denial, and a peer that holds one refuses such a request too. The attempt gets 503.
 
 **Limits.** A lane's dates are rough, so an attempt from the last 250 ms before the 404 passes for a retry from after it. Past an owner's 5,000 saved ids, a 404 is again remembered for only 19 s; a 503 there would let one careless poller take every 404 from a cluster without keys.
 A limited key's background request still stays in the queue when its client hangs up, as one whose outcome is unknown may.

@@ -83,6 +83,7 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
                   .idempotent = choice.idempotent,
                   .up_to_date = reading.form == Form::kSnapshot,
                   .key = {choice.digest, choice.catalogue}};
+    submit.age = submit.request.queued_for + reading.exchange->waited();
     OpenRequest& request = add(std::move(reading), std::move(submit),
                                {std::move(choice.unmarked), choice.key_hash, choice.only_joins});
     if (!request.refuse_if_stale(0)) list ? request.join(list) : request.send();

@@ -91,7 +91,7 @@ void Intake::on_submit(Address from, Submit& submit) {
   // One that is sure to be sent back must not queue first.
   if (submit.sent_wall == 0 || (submit.only_copy && submit.boots_mark != replica_.boots_mark()))
     return readers_.send_back(reader.key);
-  for (Micros* told : {&submit.queued_for, &submit.request.queued_for})
+  for (Micros* told : {&submit.queued_for, &submit.request.queued_for, &submit.age})
     *told = std::clamp<Micros>(*told, 0, options_.settings.deadline + options_.settings.queue_timeout);
   const Micros queued = reader.precedence.flex
                             ? 0
@@ -400,12 +400,11 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     stream.slot.hold(admissions_, !hosts_.is_away(stream.id));
     stream.has_reserved_room = true;
     request.cached_tokens = cached_tokens;
-    const Micros waited = std::max(request.queued_for, submit.queued_for);
     // Its lane dates it anew each time that it sends it.
     const Micros first_sent_wall =
-        submit.sent_wall ? *submit.sent_wall - std::max<Micros>(0, waited - kDatingError) : kNever;
+        submit.sent_wall ? *submit.sent_wall - std::max<Micros>(0, submit.age - kDatingError) : kNever;
     const Micros copies_from_wall = request.created_wall == 0 ? kNever : request.created_wall;
-    request.queued_for = waited + clock_.now() - reader.came_at;
+    request.queued_for = std::max(request.queued_for, submit.queued_for) + clock_.now() - reader.came_at;
     request.created_wall = wall;
     request.deadline_wall = request.created_wall + options_.settings.deadline;
     // A random id's first copy needs no vote: it counts as accepted below the ballots of any that follow.

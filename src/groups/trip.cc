@@ -23,6 +23,7 @@ void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
 void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
   wait_in_line();
   ++rounds_;
+  aged_at_ = std::min(aged_at_, now);
   round_ = {.progress_at = now};
   Submit* submit = std::get_if<Submit>(&order_);
   if (submit == nullptr) return stage_.enter(kSent);
@@ -66,6 +67,7 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
     return transport.send(address,
                           Attach{wire_id(), id_, submit->request.owner, submit->up_to_date, to.failed});
   if (submit != nullptr) {
+    submit->age += now - std::exchange(aged_at_, now);
     // A coordinator that wakes from a freeze may act on this after another has.
     submit->idempotent = !is_only_copy() || !to.is_own;
     submit->only_copy = is_only_copy() && !to.is_own;

@@ -165,6 +165,7 @@ class Trip {
   CheckedStage stage_{RequestStage::kOver};
   bool may_be_saved_ = false;
   uint32_t rounds_ = 0;
+  Micros aged_at_ = kNever;  // its request's age was right then
   uint8_t attempt_ = 0;
   Search search_;
   Round round_;

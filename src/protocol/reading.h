@@ -35,6 +35,7 @@ struct Submit {
   Micros queued_for = 0;   // before it was sent back or refused, here or elsewhere
   // Room for one copy of its cache will do, even a mirror's. For a choice whose siblings are all that runs.
   bool may_displace_mirrors = false;
+  Micros age = 0;  // from its arrival at the cluster until `sent_wall`
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.

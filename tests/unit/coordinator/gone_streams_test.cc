@@ -85,7 +85,7 @@ TEST_F(GoneStreams, AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOne
                      .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
                      .idempotent = true,
                      .sent_wall = at(3).service.replica().wall(),
-                     .queued_for = waited});
+                     .age = waited});
     network.run_for(4 * kSecond);
   }
   EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
