@@ -69,9 +69,12 @@ void log_erasure(const Erasure& erasure) {
     log_for_a_restore(
         fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.before_wall));
   } else {
-    log_for_a_restore(fmt::format("erased stream={} owner={:016x} before={} found={}{}",
+    const KeyMark& key = erasure.key;
+    const std::string mark =
+        key == KeyMark{} ? "" : fmt::format(" key_mark={:x}-{:x}-{:x}", key.digest, key.epoch, key.old_key);
+    log_for_a_restore(fmt::format("erased stream={} owner={:016x} before={} found={}{}{}",
                                   erasure.id.to_string(), erasure.owner, erasure.lapses_wall, found,
-                                  erasure.with_follow_ups ? " follow_ups=yes" : ""));
+                                  erasure.with_follow_ups ? " follow_ups=yes" : "", mark));
   }
 }
 

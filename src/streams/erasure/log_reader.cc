@@ -125,6 +125,9 @@ class LogReader {
       its_cluster().erasures.push_back(id ? Erasure{*id, owner, wall, cause}
                                           : Erasure::of_owner(owner, wall));
       its_cluster().erasures.back().with_follow_ups = parts[5].matched;
+      const auto number = [&](size_t part) { return std::stoull(parts[part], nullptr, 16); };
+      if (parts[6].matched)
+        its_cluster().erasures.back().key = {number(6), static_cast<uint32_t>(number(7)), number(8)};
       return true;
     }
     if (!has_form(row_)) return false;
@@ -146,7 +149,7 @@ class LogReader {
   const std::regex only_end_{end_};
   const std::regex erased_{
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
-      R"(( follow_ups=yes)?)" +
+      R"(( follow_ups=yes)?(?: key_mark=([\da-f]{1,16})-([\da-f]{1,8})-([\da-f]{1,16}))?)" +
       end_};
   const std::regex with_length_{
       R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9})(?: restore=(\d{1,18}))?)" +

@@ -110,6 +110,13 @@ TEST(ErasureLog, SaysWhetherFollowUpsWereErasedToo) {
   EXPECT_TRUE(erasures[1].with_follow_ups);
 }
 
+TEST(ErasureLog, HasTheMarkByWhichARetryFindsAnErasureUnderAnotherId) {
+  const KeyMark mark{.digest = UINT64_MAX, .epoch = 7};
+  const CapturedLog log;
+  log_erasure({.id = {1, 2}, .owner = 3, .lapses_wall = 4, .key = mark});
+  EXPECT_EQ(log.read().erasures.at(0).key, mark);
+}
+
 TEST(ErasureLog, HasCancelsToo) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   const std::string told = "cancelled stream=" + StreamId{1, 2}.to_string() + " created=34 length=56";
