@@ -30,8 +30,12 @@ void CopyDesk::on_submit(Address from, Submit& submit) {
 }
 
 void CopyDesk::ask(uint64_t number, Held& held) {
-  const AskToCopy question{
-      number, table_.home, held.submit.request.owner, {held.unmarked.begin(), held.unmarked.end()}};
+  const AskToCopy question{number,
+                           table_.home,
+                           held.submit.request.owner,
+                           {held.unmarked.begin(), held.unmarked.end()},
+                           held.submit.age,
+                           held.submit.request.created_wall};
   std::set<GroupId> groups;
   for (const StreamId& source : held.submit.request.sources) groups.insert(source.group());
   for (const GroupNews& news : table_.groups) {
@@ -64,7 +68,7 @@ void CopyDesk::on_link_down(Address lane) {
 // other.
 void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
   const CopyMarks* marks = replica_.copy_marks();
-  if (marks == nullptr) return;
+  if (marks == nullptr || replica_.was_cut_off(ask.owner, ask.copies_from_wall, ask.age)) return;
   CopyMarked answer{ask.number};
   std::vector<LedgerRow> rows;
   for (const StreamId& source : ask.sources) {

@@ -84,8 +84,7 @@ void erase_if_still_barred(const Erase& erase, const DeleteTicket& ticket, Addre
     MOEHUB_PROBE("readers.delete_came_too_late");
     transport.send(from,
                    Refused{erase.reader, Refusal::kUnavailable,
-                           "it was held up until new follow-up turns were allowed again, so nothing was "
-                           "erased; send it again"});
+                           "it was held up until new follow-up turns were allowed again; send it again"});
   };
   if (ticket.group != home) return go_on(DeleteVerdict::kSpare);
   decide(replica.ledger(), ticket, DeleteVerdict::kErase, go_on);

@@ -38,6 +38,8 @@ struct AskToCopy {
   GroupId group = 0;  // the sender's
   OwnerId owner = 0;
   std::vector<StreamId> sources;
+  Micros age = 0;  // these two are as in Submit
+  Micros copies_from_wall = 0;
 };
 
 struct CopyMarked {

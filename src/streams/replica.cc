@@ -251,6 +251,12 @@ Bars* Replica::bars() { return parts_->table.ready() ? &parts_->table.bars() : n
 
 CopyMarks* Replica::copy_marks() { return parts_->table.ready() ? &parts_->table.copy_marks() : nullptr; }
 
+bool Replica::was_cut_off(OwnerId owner, Micros copies_from_wall, Micros age) const {
+  return copies_from_wall != 0 &&
+         parts_->table.pledges().is_overtaken(
+             {.sent_wall = wall() - age, .owner = owner, .copies_from_wall = copies_from_wall});
+}
+
 bool Replica::are_follow_ups_erased(OwnerId owner, const StreamId& source) const {
   const Erasure* erasure = parts_->table.erasures().find({source, owner, 0, Erasure::Cause::kErasedUnseen});
   return erasure != nullptr && erasure->with_follow_ups;

@@ -222,6 +222,8 @@ class Replica : public Actor {
   // Valid until on_restarted(). Null until the disk has been read.
   Bars* bars();
   CopyMarks* copy_marks();
+  // Whether `moehub erase` has come between a request of this age and the stream that it copies.
+  bool was_cut_off(OwnerId owner, Micros copies_from_wall, Micros age) const;
   bool are_follow_ups_erased(OwnerId owner, const StreamId& source) const;
   // By any record that this member holds.
   bool is_copied(OwnerId owner, const StreamId& source) const;

@@ -56,6 +56,7 @@ struct GoneStreams : testing::Test {
   void follow_up() {
     Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner};
     request.sources = {kStream};
+    request.created_wall = at(1).mail.all<Opened>().at(0).request.created_wall;
     at(4).ask(Submit{1, kFollowUp, request});
     network.run_for(kSecond);
   }
@@ -128,6 +129,21 @@ TEST_F(GoneStreams, AGroupThatADeleteLeftOutCopiesNothingWhileTheBarStands) {
   network.run_for(kSecond / 10);
   follow_up();
   EXPECT_FALSE(at(4).service.replica().holds(kFollowUp));
+}
+
+TEST_F(GoneStreams, AGroupThatIsAddedAfterAnErasureSavesNoWaitingFollowUp) {
+  at(2).ask(Erase{.owner = kOwner, .step = Step::kEraseFollowUps, .sources = {kStream}});
+  network.run_for(kSecond);
+  follow_up();
+  EXPECT_THAT(at(4).refusals(), ElementsAre(Refusal::kNotFound));
+}
+
+TEST_F(GoneStreams, NorDoesOneThatIsAddedAfterTheOwnerWasErased) {
+  at(2).ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = at(2).service.replica().wall()});
+  network.run_for(kSecond);
+  follow_up();
+  network.run_for(3 * kSecond);
+  EXPECT_THAT(at(4).refusals(), ElementsAre(Refusal::kUnavailable));
 }
 
 TEST_F(GoneStreams, AGroupThatCannotLearnTheVerdictAcknowledgesNoFollowUp) {
