@@ -66,6 +66,7 @@ TEST_F(RestoringAfterAnOrder, RefusesTheKeyOfAStreamThatWasRunningInTheBackup) {
     member->disk.contents.clear();
   }
   a_.disk.contents[key_of(order)] = tagged::encode(order);
+  a_.disk.contents[key_of(KeyKind::kHeader)] = backup.at(key_of(KeyKind::kHeader));
   restore(a_, backup);
   for (const auto& member : members_) member->start();
   wait();
