@@ -18,5 +18,7 @@ The new reading does not wait for store format 6. It differs from the old only w
 node of 0.12.0 can do with such a stream is to show its old bug. Waiting would have kept the bug in every cluster at
 format 5.
 
+That [proved wrong for GLM](glm-call-breaks-when-resumed-at-an-old-node.md), whose reading now waits, as does gpt-oss's.
+
 Tests: `NoValueOfACallVanishes` and the one before it in `tests/unit/text/answer_parts_test.cc`, and
 `test_a_call_is_not_whole_without_an_argument_that_the_model_wrote` in `tests/trained/test_answer_forms.py`.

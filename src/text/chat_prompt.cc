@@ -233,9 +233,10 @@ AnswerFormat::Start start_of_answer(const Chat& chat, Ending ending, const Piece
                                     const AnswerFormat& format) {
   using enum AnswerFormat::Start;
   if (ending == Ending::kTurnGoesOn) {
-    const std::string& text = chat.turns.back().content;
-    const size_t opened = format.has_think_tags ? text.rfind("<think>") : text.npos;
-    return opened != text.npos && text.find("</think>", opened) == text.npos ? kInReasoning : kInText;
+    const std::string_view text = jinja::without_spaces(chat.turns.back().content, true, false);
+    return format.has_think_tags && text.starts_with("<think>") && text.find("</think>") == text.npos
+               ? kInReasoning
+               : kInText;
   }
   // Some templates open the reasoning themselves.
   std::string_view last = jinja::without_spaces(pieces.back().text, false, true);

@@ -21,17 +21,25 @@ Value function_of(const ToolCall& call, CallSyntax syntax) {
   return Fields{{"name", call.name}, {"arguments", arguments}};
 }
 
-bool quotes_end_of_reasoning(std::string_view text) {
-  return text.find("</think>") != text.npos &&
-         !jinja::without_spaces(text, true, false).starts_with("<think>");
+// Unless told the reasoning, a template takes all before the last closing tag for it.
+void keep_quoted_tag(Turn& turn) {
+  constexpr std::string_view kOpening = "<think>";
+  constexpr std::string_view kClosing = "</think>";
+  const std::string_view text = jinja::without_spaces(turn.content, true, false);
+  const size_t closing = text.find(kClosing);
+  if (turn.details.reasoning || closing == text.npos) return;
+  if (!text.starts_with(kOpening)) {
+    turn.details.reasoning = "";
+  } else if (turn.role == "assistant" && closing != text.rfind(kClosing)) {
+    turn.details.reasoning = text.substr(kOpening.size(), closing - kOpening.size());
+    turn.content = std::string(text.substr(text.find_first_not_of('\n', closing + kClosing.size())));
+  }
 }
 
 Value message_of(Turn turn, const ChatFormat& format, bool template_reads_calls) {
   const CallSyntax syntax = format.calls;
   TurnDetails& details = turn.details;
-  // Unless told the reasoning, a template takes all before that tag for it.
-  if (format.has_think_tags && !details.reasoning && quotes_end_of_reasoning(turn.content))
-    details.reasoning = "";
+  if (format.has_think_tags) keep_quoted_tag(turn);
   std::vector<Value> calls;
   for (const ToolCall& call : details.calls) {
     const Value function = function_of(call, syntax);

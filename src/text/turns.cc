@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "text/jinja/strings.h"
+
 namespace moehub {
 namespace {
 
@@ -198,13 +200,13 @@ std::vector<Turn> with_items_joined(std::vector<Turn> items) {
 void continue_last_turn(std::vector<Turn>& turns, std::vector<Turn> answer, bool began_in_reasoning) {
   constexpr std::string_view kOpening = "<think>";
   auto next = answer.begin();
-  if (const size_t tag = turns.back().content.rfind(kOpening);
-      began_in_reasoning && tag != std::string::npos) {
-    std::string reasoning = turns.back().content.substr(tag + kOpening.size());
+  const std::string_view said = jinja::without_spaces(turns.back().content, true, false);
+  if (began_in_reasoning && said.starts_with(kOpening)) {
+    std::string reasoning(said.substr(kOpening.size()));
     reasoning.erase(0, reasoning.find_first_not_of('\n'));
     if (next != answer.end() && next->is_only_reasoning())
       reasoning += (next++)->details.reasoning.value_or("");
-    turns.back().content.resize(tag);
+    turns.back().content.clear();
     turns.back().details.reasoning.reset();
     turns.insert(turns.end() - 1, {"assistant", "", {.reasoning = std::move(reasoning)}});
   }

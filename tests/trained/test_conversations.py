@@ -13,7 +13,7 @@ PLAN = "<think>Look first.</think>"
 QUOTE = "Close it with </think> and go on."
 LONG_PLAN = f"<think>{'Hm. ' * 200_000}</think>"
 CALL = {"qwen3": '<tool_call>{"name": "stock"}</tool_call>', "glm4moe": "<tool_call>stock</tool_call>"}
-WORDS = ["Yes.", "een.", "rst.</think>", PLAN, QUOTE, LONG_PLAN, *CALL.values()]
+WORDS = ["Yes.", "een.", " green.", "rst.</think>", PLAN, QUOTE, LONG_PLAN, *CALL.values()]
 with_think_tags = pytest.mark.parametrize("model", CALL, indirect=True)
 
 
@@ -136,6 +136,24 @@ def test_a_continued_message_is_one_turn_in_a_follow_up(respond, prompt_of):
     first = respond(
         "een.", input=[said("user"), said("assistant", "It is gr")], continue_final_message=True, tools=[]
     )
+    whole = [said("user"), said("assistant", "It is green."), said("user")]
+    assert prompt_of(previous_response_id=first["id"], input="Hi") == prompt_of(messages=whole)
+
+
+@with_think_tags
+def test_a_continued_message_that_mentions_the_opening_tag_goes_on_as_text(node, respond, prompt_of):
+    first = respond(
+        "een.", input=[said("user"), said("assistant", "A <think> is gr")], continue_final_message=True
+    )
+    assert first["output"][0]["type"] == "message"
+    whole = [said("user"), said("assistant", "A <think> is green."), said("user")]
+    assert prompt_of(previous_response_id=first["id"], input="Hi") == prompt_of(messages=whole)
+    assert QUOTE in text_of(node, said("user"), said("assistant", PLAN + QUOTE), said("user"))
+
+
+@pytest.mark.parametrize("model", ["glm4moe"], indirect=True)
+def test_a_space_that_the_template_trimmed_is_not_doubled(respond, prompt_of):
+    first = respond(" green.", input=[said("user"), said("assistant", "It is ")], continue_final_message=True)
     whole = [said("user"), said("assistant", "It is green."), said("user")]
     assert prompt_of(previous_response_id=first["id"], input="Hi") == prompt_of(messages=whole)
 

@@ -4,6 +4,7 @@ import json
 import random
 
 import jsonschema
+import pytest
 from harness import Cluster
 from random_schemas import random_scalar, validate
 from scripted_models import ScriptedModel
@@ -30,6 +31,14 @@ def is_valid(text, schema):
     except jsonschema.ValidationError:
         return False
     return True
+
+
+@pytest.mark.xfail(reason="a bounded number has states for both signs", strict=True)
+def test_a_multiple_under_a_thousand_fits_with_a_bound(tmp_path):
+    schema = {"type": "integer", "multipleOf": 999, "minimum": 0}
+    body = {"prompt": "a", "max_tokens": 1, "response_format": {"type": "json_schema", "schema": schema}}
+    with Cluster(tmp_path, workers=2, coordinators=1) as cluster:
+        assert cluster.coordinators[0].post("/v1/completions", body).status == 200
 
 
 def test_a_value_can_be_written_if_and_only_if_it_is_valid(tmp_path):

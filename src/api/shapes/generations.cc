@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/shapes/truncation.h"
+#include "text/jinja/strings.h"
 #include "text/request_check.h"
 
 namespace moehub {
@@ -41,6 +42,14 @@ size_t bytes_of(const std::vector<Turn>& turns) {
   return std::transform_reduce(turns.begin(), turns.end(), size_t{0}, std::plus(), std::mem_fn(&Turn::bytes));
 }
 
+// A template may trim the turn that goes on, and the answer then brings its own space.
+void trim_as_the_prompt_does(std::string& text, std::span<const Token> prompt, const Tokenizer& tokenizer) {
+  constexpr size_t kMostTokensOfACharacter = 4;
+  const std::string end = tokenizer.decode(prompt.last(std::min(prompt.size(), kMostTokensOfACharacter)));
+  if (jinja::without_spaces(end, false, true) == end)
+    text.resize(jinja::without_spaces(text, false, true).size());
+}
+
 Parsed<ParsedBody> parse_response(const json& body, const Served& served, const Recalled& recalled) {
   const Parsed<std::vector<Turn>> all = conversation_of(body, recalled, served.tokenizer);
   if (!all) return tl::unexpected(all.error());
@@ -50,8 +59,10 @@ Parsed<ParsedBody> parse_response(const json& body, const Served& served, const 
         encode_input(body, truncations.at(truncation), served).and_then([&](ChatPrompt prompt) {
           return parse_rest(body, std::move(prompt), served, {"input", "max_output_tokens"});
         });
-    if (parsed && served.tokenizer.is_from_checkpoint())
-      parsed->presentation.turns = truncations.at(truncation);
+    if (!parsed || !served.tokenizer.is_from_checkpoint()) return parsed;
+    std::vector<Turn>& saved = parsed->presentation.turns.emplace(truncations.at(truncation));
+    if (parsed->presentation.last_turn_goes_on)
+      trim_as_the_prompt_does(saved.back().content, parsed->generation.prompt, served.tokenizer);
     return parsed;
   };
   const uint32_t answer_room = std::min(served.answer_room, served.limits.context_limit / 2);

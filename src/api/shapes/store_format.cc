@@ -17,13 +17,25 @@ bool can_match_a_header(const std::string& stop) {
                              [&](std::string_view header) { return header.find(stop) != header.npos; });
 }
 
+// With GLM and gpt-oss the newer reading can find other items, so a client could not resume at 0.12.0.
+void keep_released_items(std::string& saved) {
+  std::optional<Presentation> presentation = Presentation::decode(saved);
+  if (!presentation || !presentation->format) return;
+  AnswerFormat& format = *presentation->format;
+  if (format.calls != CallSyntax::kPairs && format.calls != CallSyntax::kHarmony) return;
+  format.keeps_strays = false;
+  saved = presentation->encode() + presentation->encode_rest(made_with_in(saved).value_or(MadeWith()));
+}
+
 }  // namespace
 
 ApiResult<> fit_to_store_formats(Request& request, const GroupTable& table) {
   Generation& generation = request.generation;
+  const bool all_are_newer = std::ranges::all_of(
+      table.groups, [](const GroupNews& group) { return group.store_format >= kFormatWithFraming; });
+  if (!all_are_newer) keep_released_items(request.presentation);
   if (!generation.extras || !generation.extras->framing) return {};
-  if (std::ranges::all_of(table.groups,
-                          [](const GroupNews& group) { return group.store_format >= kFormatWithFraming; })) {
+  if (all_are_newer) {
     // Gateways are upgraded last.
     keep_from_earlier_releases(request.presentation);
     return {};

@@ -8,6 +8,7 @@ Truncations::Truncations(std::span<const Turn> items) : items_(items) {
   const auto is_system = [](const Turn& item) { return item.role == "system"; };
   starts_.push_back(std::ranges::find_if_not(items, is_system) - items.begin());
   size_t last_call = SIZE_MAX;
+  bool follows_result = false;
   for (size_t i = starts_[0]; i < items.size(); ++i) {
     const std::string& role = items[i].role;
     if (role == "user") {
@@ -17,8 +18,8 @@ Truncations::Truncations(std::span<const Turn> items) : items_(items) {
     }
     if (!items[i].details.calls.empty()) last_call = i;
     while (role == "tool" && starts_.back() > last_call) starts_.pop_back();
-    if (i > starts_[0] && (role == "user" || (role == "assistant" && items[i - 1].role == "tool")))
-      starts_.push_back(i);
+    if (i > starts_[0] && (role == "user" || (role == "assistant" && follows_result))) starts_.push_back(i);
+    if (role != "system") follows_result = role == "tool";
   }
 }
 

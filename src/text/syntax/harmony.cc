@@ -35,8 +35,11 @@ class HarmonyReader final : public SyntaxReader {
     using enum Framing::Role;
     const Framing::Role role = role_in_harmony(name);
     const bool ends_message = role == kAfterBody;
+    if (in_body_ && (role == kBeforeBody || role == kBeforeType)) {
+      offset_ += name.size();
+      return;
+    }
     if (in_body_) {
-      if (role == kBeforeBody || role == kBeforeType) return;
       if (kind_ == Kind::kCall && ends_message) list_.complete_call();
       in_body_ = false;
       kind_ = Kind::kText;

@@ -248,6 +248,10 @@ TEST_P(HarmonysAnswer, StopsAtAHeadersWordOnlyInTheNewerStoreFormat) {
   EXPECT_TRUE(last<Submit>().request.generation.extras.value().framing);
 }
 
+TEST_P(HarmonysAnswer, AMarkerWithinABodyShiftsNoScore) {
+  check_all_forms(tokens_of("^channel|final|^message|te|^message|. |No|. "), Finish::kStop);
+}
+
 INSTANTIATE_TEST_SUITE_P(Families, HarmonysAnswer, testing::Values(3));
 
 }  // namespace

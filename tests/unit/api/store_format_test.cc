@@ -30,5 +30,14 @@ TEST(StoreFormat, StopsSkipHeadersOnlyOnceEveryGroupDoesSo) {
   EXPECT_TRUE(Presentation::decode(request.presentation));
 }
 
+TEST(StoreFormat, GlmsAnswersKeepTheReleasedItemsUntilEveryGroupHasTheNewerOne) {
+  const Presentation presentation{.format = AnswerFormat{.calls = CallSyntax::kPairs, .keeps_strays = true}};
+  for (const uint32_t format : {5, 6}) {
+    Request request{.presentation = presentation.encode() + presentation.encode_rest({})};
+    ASSERT_TRUE(fit_to_store_formats(request, {.groups = {{.store_format = format}}}));
+    EXPECT_EQ(Presentation::decode(request.presentation).value().format.value().keeps_strays, format == 6);
+  }
+}
+
 }  // namespace
 }  // namespace moehub

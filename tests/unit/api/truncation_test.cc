@@ -30,6 +30,7 @@ std::vector<std::string> truncations_of(std::string_view script) {
 TEST(Truncations, DropExchangesAndThenRoundsButNoLeadingSystemMessage) {
   EXPECT_THAT(truncations_of("ssuctauaccttact"),
               ElementsAre("ssuctauaccttact", "ss....uaccttact", "ss....u.....act"));
+  EXPECT_THAT(truncations_of("uctscts"), ElementsAre("uctscts", "u...cts"));
   EXPECT_THAT(truncations_of("s"), ElementsAre("s"));
   EXPECT_THAT(truncations_of("ctct"), ElementsAre("ctct", "..ct"));
 }
