@@ -1,6 +1,6 @@
 # `uri`, `hostname` and `email` forbade everyday values
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 The tester of schemas, a model, made a model sure of `http://localhost:8000/v1`, and it wrote another address. The
 formats' expressions had been tested only for writing nothing invalid.
@@ -9,5 +9,8 @@ formats' expressions had been tested only for writing nothing invalid.
 within IPv6. Two plain translations were too large. A URI with Pydantic's limit of 2,083 has each state once for each
 place, so under a limit its scheme and host must end within 255 characters. A host name would have to count both its
 label and its whole, so labels are rounded up to units of 14. The cost is about 8,000 edges for a host name.
+
+Still never written are a quoted name in an address, a host name of over 18 labels or near 253 characters, and a bounded
+URI whose host ends after 255. `test_a_formats_rare_value_can_be_written` is expected to fail for each.
 
 Tests: `FormatsAllowEverydayValues` in `tests/unit/text/grammar_test.cc`, and `tests/trained/test_valid_values.py`.

@@ -6,4 +6,4 @@ The tester of these fixes, a model, got a 400 for it, against a sentence that ha
 bound a number has a state for each sign, length and remainder, and none of 999's remainders are alike. The manual now
 gives the true limit, which is no fix. Sharing states between the signs once a bound is settled is untried.
 
-Test, expected to fail: `test_a_multiple_under_a_thousand_fits_with_a_bound` in `tests/trained/test_valid_values.py`.
+Test, expected to fail: `test_a_small_schema_fits` in `tests/trained/test_valid_values.py`.

@@ -1,6 +1,6 @@
 # `multipleOf: 1000`, or two URLs, was too large
 
-Rank 3, fixed.
+Rank 3, partly fixed.
 
 The tester of schemas, a model, got a 400 that named no keyword or place. A number had a state for each sign, length and
 remainder, and a string one for every node of its pattern at every place.
@@ -8,5 +8,7 @@ remainder, and a string one for every node of its pattern at every place.
 Remainders that the same digits complete are now one state, so 1,000 has four, and the sign is forgotten where no bound
 needs it. Strings skip a pattern's plain links. A refusal names the place at which the room ran out, and the manual
 gives both limits. A third URL of 2,083 characters is still too large.
+
+`test_a_small_schema_fits` in `tests/trained/test_valid_values.py` is expected to fail for that.
 
 Tests: `RoundMultiplesAreExactlyThose` and `HasTheRoomThatTheManualGives` in `tests/unit/text/grammar_test.cc`.

@@ -33,9 +33,30 @@ def is_valid(text, schema):
     return True
 
 
-@pytest.mark.xfail(reason="a bounded number has states for both signs", strict=True)
-def test_a_multiple_under_a_thousand_fits_with_a_bound(tmp_path):
-    schema = {"type": "integer", "multipleOf": 999, "minimum": 0}
+URL = {"type": "string", "format": "uri", "maxLength": 2083}
+
+
+@pytest.mark.xfail(reason="the formats are narrower than their RFCs", strict=True)
+@pytest.mark.parametrize(
+    ("schema", "value"),
+    [
+        ({"format": "email"}, '"a b"@c.example'),
+        ({"format": "hostname"}, ".".join("a" * 19)),
+        (URL, f"https://{'a' * 300}@b.example"),
+    ],
+    ids=["email", "hostname", "uri"],
+)
+def test_a_formats_rare_value_can_be_written(tmp_path, schema, value):
+    model = ScriptedModel(tmp_path, "qwen3", [json.dumps(value)])
+    body = {"prompt": "a", "max_tokens": 1, "response_format": {"type": "json_schema", "schema": schema}}
+    with Cluster(tmp_path, model=model.path, workers=2, coordinators=1) as cluster:
+        answer = cluster.coordinators[0].post("/v1/completions", body | model.says(json.dumps(value))).json()
+    assert answer["choices"][0]["text"] == json.dumps(value)
+
+
+@pytest.mark.xfail(reason="a state is repeated for each sign, remainder or place", strict=True)
+@pytest.mark.parametrize("schema", [{"multipleOf": 999, "minimum": 0}, {"prefixItems": [URL] * 3}])
+def test_a_small_schema_fits(tmp_path, schema):
     body = {"prompt": "a", "max_tokens": 1, "response_format": {"type": "json_schema", "schema": schema}}
     with Cluster(tmp_path, workers=2, coordinators=1) as cluster:
         assert cluster.coordinators[0].post("/v1/completions", body).status == 200
