@@ -32,11 +32,18 @@ Next next_after(unsigned status, const std::string& body) {
   const nlohmann::json code =
       reply.is_object() && reply["error"].is_object() ? reply["error"]["code"] : nullptr;
   if (code == "stream_not_found" || code == "deadline_exceeded" || code == "wrong_model" ||
-      code == "diverged")
+      code == "diverged" || code == "idempotency_key_reused")
     return Next::kBeginAnotherStream;
   if (status == 408 || status == 429 || status >= 500) return Next::kAskAgain;
   return status == 401 || status == 403 || code.is_null() ? Next::kStop : Next::kRecord;
 }
+
+struct UnstoredStream {
+  Micros written_at = 0;  // its line
+  std::string id;
+  const BatchRequest* request = nullptr;
+  uint32_t number = 0;  // among that request's streams
+};
 
 class BatchRun {
  public:
@@ -112,7 +119,7 @@ class BatchRun {
       stop_unless(output_.note_spent(request, stream));
     if (request.is_unstored) {
       for (const auto id : ids | std::views::split(','))
-        to_erase_.emplace_back(run_time(), std::string(id.begin(), id.end()));
+        to_erase_.push_back({run_time(), std::string(id.begin(), id.end()), &request, stream});
     }
     count(output_.status_of(request));
     recorded_at_ = run_time();
@@ -124,21 +131,21 @@ class BatchRun {
     ClientConnection connection(loop_);
     for (size_t door = 0; outcome_ && (done_ < requests_.size() || !to_erase_.empty());) {
       if (to_erase_.empty() ||
-          (done_ < requests_.size() && run_time() < to_erase_.front().first + kUnstoredLife)) {
+          (done_ < requests_.size() && run_time() < to_erase_.front().written_at + kUnstoredLife)) {
         co_await loop_.sleep(kLookPeriod);
         continue;
       }
       stop_unless(output_.sync());
       if (!outcome_) break;
-      const ClientRequest call{
-          .endpoint = loop_.choose_endpoint(door, door),
-          .method = ClientMethod::kDelete,
-          .path = fmt::format("/v1/streams/{}?follow_ups=keep", to_erase_.front().second),
-          .key = loop_.target().key(),
-          .deadline = run_time() + kUnstoredLife};
+      const ClientRequest call{.endpoint = loop_.choose_endpoint(door, door),
+                               .method = ClientMethod::kDelete,
+                               .path = fmt::format("/v1/streams/{}?follow_ups=keep", to_erase_.front().id),
+                               .key = loop_.target().key(),
+                               .deadline = run_time() + kUnstoredLife};
       const bool answered = co_await connection.fetch(call);
       const Next next = answered ? next_after(connection.status(), connection.body()) : Next::kAskAgain;
       if (next == Next::kRecord || next == Next::kBeginAnotherStream) {
+        stop_unless(output_.note_spent(*to_erase_.front().request, to_erase_.front().number));
         to_erase_.pop_front();
       } else if (outcome_) {
         ++door;
@@ -182,7 +189,7 @@ class BatchRun {
   size_t next_ = 0;
   size_t done_ = 0;
   size_t refused_ = 0;
-  std::deque<std::pair<Micros, std::string>> to_erase_;  // streams, with when their lines were written
+  std::deque<UnstoredStream> to_erase_;
   Micros recorded_at_ = run_time();
   std::string problem_;  // since progress was last shown
   Result<> outcome_;

@@ -207,3 +207,23 @@ def test_a_cancelled_request_gets_a_new_stream_once_its_line_is_deleted(start_cl
         batch.out.write_text("")
         batch.run(check=False)
         assert responses_in(batch.out)["0"]["status_code"] == status
+
+
+def test_so_does_one_whose_schema_has_its_properties_in_another_order(shared_cluster, tmp_path):
+    for names in ("ab", "ba"):
+        schema = {"properties": {name: {"const": 1} for name in names}, "required": ["a", "b"]}
+        wanted = {"type": "json_object", "schema": schema | {"type": "object"}}
+        batch = Batch(
+            shared_cluster, tmp_path, [{"prompt": "a", "max_tokens": 99, "response_format": wanted}]
+        )
+        batch.out.write_text("")
+        batch.run()
+        assert "".join(json.loads(responses_in(batch.out)["0"]["body"]["choices"][0]["text"])) == names
+
+
+def test_an_unstored_batch_can_be_run_any_number_of_times(shared_cluster, tmp_path):
+    batch = Batch(shared_cluster, tmp_path, [completion(1, max_tokens=1, store=False)])
+    for _ in range(11):
+        batch.out.write_text("")
+        batch.run()
+        assert responses_in(batch.out)["0"]["status_code"] == 200
