@@ -104,12 +104,18 @@ Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const N
 
 Result<> check_logs(const ClusterConfig& config, const NodeConfig& node, const fs::path& backup,
                     const ClusterLogs& logs) {
+  // A copy of the cluster that was given its own secret looks the same.
+  if (!logs.later_marks.empty()) {
+    return fail(fmt::format(
+        "the logs go on under a later secret; if that was this cluster's, add --former-mark {:08x}",
+        *logs.later_marks.begin()));
+  }
   return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) -> Result<> {
     if (!note) return {};
     std::vector<std::string> whole;
     for (const auto& [name, chain] : logs.chains) {
       const NodeConfig* writer = config.find(name);
-      if ((writer == nullptr || writer->group == node.group) && logs.is_whole_since(name, note->wall))
+      if (writer != nullptr && writer->group == node.group && logs.is_whole_since(name, note->wall))
         whole.push_back(name);
     }
     // So many have one in common with any majority.

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/removed_groups.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_targets.h"
@@ -64,6 +65,7 @@ void CensusKeeper::update(const GroupTable& table) {
     census.merge(GroupFact{.group = target.group});
   // Until then a row that is missing may only not have been read.
   if (ledger.heard_as_of() != 0) {
+    note_earlier_removals(table);
     note_listings(table);
     note_moving_keys(table.home);
   }
@@ -72,6 +74,16 @@ void CensusKeeper::update(const GroupTable& table) {
   if (!unsaved_.empty() && !std::exchange(is_saving_, true))
     ledger.save(unsaved_, [this](bool) { is_saving_ = false; });
   unsaved_.clear();
+}
+
+// 0.12.0 saved a removal only as the group's usage, and its members may still tell of keys that went there.
+void CensusKeeper::note_earlier_removals(const GroupTable& table) {
+  for (const GroupNews& row : table.groups) {
+    const bool is_only_rumoured = row.coordinators.empty() && !row.fresh() && gossiper_.has_listened();
+    if (is_only_rumoured && gossiper_.census().of(row.group).generation == 1 &&
+        std::ranges::count(removed_groups_in(replica_.ledger().rows()), row.group, &RemovedGroup::group) > 0)
+      gossiper_.census().remove(row.group, 0);
+  }
 }
 
 // A file that still lists a removed group is old. One that lists it again has given its number to a new

@@ -21,6 +21,7 @@ class CensusKeeper {
   void forget(Address asker, const AdminCommand& command);
 
  private:
+  void note_earlier_removals(const GroupTable& table);
   void note_listings(const GroupTable& table);
   void note_moving_keys(GroupId home);
   uint64_t birth();

@@ -47,6 +47,8 @@ class LogReader {
     for (auto& [mark, part] : by_mark_) {
       if (mark && !marks.contains(*mark)) {
         for (const auto& [name, chain] : part.chains) logs.other_clusters_lines[*mark] += chain.size();
+        if (std::ranges::any_of(part.marks, [&](ClusterMark one) { return marks.contains(one); }))
+          logs.later_marks.insert(*mark);
         continue;
       }
       std::ranges::move(part.erasures, std::back_inserter(logs.erasures));

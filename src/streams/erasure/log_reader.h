@@ -13,6 +13,7 @@ namespace moehub {
 struct ClusterLogs : Logged {
   std::set<ClusterMark> marks;
   std::map<ClusterMark, size_t> other_clusters_lines;
+  std::set<ClusterMark> later_marks;  // of those, the ones that came after one of `marks`
   // For each coordinator, the time of each of its lines, and that of the line before it or 0.
   std::map<std::string, std::map<Micros, Micros>> chains;
 

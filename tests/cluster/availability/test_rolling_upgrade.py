@@ -1,5 +1,6 @@
 """Neighbouring releases serve together, so an upgrade and its undoing roll through a cluster under load."""
 
+import contextlib
 import json
 import os
 import signal
@@ -8,7 +9,7 @@ import subprocess
 import last_release
 import next_release
 import pytest
-from harness import MOEHUB, PATIENCE, moehub, wait_until
+from harness import MOEHUB, PATIENCE, completion, moehub, wait_until
 from stock_users import Users
 
 LENGTH = 200
@@ -134,3 +135,28 @@ def test_chaos_strikes_a_cluster_that_rolls_between_two_releases(tmp_path, last_
     assert "0 failed streams, 0 violations" in done.stdout
     last = subprocess.check_output([last_program, "--version"], text=True).strip()
     assert any(last in log.read_text() for log in tmp_path.rglob("*.log"))
+
+
+@REBUILDS
+def test_a_group_that_the_last_release_removed_stays_removed(start_cluster, last_program):
+    cluster = start_cluster(program=last_program, groups=2)
+    staying, leaving = cluster.coordinators[:3], cluster.coordinators[3].states()
+    for node in cluster.coordinators:
+        assert node.stream(completion(1)).read().done
+
+    def roll_to(program, nodes):
+        for node in nodes:
+            install(node, program)
+            cluster.wait_calm()
+
+    roll_to(MOEHUB, staying[:2])
+    roll_to(last_program, staying[:2])
+    for command in ("switch --from 1 --to 0", "remove 1 --and-saved-streams"):
+        argv = [last_program, "group", *command.split(), "--config", cluster.dir / "cluster.toml"]
+        subprocess.run(argv, check=True, timeout=PATIENCE)
+    for node in map(cluster.node, leaving):
+        node.expected_alive = False
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(node.pid, signal.SIGKILL)
+    roll_to(MOEHUB, staying)
+    wait_until(lambda: staying[0].request("DELETE", f"/v1/streams/{'0' * 31}1").status == 404, "a DELETE")
