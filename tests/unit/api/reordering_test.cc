@@ -58,6 +58,15 @@ TEST_F(ApiReordering, SoDoesAFlexRequest) {
   EXPECT_EQ(client->response.status, 200);
 }
 
+TEST_F(ApiReordering, AndAFlexListThatHasNotBegun) {
+  start_with({.name = "ann", .flex_only = true});
+  ask({{"n", 2}});
+  for (const Submit& submit : control_.all<Submit>()) reply(Refused{submit.reader, Refusal::kOverloaded});
+  switch_model();
+  network_.run_for(kSecond);
+  EXPECT_EQ(last<Submit>().request.model_fingerprint, kNewModel);
+}
+
 TEST_F(ApiReordering, OneThatWasLetInIsNotTurnedAwayForThoseWhoCameLater) {
   start_with({.name = "ann"}, {.readers_bytes = 256 << 10});
   const ClientPtr client = ask({{"service_tier", "flex"}});
