@@ -147,6 +147,7 @@ Both cures hold only once every member runs 0.12.0.
 
 ## What is left
 
+Since 0.13.0 [twins share one era](bugs/twin-attempts-count-twice.md), and [a list is charged before it is answered](bugs/unheard-refusal-of-a-list-is-charged.md). For earlier releases' rows this is left.
 If such an unheard member's disk is replaced, and a backup of that disk with the second attempt is restored after the receipt has gone, the stream counts twice. Such a row looks just like a stream that
 only the backup knows. Telling them apart needs every keyed id for good, 100 bytes each without bound. `ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone` expects that failure.
 

@@ -16,7 +16,7 @@ Usage still counted what had been computed, since its counters cannot go down. N
 its list has begun, and those of a refused list count only as `refused_tokens`.
 
 **What remains.** A list with an `Idempotency-Key` counts, since a retry can read it. A choice that is being saved at that very moment, or whose erasure
-fails, stays until it expires, but is not computed. If the refusal reaches no coordinator, it is charged once its time is up.
+fails, stays until it expires, but is not computed. A refusal that reaches no coordinator is [another bug](unheard-refusal-of-a-list-is-charged.md).
 
 **Cost.** One erasure for each saved choice, or one small order if the list begins.
 

@@ -17,13 +17,18 @@ constexpr size_t kBytesThatASocketTakes = 64 << 10;
 // For an order that this lane gives by itself.
 class NoClient final : public HttpExchange {
  public:
-  void respond(const HttpResponse& /*response*/) override {}
+  explicit NoClient(std::function<void(bool)> done = [](bool) {}) : done_(std::move(done)) {}
+
+  void respond(const HttpResponse& response) override { done_(response.status == 200); }
   void begin_events(const HttpHeaders& /*headers*/) override {}
   void write(std::string_view /*events*/, bool /*last*/) override {}
   void abort() override {}
   bool backed_up() const override { return false; }
   bool closed() const override { return false; }
   void watch(std::function<void()> /*on_change*/) override {}
+
+ private:
+  std::function<void(bool)> done_;
 };
 
 }  // namespace
@@ -108,12 +113,12 @@ void Readers::erase(Reading reading, Erase order) {
   begin(std::move(reading), std::move(order));
 }
 
-void Readers::run_errand(const Reading& clients, StreamOrder order) {
+void Readers::run_errand(const Reading& clients, StreamOrder order, const std::function<void(bool)>& done) {
   begin({.form = Form::kEnding,
-         .exchange = std::make_shared<NoClient>(),
+         .exchange = std::make_shared<NoClient>(done),
          .caller = clients.caller,
          .key = clients.key,
-         .take_erasure = [](const ApiResult<EraseAnswer>&) {}},
+         .take_erasure = [done](const ApiResult<EraseAnswer>& answer) { done(answer.has_value()); }},
         std::move(order));
 }
 

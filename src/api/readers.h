@@ -65,7 +65,7 @@ class Readers final : public Actor, private RelayListener {
 
   OpenRequest& add(Reading reading, std::optional<StreamOrder> order, KeyClues clues = {});
   OpenRequest& begin(Reading reading, StreamOrder order);
-  void run_errand(const Reading& clients, StreamOrder order);
+  void run_errand(const Reading& clients, StreamOrder order, const std::function<void(bool)>& done);
   OpenRequest* find(ReaderId id) const;
   // The same, and has it advanced in the next poll.
   OpenRequest* wake(ReaderId id) const;

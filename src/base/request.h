@@ -109,6 +109,8 @@ struct Request {
   // These two are only for the log.
   std::string callers_id;  // from X-Request-Id
   Micros queued_for = 0;   // from its arrival until it was saved
+  // Its list sends its client nothing until it is saved as served, so without that verdict it was refused.
+  bool needs_verdict = false;
 };
 
 // kStop (end token or stop string) and kLength follow from the tokens; the others need a majority's vote.

@@ -183,6 +183,7 @@ void StreamService::on_hub_message(const Envelope& envelope) {
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) {
     Stream* stream = streams_.find_opened(rows.id);
     if (stream == nullptr || rows.end <= stream->rows_computed) return;
+    if (stream->rows_computed == 0) replica_.usage().note_begun(rows.id);
     stream->rows_computed = rows.end;
     note_computing(*stream);
   });

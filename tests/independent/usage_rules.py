@@ -5,7 +5,6 @@ import os
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
-from math import inf
 
 from .dialogues import TEAMS
 from .history import History
@@ -15,15 +14,26 @@ from .tenants import BLOCK
 
 COUNTERS = ("requests", "prompt_tokens", "completion_tokens", "cached_tokens")
 ADMIN = "local-admin"
+MOST_TEMPLATE_TOKENS = 1000  # that a chat template adds, with its words about tools
+LONGEST_CONTEXT = 2**17
 
 
 def _request(e: Exchange) -> tuple:
     return e.idempotency_key or id(e), json.dumps(e.body)
 
 
+def _longest_prompt(body: dict) -> int:
+    """A token is at least a byte. A follow-up's earlier turns are not in its body."""
+    if isinstance(body.get("prompt"), list):
+        return len(body["prompt"])
+    text = json.dumps(body)
+    follows_up = "previous_response_id" in body or "item_reference" in text
+    return LONGEST_CONTEXT if follows_up else len(text) + MOST_TEMPLATE_TOKENS
+
+
 def _most_for(e: Exchange) -> Counter:
     """What one stream of this request can come to."""
-    prompt = len(e.body["prompt"]) if isinstance(e.body.get("prompt"), list) else inf
+    prompt = _longest_prompt(e.body)
     limit = e.body.get("max_tokens") or e.body["max_output_tokens"]
     return Counter(requests=1, prompt_tokens=prompt, completion_tokens=limit, cached_tokens=prompt)
 

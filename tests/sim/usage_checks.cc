@@ -1,4 +1,4 @@
-// Usage never falls, and in the end it is what the clients were given.
+// Usage never falls. Each reading has all that clients had been given, and nothing that was not computed.
 
 #include <fmt/ranges.h>
 
@@ -12,12 +12,26 @@ namespace {
 constexpr Micros kReadingLimit = 30 * kSecond;
 constexpr std::array kCharged{kRequests, kPromptTokens, kCompletionTokens};
 
+void check_bounds(auto& cluster, OwnerId owner, const UsageCounts& read, const UsageCounts& least,
+                  const UsageCounts& most) {
+  if (least == most) MOEHUB_PROBE("sim.usage_known_exactly");
+  for (const UsageCounter counter : kCharged) {
+    if (read[counter] >= least[counter] && read[counter] <= most[counter]) continue;
+    cluster.violation(fmt::format("usage: counter {} of owner {} is {}, and should be {} to {}",
+                                  static_cast<int>(counter), owner, read[counter], least[counter],
+                                  most[counter]));
+  }
+}
+
 }  // namespace
 
 void Clients::read_usage(std::function<void()> then) {
   const SimNode& node = *dice_.pick(cluster_.coordinators);
   if (!node.process || node.paused) return;
-  const auto on_read = [this, before = usage_, then = std::move(then)](std::optional<UsageReading> reading) {
+  std::map<StreamId, UsageCounts> served;
+  for (const auto& [id, user] : users_) served[id] = least_and_most_usage_of(user).first;
+  const auto on_read = [this, served, before = usage_,
+                        then = std::move(then)](std::optional<UsageReading> reading) {
     if (!reading) return;
     MOEHUB_PROBE("sim.usage_read");
     Usages read;
@@ -26,6 +40,17 @@ void Clients::read_usage(std::function<void()> then) {
       if (!std::ranges::equal(counts, read[owner], std::less_equal()) && !cluster_.may_have_lost_data)
         cluster_.violation(fmt::format("usage: that of owner {} fell", owner));
     }
+    std::map<OwnerId, std::pair<UsageCounts, UsageCounts>> bounds;
+    for (const auto& [id, user] : users_) {
+      if (id.group() != kHomeGroup) continue;
+      const auto [least, most] = least_and_most_usage_of(user);
+      cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, least, most, id.to_string());
+      // Its fate may have become uncertain meanwhile.
+      if (served.contains(id)) add(bounds[user.owner].first, std::min(least, served.at(id)));
+      add(bounds[user.owner].second, most);
+    }
+    for (const auto& [owner, range] : bounds)
+      check_bounds(cluster_, owner, read[owner], range.first, range.second);
     usage_ = std::move(read);
     if (then) then();
   };
@@ -41,10 +66,12 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   const bool is_certain = !user.miscomputed && !user.may_end_twice && !cluster_.may_have_lost_data;
   const uint64_t lives = user.idempotent && cluster_.scenario.short_retention ? 10 : user.submitted;
   const bool has_length = is_certain && lives == 1 && told.ending != Finish::kNone;
-  const UsageCounts most{lives, lives * generation.prompt.size(),
-                         has_length ? told.tokens : lives * generation.max_tokens};
+  const UsageCounts most{
+      lives, lives * generation.prompt.size(),
+      has_length ? told.tokens : lives * std::min(user.tokens_made, generation.max_tokens)};
   // A stream that no coordinator has begun to compute costs nothing.
-  const bool is_charged = told.tokens > 0 && (!user.erased_if_refused || user.list_charged);
+  const bool is_charged =
+      told.tokens > 0 && (!user.erased_if_refused || user.list_began || user.list_charged);
   return {is_charged && is_certain ? UsageCounts{1, generation.prompt.size(), told.tokens} : UsageCounts{},
           most};
 }
@@ -52,34 +79,11 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
 void Clients::demand_exact_usage() {
   const auto is_up = [](const SimNode* node) { return !!node->process; };
   if (!std::ranges::all_of(cluster_.coordinators, is_up)) return;
-  // First, since a list can be charged while the reading is under way.
-  Usages least;
-  Usages most;
-  for (const auto& [id, user] : users_) {
-    if (id.group() != kHomeGroup) continue;
-    const auto [its_least, its_most] = least_and_most_usage_of(user);
-    cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, its_least, its_most,
-                  id.to_string());
-    for (const UsageCounter counter : kCharged) {
-      least[user.owner][counter] += its_least[counter];
-      most[user.owner][counter] += its_most[counter];
-    }
-  }
   const auto is_read = std::make_shared<bool>();
   for (Micros waited = 0; !*is_read; waited += kSecond) {
     if (waited >= kReadingLimit) return cluster_.violation("progress: usage could not be read");
     read_usage([is_read] { *is_read = true; });
     cluster_.network.run_until([&] { return *is_read; }, kSecond);
-  }
-  for (const auto& [owner, its_least] : least) {
-    if (its_least == most[owner]) MOEHUB_PROBE("sim.usage_known_exactly");
-    for (const UsageCounter counter : kCharged) {
-      const uint64_t read = usage_[owner][counter];
-      if (read >= its_least[counter] && read <= most[owner][counter]) continue;
-      cluster_.violation(fmt::format("usage: counter {} of owner {} is {}, and should be {} to {}",
-                                     static_cast<int>(counter), owner, read, its_least[counter],
-                                     most[owner][counter]));
-    }
   }
 }
 

@@ -9,6 +9,12 @@
 #include "protocol/time_limits.h"
 
 namespace moehub {
+namespace {
+
+// Each takes up to a few seconds.
+constexpr uint32_t kTriesToCharge = 3;
+
+}  // namespace
 
 ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order)
     : lane_(lane),
@@ -28,6 +34,7 @@ ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order&
     readings[i].whole_choices = whole;
     readings[i].is_one_of_several = true;
     if (!keyed_) order.choices[i].request.refusable_for = refusable_for;
+    order.choices[i].request.needs_verdict = !keyed_;
   }
 }
 
@@ -69,9 +76,33 @@ void ChoiceList::on_opened(OpenRequest& choice) {
   ask_again(line_.on_opened());
   for (size_t i = 1; keyed_ && opened_.size() == 1 && i < choices_.size(); ++i) ask_again(i);
   if (opened_.size() < choices_.size()) return;
-  for (const auto& [index, id] : opened_) {
-    *saved_ids_ += (index == 0 ? "" : ",") + id.to_string();
-    if (!keyed_) lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()});
+  if (keyed_) return on_charged();
+  uncharged_ = opened_.size();
+  for (const auto& [index, id] : opened_) charge(id, kTriesToCharge);
+}
+
+void ChoiceList::charge(const StreamId& id, uint32_t tries_left) {
+  const auto any = std::ranges::find_if(choices_, std::identity());
+  if (any == choices_.end() || tries_left == 0) return end_uncharged();
+  const Reading& reading = (*any)->reading();
+  lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()},
+                   [list = shared_from_this(), id, tries_left](bool saved) {
+                     if (!saved) return list->charge(id, tries_left - 1);
+                     if (--list->uncharged_ == 0) list->on_charged();
+                   });
+}
+
+void ChoiceList::on_charged() {
+  for (const auto& [index, id] : opened_) *saved_ids_ += (index == 0 ? "" : ",") + id.to_string();
+  wake_all();
+}
+
+void ChoiceList::end_uncharged() {
+  for (OpenRequest* choice : wake_all()) {
+    lane_.relay.detach(choice->trip(), /*with_grace=*/false);
+    choice->lease().end({503, "outcome_unknown",
+                         "no majority of coordinators saved in time that these choices began; they have been "
+                         "stopped, and may be charged"});
   }
 }
 
@@ -169,7 +200,7 @@ std::vector<Erase> ChoiceList::erasures() const {
 void ChoiceList::erase(std::vector<Erase> erasures, const Reading& clients) {
   for (Erase& erasure : erasures) {
     MOEHUB_PROBE("api.refused_choice_erased");
-    lane_.run_errand(clients, std::move(erasure));
+    lane_.run_errand(clients, std::move(erasure), [](bool) {});
   }
 }
 

@@ -9,7 +9,7 @@
 namespace moehub {
 
 // Gets all the choices of one request saved, or takes them all back. Its choices own it.
-class ChoiceList {
+class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
  public:
   // Makes the readings, one for each choice, share their client, and marks the choices as refusable.
   ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order);
@@ -26,6 +26,10 @@ class ChoiceList {
   // As in OpenRequest, for every choice.
   std::vector<KeyLimits::Slot> withdraw();
 
+  bool has_begun() const { return !opened_.empty(); }
+  // Its client may be sent nothing until every choice is charged.
+  bool awaits_charges() const { return uncharged_ > 0; }
+
   // Then call look() a few times a second.
   bool is_streamed() const { return streamed_; }
   void look() { ask_again(line_.on_look(lane_.streams_in_cluster)); }
@@ -36,6 +40,9 @@ class ChoiceList {
   std::vector<Erase> erasures() const;
   void erase(std::vector<Erase> erasures, const Reading& clients);
   void ask_again(std::optional<size_t> index);
+  void charge(const StreamId& id, uint32_t tries_left);
+  void on_charged();
+  void end_uncharged();
   bool waits_in_line(OpenRequest& choice, const Refused& refused);
   ApiError explain_lack_of_room(ApiError error) const;
 
@@ -45,6 +52,7 @@ class ChoiceList {
   ChoiceLine line_;
   std::vector<OpenRequest*> choices_;  // null for one that has gone
   std::map<size_t, StreamId> opened_;  // by index
+  size_t uncharged_ = 0;
   const std::shared_ptr<std::string> saved_ids_ = std::make_shared<std::string>();  // as in merge_choices()
 };
 

@@ -46,7 +46,8 @@ void OpenRequest::order_again() {
 
 bool OpenRequest::orders_again_if_outdated() {
   const std::shared_ptr<Origin>& origin = reading().origin;
-  if (list_ || trip_.may_be_saved() || !origin || !origin->is_outdated()) return false;
+  if ((list_ && list_->has_begun()) || trip_.may_be_saved() || !origin || !origin->is_outdated())
+    return false;
   order_again();
   return true;
 }
@@ -164,6 +165,7 @@ bool OpenRequest::advance(Micros now, std::string& scratch, const Offload& offlo
   if (is_withdrawn_) return false;
   const bool has_words_to_come = reply_.opened() && !reply_.answered() && !reading().exchange->closed();
   if (has_words_to_come && lease_.awaits_word()) return true;
+  if (has_words_to_come && list_ && list_->awaits_charges() && !reply_.is_cut_off()) return true;
   const Progress progress = reply_.advance(now, scratch);
   if (progress == Progress::kMoreToWrite) item_.wake();
   if (progress == Progress::kHolding) item_.wake_at(reply_.due_at());

@@ -26,7 +26,9 @@ struct RequestLane {
   KeyLimits& key_limits;
   const ErasureWatch& erasures;
   // Sends an order of the lane's own with that client's key. Nobody hears its answer.
-  const std::function<void(const Reading& clients, StreamOrder order)> run_errand;
+  const std::function<void(const Reading& clients, StreamOrder order,
+                           std::function<void(bool succeeded)> done)>
+      run_errand;
 
   std::map<StreamId, SlotHold*> polled;  // whose slots count for a poll
   size_t keeping_slots = 0;              // requests that stay for nothing else

@@ -63,19 +63,19 @@ bool SlotHold::outlasts_answer(Micros now) {
   if (term == Term::kGrace) lane_.polled.erase(reading.id);
   // A retry that leaves before it is acknowledged keeps no slot, so it must keep nothing computing.
   const bool left_unseen = term == Term::kRetry && !trip_.may_be_saved();
-  lane_.relay.detach(trip_, /*with_grace=*/term != Term::kGrace && !left_unseen);
+  lane_.relay.detach(trip_, /*with_grace=*/term != Term::kGrace && term != Term::kNoGrace && !left_unseen);
   reading.slot = slot_ = nullptr;
   return false;
 }
 
 void SlotHold::ask_for_grace() {
-  term_ = Term::kAnswer;
+  const bool was_a_reader = std::exchange(term_, Term::kAnswer) == Term::kResume;
   if (renew_earlier_grace()) return;
   term_ = Term::kAsking;
   const Reading& reading = reply_.reading();
-  lane_.key_limits.take(reading.caller, reading.key, {reading.id}, 0, [this](auto slots) {
+  lane_.key_limits.take(reading.caller, reading.key, {reading.id}, 0, [this, was_a_reader](auto slots) {
     item_.wake();
-    term_ = Term::kAnswer;
+    term_ = was_a_reader && !slots ? Term::kNoGrace : Term::kAnswer;
     if (!slots || !slots->front() || renew_earlier_grace()) return;
     term_ = Term::kGrace;
     slot_ = std::move(slots->front());

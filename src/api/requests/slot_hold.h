@@ -27,13 +27,14 @@ class SlotHold {
 
  private:
   enum class Term : uint8_t {
-    kAnswer,  // until that is over, if it has a slot at all
-    kRetry,   // the same, for a request with an Idempotency-Key
-    kPoll,    // a grace follows if the stream is unfinished
-    kResume,  // a grace follows if the client leaves early
-    kAsking,  // for the slot of a grace
-    kGrace,   // `reader_grace` from the last poll, for which any reader that leaves keeps a stream computing
-    kStream,  // until a background stream ends
+    kAnswer,   // until that is over, if it has a slot at all
+    kRetry,    // the same, for a request with an Idempotency-Key
+    kPoll,     // a grace follows if the stream is unfinished
+    kResume,   // a grace follows if the client leaves early
+    kAsking,   // for the slot of a grace
+    kNoGrace,  // a resume got no such slot
+    kGrace,    // `reader_grace` from the last poll, for which any reader that leaves keeps a stream computing
+    kStream,   // until a background stream ends
   };
 
   Term first_term() const;

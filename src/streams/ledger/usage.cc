@@ -13,17 +13,10 @@ namespace {
 constexpr Micros kFoldPeriod = 10 * kSecond;
 // A peer drops in one turn all that was folded since its last pull. This still folds 6,400 streams a second.
 constexpr Micros kFoldingGap = 10 * kMillisecond;
-// In one message, about 2 MB. Of any more, a reading has only its own member's view.
-constexpr size_t kMostRunningCharges = 16384;
-constexpr Micros kTimeForRepair = 400 * kMillisecond;
-
-bool has_longer_copy(const auto& running_by_member, const std::vector<Charge>& saved) {
-  std::map<StreamId, uint64_t> lengths;
-  for (const Charge& one : saved) lengths[one.id] = std::max(lengths[one.id], one.counts[kCompletionTokens]);
-  return std::ranges::any_of(
-      running_by_member | std::views::values | std::views::join,
-      [&](const RunningCharge& one) { return one.tokens_on_disk > lengths[one.saved.id]; });
-}
+// About 2 MB.
+constexpr size_t kRunningChargesPerPage = 16384;
+// The first wait, which is about one commit. Later ones grow with the time that has passed.
+constexpr Micros kTimeForSaves = 10 * kMillisecond;
 
 // It has the time before which that member has charged all the streams that it held, and its last_expiries_.
 RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
@@ -53,70 +46,84 @@ Usage::Usage(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, co
       table_(table),
       ledger_(ledger),
       clock_(clock),
+      timeout_(options.open_timeout),
       margin_(options.max_clock_skew + options.longest_delay) {}
 
-void Usage::read(ReadDone done) { read(std::move(done), Try::kFirst); }
+void Usage::read(ReadDone done) { ask({std::move(done), clock_.now() + timeout_}); }
 
 // The question goes first, so that a stream which is no longer running is among the rows.
-void Usage::read(ReadDone done, Try attempt) {
+void Usage::ask(Reading reading) {
   const uint64_t number = ++numbers_;
-  readings_[number][group_.self()];
+  answers_[number];
   group_.send(group_.peers(), AskRunningCharges{number});
-  ledger_.read([this, number, attempt, done = std::move(done)](MemberSet trusted) {
-    RunningByMember answers = std::move(readings_.extract(number).mapped());
-    if (trusted == 0) return done({});
-    const MemberSet answered = group_.select([&](Seat member) { return answers.contains(member); });
-    if ((trusted & ~answered) != 0 && attempt == Try::kFirst) return read(done, Try::kSecond);
-    answers[group_.self()] = running();
-    const std::vector<Charge> saved = saved_among(answers, trusted);
-    // A longer copy may have been saved together with a member that is away. Repair soon puts it on the rest.
-    if (trusted != group_.everyone() && attempt != Try::kLast && has_longer_copy(answers, saved)) {
-      awaiting_repair_.emplace(clock_.now() + kTimeForRepair, done);
-    } else {
-      show(sums(saved), done);
-    }
+  ledger_.read([this, number, reading = std::move(reading)](MemberSet read) mutable {
+    RunningAnswers answers = std::move(answers_.extract(number).mapped());
+    if (read == 0) return reading.done({});
+    answers.add(group_.self(), {.charges = running()});
+    if (try_to_show(reading, answers, read & answers.whole())) return;
+    const Micros left = reading.fail_at - clock_.now();
+    if (left <= 0) return reading.done({});
+    awaiting_saves_.emplace(clock_.now() + kTimeForSaves + (timeout_ - left) / 4, std::move(reading));
   });
+}
+
+// A longer copy may have been saved together with a member that is away. Repair soon puts it on the rest.
+bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted) {
+  if (!group_.is_majority(trusted)) return false;
+  UsageSums most = sums(answers.most(trusted, group_.size()));
+  UsageSums saved = sums(answers.least(trusted, group_.size()));
+  if (!reading.owed) reading.owed = most;
+  for (auto& [owner, owed] : *reading.owed) {
+    std::ranges::transform(owed, most[owner], owed.begin(), std::ranges::min);
+    if (!std::ranges::equal(owed, saved[owner], std::less_equal())) return false;
+  }
+  show(saved, reading.done);
+  return true;
 }
 
 void Usage::on_message(Seat from, const Envelope& envelope) {
   unheard_ &= ~only(from);
-  envelope.handle<AskRunningCharges>([&](const AskRunningCharges& ask) {
-    group_.send(only(from), RunningCharges{ask.number, running(kMostRunningCharges)});
-  });
-  envelope.handle<RunningCharges>([&](RunningCharges& answer) {
-    const auto reading = readings_.find(answer.number);
-    if (reading != readings_.end()) reading->second[from] = std::move(answer.charges);
+  note_contacts();
+  envelope.handle<AskRunningCharges>(
+      [&](const AskRunningCharges& question) { answer(from, question.number); });
+  envelope.handle<RunningCharges>([&](RunningCharges& page) {
+    const auto answers = answers_.find(page.number);
+    if (answers != answers_.end()) answers->second.add(from, std::move(page));
   });
 }
 
-std::vector<RunningCharge> Usage::running(size_t limit) const {
+// Releases up to 0.12.0 keep only the page that comes last, so that is a full one.
+void Usage::answer(Seat asker, uint64_t number) {
+  std::vector<RunningCharge> charges = running();
+  const auto last_page = static_cast<uint32_t>(charges.size() / kRunningChargesPerPage);
+  for (uint32_t page = last_page + 1; page-- > 0;) {
+    const auto first = std::next(charges.begin(), static_cast<ptrdiff_t>(page * kRunningChargesPerPage));
+    group_.send(
+        only(asker),
+        RunningCharges{number, {first, charges.end()}, page, last_page, !group_.remembers_every_stream()});
+    charges.erase(first, charges.end());
+  }
+}
+
+std::vector<RunningCharge> Usage::running() const {
   std::vector<RunningCharge> charges;
   for (const auto& [id, record] : table_.in_memory()) {
-    if (charges.size() == limit) break;
-    const auto charge = charge_for(id, record->origin, record->progress, record->progress.saved);
+    auto charge = charge_for(id, record->origin, record->progress, record->length());
     if (!charge || record->ended() || record->dropped) continue;
+    const uint64_t held = std::exchange(charge->counts[kCompletionTokens], charge->held.saved);
     const bool counts = !record->writing && !record->sealed() && !record->diverged;
     const AnswerLayout layout(record->origin.request.generation);
-    charges.push_back({*charge, counts ? layout.shown_tokens_in(record->written) : 0});
+    charges.push_back({*charge, counts ? layout.shown_tokens_in(record->written) : 0, held});
   }
   return charges;
 }
 
-// The only member that knew of a stream's last save may have gone, but a majority's disks show it too.
-std::vector<Charge> Usage::saved_among(const RunningByMember& running, MemberSet trusted) const {
-  std::map<std::pair<StreamId, Micros>, std::vector<uint64_t>> on_disks;
-  std::vector<Charge> charges;
-  for (const auto& [member, held] : running) {
-    for (const RunningCharge& one : held) {
-      uint64_t& tokens = charges.emplace_back(one.saved).counts[kCompletionTokens];
-      if ((trusted & only(member)) == 0) continue;
-      std::vector<uint64_t>& lengths = on_disks[{one.saved.id, one.saved.created_wall}];
-      lengths.insert(std::ranges::upper_bound(lengths, one.tokens_on_disk, std::greater()),
-                     one.tokens_on_disk);
-      if (lengths.size() >= group_.majority()) tokens = std::max(tokens, lengths[group_.majority() - 1]);
-    }
-  }
-  return charges;
+void Usage::note_begun(const StreamId& id) {
+  if (const Record* record = table_.find(id)) table_.tally().charge_beginning(*record);
+}
+
+void Usage::note_contacts() {
+  table_.tally().contacts().note(group_.peers() & ~group_.alive(), table_.in_memory());
 }
 
 UsageSums Usage::sums(const std::vector<Charge>& running) const {
@@ -209,16 +216,17 @@ std::set<OwnerId> Usage::owners() const {
 }
 
 Micros Usage::poll() {
+  note_contacts();
   const auto next_reading = [this] {
-    return awaiting_repair_.empty() ? kNever : awaiting_repair_.begin()->first;
+    return awaiting_saves_.empty() ? kNever : awaiting_saves_.begin()->first;
   };
   while (next_reading() <= clock_.now())
-    read(std::move(awaiting_repair_.extract(awaiting_repair_.begin()).mapped()), Try::kLast);
+    ask(std::move(awaiting_saves_.extract(awaiting_saves_.begin()).mapped()));
   return std::min(next_reading(), fold());
 }
 
 void Usage::fail_all() {
-  for (const auto& [due, done] : std::exchange(awaiting_repair_, {})) done({});
+  for (const auto& [due, reading] : std::exchange(awaiting_saves_, {})) reading.done({});
 }
 
 Micros Usage::fold() {

@@ -7,29 +7,13 @@
 #include <string>
 
 #include "streams/ledger/ledger_exchange.h"
+#include "streams/ledger/running_charges.h"
 #include "streams/ledger/usage_tally.h"
 
 namespace moehub {
 
 class RecordTable;
 struct ReplicaOptions;
-
-struct RunningCharge {
-  Charge saved;                 // as far as this member knows
-  uint64_t tokens_on_disk = 0;  // on its own, where they count towards a save
-};
-
-// Between members, in sessions. Each hears of only some streams' saves, so a reading asks them all.
-struct AskRunningCharges {
-  static constexpr MessageKind kKind = 0x0364;
-  uint64_t number = 0;
-};
-
-struct RunningCharges {
-  static constexpr MessageKind kKind = 0x0365;
-  uint64_t number = 0;
-  std::vector<RunningCharge> charges;
-};
 
 // One coordinator's counts, as releases up to 0.9.0 kept them.
 struct OldUsage {
@@ -42,7 +26,8 @@ struct OldUsage {
 // poll() of the replica.
 class Usage {
  public:
-  // Empty if no trusted majority answered in time.
+  // Empty if no trusted majority answered in time, or if it could not tell that every delivered token is
+  // saved.
   using ReadDone = std::function<void(std::optional<UsageReading>)>;
   using SaveDone = LedgerExchange::SaveDone;
 
@@ -50,6 +35,8 @@ class Usage {
         const ReplicaOptions& options);
 
   void read(ReadDone done);
+  // Some of its prompt has been computed, so it counts even if it never gets a token.
+  void note_begun(const StreamId& id);
   // Ends the wait of a stream whose request is `refusable_for` some time. It does nothing to any other.
   void settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done);
   void name(OwnerId owner, const std::string& name);
@@ -63,20 +50,23 @@ class Usage {
   void fail_all();
 
  private:
-  // By member, for those that have answered.
-  using RunningByMember = std::map<Seat, std::vector<RunningCharge>>;
+  struct Reading {
+    ReadDone done;
+    Micros fail_at = 0;
+    std::optional<UsageSums> owed;  // no more had been delivered when it began
+  };
 
-  enum class Try : uint8_t { kFirst, kSecond, kLast };
-
-  void read(ReadDone done, Try attempt);
-  std::vector<RunningCharge> running(size_t limit = SIZE_MAX) const;
-  std::vector<Charge> saved_among(const RunningByMember& running, MemberSet trusted) const;
+  void ask(Reading reading);
+  bool try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted);
+  void answer(Seat asker, uint64_t number);
+  std::vector<RunningCharge> running() const;
   UsageSums sums(const std::vector<Charge>& running) const;
   void show(const UsageSums& sums, const ReadDone& done);
   LedgerRow since_row() const;
   std::string name_of(OwnerId owner) const;
   std::string name_in_ledger(const OldUsage& old) const;
   Micros fold();
+  void note_contacts();
   void note_members_heard();
   void begin_folding();
 
@@ -84,10 +74,11 @@ class Usage {
   RecordTable& table_;
   LedgerExchange& ledger_;
   const Clock& clock_;
+  const Micros timeout_;
   const Micros margin_;                // for clocks that differ, and for messages that come late
   std::map<RowKey, LedgerRow> saved_;  // on a majority, by this member's readings
-  std::map<uint64_t, RunningByMember> readings_;
-  std::multimap<Micros, ReadDone> awaiting_repair_;
+  std::map<uint64_t, RunningAnswers> answers_;
+  std::multimap<Micros, Reading> awaiting_saves_;
   uint64_t numbers_ = 0;
   Micros fold_at_ = 0;
   FoldingTimes folding_;

@@ -27,13 +27,25 @@ enum Field : uint8_t {
   kSaved,
   kMembers,
   kFirstSeat,
-  kFields = kFirstSeat + kMaxMembers,
+  kFirstTold = kFirstSeat + kMaxMembers,
+  kNeedsVerdict = kFirstTold + kMaxMembers,
+  kFields,
 };
 
 // Counts merge by maximum, so that an absent one is the least.
 uint64_t count_of(std::optional<uint64_t> number) { return number ? *number + 1 : 0; }
 std::optional<uint64_t> number_in(uint64_t count) {
   return count == 0 ? std::nullopt : std::optional(count - 1);
+}
+
+// Of two notes by one member, the one that rules out less must win.
+constexpr MemberSet kEverySeat = only(kMaxMembers) - 1;
+uint64_t count_of(const LastTold& told) {
+  return (uint64_t{kEverySeat & ~told.unreached} << 32 | told.tokens) + 1;
+}
+LastTold told_in(uint64_t count) {
+  if (count == 0) return {};
+  return {kEverySeat & ~static_cast<MemberSet>((count - 1) >> 32), static_cast<uint32_t>(count - 1)};
 }
 
 std::string_view bytes_in(const auto& number) {
@@ -43,13 +55,19 @@ std::string_view bytes_in(const auto& number) {
 void join(LastHeld& held, const LastHeld& other) {
   held.saved = std::max(held.saved, other.saved);
   held.members = std::max(held.members, other.members);
-  std::ranges::transform(held.tokens, other.tokens, held.tokens.begin(), std::ranges::max);
+  for (Seat seat = 0; seat < kMaxMembers; ++seat) {
+    if (!other.tokens[seat]) continue;
+    if (!held.tokens[seat] || count_of(held.told[seat]) < count_of(other.told[seat]))
+      held.told[seat] = other.told[seat];
+    held.tokens[seat] = std::max(held.tokens[seat], other.tokens[seat]);
+  }
 }
 
 void join(Charge& stream, const Charge& other) {
   if (other.ended && !stream.ended) stream.counts = other.counts;
   if (other.ended == stream.ended) raise(stream.counts, other.counts);
   stream.ended |= other.ended;
+  stream.needs_verdict |= other.needs_verdict;
   if (other.account < stream.account) stream.fold_wall = other.fold_wall;
   if (other.account == stream.account) stream.fold_wall = std::max(stream.fold_wall, other.fold_wall);
   stream.account = std::min(stream.account, other.account);
@@ -70,24 +88,38 @@ bool is_early_receipt(const Charge& receipt, const std::vector<Charge>& charges)
 
 }  // namespace
 
-uint64_t LastHeld::most_that_was_saved() const {
+// A member delivers only tokens that it holds, and that a majority has told it of.
+uint64_t LastHeld::tokens_that_count() const {
   if (members == 0 || members > kMaxMembers) return UINT64_MAX;
-  std::array<uint64_t, kMaxMembers> most{};
-  for (Seat seat = 0; seat < members; ++seat) most[seat] = tokens[seat].value_or(UINT64_MAX);
-  std::ranges::sort(most, std::greater());
-  return std::max(saved, most[members / 2]);
+  const auto on_majority = [this](const auto& tokens_at) {
+    std::array<uint64_t, kMaxMembers> lengths{};
+    for (Seat seat = 0; seat < members; ++seat) lengths[seat] = tokens_at(seat);
+    std::ranges::sort(lengths, std::greater());
+    return lengths[members / 2];
+  };
+  uint64_t most = std::max(saved, on_majority([this](Seat seat) { return tokens[seat].value_or(0); }));
+  for (Seat deliverer = 0; deliverer < members; ++deliverer) {
+    if (told[deliverer].unreached != 0) continue;
+    const auto heard_of = [&](Seat seat) -> uint64_t {
+      return (told[seat].unreached & only(deliverer)) != 0 ? told[seat].tokens
+                                                           : tokens[seat].value_or(UINT64_MAX);
+    };
+    most = std::max(most, std::min(heard_of(deliverer), on_majority(heard_of)));
+  }
+  return most;
 }
 
 UsageCounts Charge::cost_at(Micros wall) const {
   UsageCounts cost{};
   if (folded_at != 0) return cost;
-  const uint64_t tokens =
-      std::min(counts[kCompletionTokens], ended ? UINT64_MAX : held.most_that_was_saved());
+  const uint64_t tokens = std::min(counts[kCompletionTokens], ended ? UINT64_MAX : held.tokens_that_count());
   if (tokens_counted_before) {
     cost[kCompletionTokens] = tokens - std::min(tokens, *tokens_counted_before);
-  } else if (refusable_until != 0 && verdict == ListVerdict::kRefused) {
+  } else if (awaits_verdict() && wall < refusable_until) {
+    return cost;
+  } else if (awaits_verdict() ? needs_verdict : refusable_until != 0 && verdict == ListVerdict::kRefused) {
     cost[kRefusedTokens] = counts[kPromptTokens] + tokens;
-  } else if (!awaits_verdict() || refusable_until <= wall) {
+  } else {
     cost = counts;
     cost[kCompletionTokens] = tokens;
   }
@@ -119,15 +151,22 @@ std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                 .expires_wall = std::max<Micros>(0, expiry_of(origin, progress))};
   if (request.refusable_for > 0 && origin.key.digest == 0)
     charge.refusable_until = later_by(charge.created_wall, request.refusable_for);
+  charge.needs_verdict = request.needs_verdict;
   // No attempt is made once another has been saved, and that had its tokens before its deadline.
   if (origin.keyed) charge.spread = std::max<Micros>(0, request.deadline_wall - charge.created_wall);
   if (!charge.ended) charge.held.saved = layout.shown_tokens_in(progress.saved);
   if (origin.counted_before) charge.tokens_counted_before = layout.shown_tokens_in(*origin.counted_before);
-  charge.counts[kRequests] = 1;
-  charge.counts[kPromptTokens] = layout.prompt_length();
-  charge.counts[kCachedTokens] = request.cached_tokens.value_or(0);
+  if (words > 0) charge.counts = cost_of_beginning(request);
   charge.counts[kCompletionTokens] = layout.shown_tokens_in(words);
   return charge;
+}
+
+UsageCounts cost_of_beginning(const Request& request) {
+  UsageCounts cost{};
+  cost[kRequests] = 1;
+  cost[kPromptTokens] = AnswerLayout(request.generation).prompt_length();
+  cost[kCachedTokens] = request.cached_tokens.value_or(0);
+  return cost;
 }
 
 std::vector<Charge> streams_among(std::vector<Charge> charges) {
@@ -158,9 +197,13 @@ LedgerRow row_of(const Charge& charge) {
   counts[kVerdict] = static_cast<uint64_t>(charge.verdict);
   counts[kCountedBefore] = count_of(charge.tokens_counted_before);
   counts[kFoldedAt] = charge.folded_at;
+  counts[kNeedsVerdict] = charge.needs_verdict;
   counts[kSaved] = charge.held.saved;
   counts[kMembers] = charge.held.members;
-  std::ranges::transform(charge.held.tokens, counts.begin() + kFirstSeat, count_of);
+  for (Seat seat = 0; seat < kMaxMembers; ++seat) {
+    counts[kFirstSeat + seat] = count_of(charge.held.tokens[seat]);
+    if (charge.held.tokens[seat]) counts[kFirstTold + seat] = count_of(charge.held.told[seat]);
+  }
   const auto last = std::find_if(counts.rbegin(), counts.rend(), std::identity());
   LedgerRow row{.key = key_of(charge.account),
                 .version = charge.folded_at != 0 ? kReceipt
@@ -186,9 +229,12 @@ Charge charge_in(const LedgerRow& row) {
                 .spread = time_at(kSpread),
                 .folded_at = time_at(kFoldedAt),
                 .held = {count_at(row, kSaved), count_at(row, kMembers)},
-                .counts = counts_in(row.counts)};
-  for (Seat seat = 0; seat < kMaxMembers; ++seat)
+                .counts = counts_in(row.counts),
+                .needs_verdict = count_at(row, kNeedsVerdict) != 0};
+  for (Seat seat = 0; seat < kMaxMembers; ++seat) {
     charge.held.tokens[seat] = number_in(count_at(row, kFirstSeat + seat));
+    charge.held.told[seat] = told_in(count_at(row, kFirstTold + seat));
+  }
   return charge;
 }
 

@@ -11,6 +11,7 @@
 #include "protocol/records.h"
 #include "protocol/usage.h"
 #include "streams/records/record.h"
+#include "streams/replication/member_set.h"
 
 namespace moehub {
 
@@ -26,14 +27,23 @@ struct Account {
   auto operator<=>(const Account&) const = default;
 };
 
+// What one member can add to the number of tokens that it held. It has had the record in one boot only, so it
+// delivered no more than it knew to be saved.
+struct LastTold {
+  MemberSet unreached = 0;  // with itself, or empty if it can add nothing
+  uint32_t tokens = 0;      // those peers never heard that it held more
+};
+
 // What the members held when they let a stream go without an ending, and so gave up saving it.
 struct LastHeld {
   uint64_t saved = 0;  // as far as any knew
   uint64_t members = 0;
   std::array<std::optional<uint64_t>, kMaxMembers> tokens;  // by seat
+  std::array<LastTold, kMaxMembers> told;
 
-  // A member that has not said may have held any number.
-  uint64_t most_that_was_saved() const;
+  // Those that a majority is known to have held, or that any member may have delivered. One that has not said
+  // may have held any number.
+  uint64_t tokens_that_count() const;
 };
 
 // What one member knows of one stream's cost. One with nothing but a verdict has no `created_wall`.
@@ -51,6 +61,7 @@ struct Charge {
   Micros folded_at = 0;  // only in a receipt: the total took the stream with this `fold_wall`
   LastHeld held;
   UsageCounts counts{};
+  bool needs_verdict = false;  // as in Request
 
   bool awaits_verdict() const { return refusable_until != 0 && verdict == ListVerdict::kNone; }
   // What it adds to its owner's usage at that time.
@@ -59,9 +70,12 @@ struct Charge {
   Charge receipt() const;
 };
 
-// For an answer of so many words. Empty if nobody has begun to compute it.
+// For an answer of so many words. Empty if it has had no driver. Without words it costs nothing, since the
+// record does not show whether its prompt was begun.
 std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                                  const RecordProgress& progress, size_t words);
+// What a stream costs from the first row of its prompt on.
+UsageCounts cost_of_beginning(const Request& request);
 
 // Makes one charge for each stream out of several with one id and owner. Attempts with one key can differ in
 // their times and eras, and a key that is used again makes a second stream.

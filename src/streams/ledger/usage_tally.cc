@@ -98,10 +98,27 @@ void UsageTally::stamp(RecordOrigin& origin, const ReplicaGroup& group) const {
   origin.usage_folded_before = folded_before({origin.request.owner, origin.usage_era});
 }
 
+// An ending's row replaces the one of the beginning, which this member may not have heard of. So it then
+// says only that no token counts.
+Charge UsageTally::ended_without_words(Charge charge) const {
+  const std::optional<Charge> known = stream_of(charge, charges_of({charge.account.owner, charge.id}));
+  if (known && known->counts[kRequests] != 0 &&
+      !is_later_stream(charge.created_wall, known->created_wall, known->expires_wall)) {
+    charge.counts = known->counts;
+    charge.counts[kCompletionTokens] = 0;
+  } else {
+    charge.ended = false;
+    charge.held.members = kMaxMembers;
+    charge.held.tokens.fill(0);
+  }
+  return charge;
+}
+
 void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
   const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
   if (!charge) return;
-  const LedgerRow row = row_of(*charge);
+  const LedgerRow row =
+      row_of(charge->ended && progress.tokens.empty() ? ended_without_words(*charge) : *charge);
   // A refill has pulled it already, and an old row is found far sooner by id than by key.
   for (const LedgerCopy::Slot slot : by_id_.candidates(id)) {
     if (ledger_.packed().unpack(slot) == row) return;
@@ -110,14 +127,22 @@ void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const Re
 }
 
 void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
+  if (record.ended()) return this->charge(record.id, record.origin, record.progress);
   std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, record.length());
   if (!charge) return;
   // An untrusted disk may have saved more, and forgotten it.
-  if (!charge->ended && !record.diverged && group.size() > 1 &&
-      group.trust_for(record.origin) != Trust::kNone) {
+  if (!record.diverged && group.size() > 1 && group.trust_for(record.origin) != Trust::kNone) {
     charge->held.members = group.size();
     charge->held.tokens[group.self()] = charge->counts[kCompletionTokens];
+    charge->held.told[group.self()] = contacts_.told_of(record, group);
   }
+  ledger_.merge(row_of(*charge));
+}
+
+void UsageTally::charge_beginning(const Record& record) {
+  std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, 0);
+  if (!charge || record.length() > 0) return;
+  charge->counts = cost_of_beginning(record.origin.request);
   ledger_.merge(row_of(*charge));
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "streams/ledger/last_contacts.h"
 #include "streams/ledger/ledger.h"
 #include "streams/ledger/usage_rows.h"
 #include "streams/records/id_index.h"
@@ -40,6 +41,9 @@ class UsageTally {
   void charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress);
   // The same when this member drops its own, of which it will save no more.
   void charge_own(const Record& record, const ReplicaGroup& group);
+  // Call once some of its prompt has been computed.
+  void charge_beginning(const Record& record);
+  LastContacts& contacts() { return contacts_; }
 
   UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
   // Of the streams that it has seen; kNever and empty if there were none.
@@ -60,6 +64,7 @@ class UsageTally {
     size_t parts = 0;             // that it replaces
   };
 
+  Charge ended_without_words(Charge charge) const;
   void on_change(const LedgerRow* before, const LedgerRow* after, LedgerCopy::Slot slot);
   UsageCounts& sum_for(const Account& account);
   void count(const Charge& stream, UsageCounts& sum);
@@ -71,6 +76,7 @@ class UsageTally {
   Folding fold(const Account& account, const FoldingTimes& times, size_t limit) const;
 
   LedgerCopy& ledger_;
+  LastContacts contacts_;
   UsageSums sums_;  // with those that await a verdict
   // Higher eras are folded first, since their rows can move to a lower one.
   std::set<Account, std::greater<>> accounts_;

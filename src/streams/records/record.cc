@@ -47,6 +47,14 @@ bool raise(T& value, T other) {
   return true;
 }
 
+// So every copy of a chosen attempt is charged to one total. A ballot of a release up to 0.12.0 has no era.
+bool take_era(RecordOrigin& origin, const RecordOrigin& chosen) {
+  if (chosen.usage_era == 0 || chosen.usage_era == origin.usage_era) return false;
+  origin.usage_era = chosen.usage_era;
+  origin.usage_folded_before = chosen.usage_folded_before;
+  return true;
+}
+
 }  // namespace
 
 Record::Record(RecordCopy copy)
@@ -148,8 +156,9 @@ bool Record::merge_attempt(RecordCopy& other) {
     raise((is_only_a_candidate(progress) ? other.progress : progress).stand.accepted, kLowestBallot);
   Request& theirs = other.origin.request;
   const bool is_ballot = theirs.generation.prompt.empty();
-  if (is_ballot || attempt_hash_of(other.origin) == attempt_hash_) return false;
   const bool outvoted = other.progress.stand.accepted > progress.stand.accepted;
+  const bool era_changed = outvoted && take_era(origin, other.origin);
+  if (is_ballot || attempt_hash_of(other.origin) == attempt_hash_) return era_changed;
   // Only disks that forgot a vote can lead to this, and then two answers must not be joined.
   diverged |= !(outvoted ? progress : other.progress).tokens.empty() &&
               theirs.generation.prompt != origin.request.generation.prompt;
@@ -253,6 +262,7 @@ Ballot Record::ballot() const {
                 first,
                 hashes_[first],
                 attempt_hash_};
+  take_era(ballot.rest.origin, origin);
   ballot.rest.progress.tokens = std::vector(progress.tokens.begin() + first, progress.tokens.end());
   return ballot;
 }

@@ -106,6 +106,12 @@ class ServerFixture : public testing::Test {
   void reply(const Message& message) {
     control_lane_.send(lane_.self(), message);
     settle();
+    const size_t charged_before = charged_.size();
+    for (const ListBegan& began : control_.all<ListBegan>()) {
+      if (charges_lists_ && charged_.insert(began.reader).second)
+        control_lane_.send(lane_.self(), Ended{began.reader});
+    }
+    if (charged_.size() > charged_before) settle();
   }
 
   template <typename Message>
@@ -143,6 +149,8 @@ class ServerFixture : public testing::Test {
   std::optional<UseCounter> counter_;
   std::optional<ApiServer> server_;
   int answers_worded_away_ = 0;
+  bool charges_lists_ = true;
+  std::set<ReaderId> charged_;
 };
 
 }  // namespace moehub

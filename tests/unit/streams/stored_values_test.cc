@@ -99,6 +99,8 @@ TEST(StoredValues, Progress) {
                    "0a0801000000020000001001180320042a040805100630033a040804100740054808");
 }
 
+TEST(StoredValues, ChoiceThatNeedsAVerdict) { expect_stored_as(Request{.needs_verdict = true}, "900101"); }
+
 TEST(StoredValues, Ending) {
   expect_stored_as(EndedEntry{.created_wall = 1,
                               .expires_wall = 3,
@@ -182,7 +184,7 @@ std::vector<size_t> field_counts() {
 TEST(StoredValues, EveryFieldHasACase) {
   using testing::ElementsAre;
   EXPECT_THAT((field_counts<Request, Generation, Sampling, Extras, LogitBias, Precedence>()),
-              ElementsAre(17, 6, 4, 10, 2, 2));
+              ElementsAre(18, 6, 4, 10, 2, 2));
   EXPECT_THAT((field_counts<Framing, Framing::Mark>()), ElementsAre(2, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 10, 3, 3));

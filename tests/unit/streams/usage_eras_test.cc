@@ -65,5 +65,39 @@ INSTANTIATE_TEST_SUITE_P(ErasAndRests, AttemptsInTwoEras,
                          testing::Combine(testing::Values(kLowestEra, kHighestFirstEra),
                                           testing::Values(0, 2 * kLongAfter)));
 
+// Twins reach two members that know different eras. What the second has charged returns only from a backup.
+class Twins : public Usages, public testing::WithParamInterface<std::tuple<Micros, Micros>> {};
+
+TEST_P(Twins, CountOnceThoughOneMembersRowsComeAfterTheReceiptHasGone) {
+  const auto [era, gap] = GetParam();
+  for (const SimMember* peer : {&a_, &b_}) {
+    for (const MessageKind kind : {SaveRows::kKind, RowChanges::kKind}) c_.muted.emplace(peer->node, kind);
+  }
+  c_->ledger().save({LedgerRow{key_of(Account{0, era})}}, [](bool) {});
+  wait(10 * kMillisecond);
+  const Request request = request_at(a_);
+  for (SimMember* member : {&c_, &a_}) {
+    (*member)->create(kId, request, /*may_exist=*/true, {}, {}, kNever, /*may_differ=*/true);
+    wait(gap);
+  }
+  ASSERT_TRUE(network_.run_until([&] { return a_.replica().view(kId).has_value(); }));
+  a_->claim(kId);
+  drive(a_, 10);
+  wait(kSecond);
+  erase(a_);
+  wait(kSecond);
+  std::vector<LedgerRow> backup;
+  std::ranges::copy(c_->ledger().rows().rows_of(RowKind::kUsage), std::back_inserter(backup));
+  c_.muted.clear();
+  wipe(c_);
+  wait(3 * kLongAfter);
+  for (const LedgerRow& row : backup) save(row);
+  EXPECT_EQ(read(a_), counts_of(1, 10));
+}
+
+INSTANTIATE_TEST_SUITE_P(ErasAndGaps, Twins,
+                         testing::Combine(testing::Values(kLowestEra, kHighestFirstEra),
+                                          testing::Values(0, 20, 100)));
+
 }  // namespace
 }  // namespace moehub

@@ -34,6 +34,95 @@ TEST_F(Usages, TokensCountThoughOnlyOneSurvivorHasThem) {
   EXPECT_EQ(read(c_), counts_of(1, 10));
 }
 
+TEST_F(Usages, AReadingWaitsForRepairOrFails) {
+  begin(a_, 1);
+  mute(a_, c_);
+  mute(b_, c_);
+  drive(a_, 10);
+  ASSERT_EQ(saved(a_), 10);
+  a_.crash();
+  EXPECT_EQ(try_reading(b_), std::nullopt);
+  network_.after(kSecond, [this] { b_.muted.clear(); });
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+}
+
+TEST_F(Usages, AReadingHasEveryRunningStreamOfItsPeers) {
+  constexpr uint64_t kStreams = 17'000;
+  mute(a_, c_);
+  mute(b_, c_);
+  for (uint64_t number = 0; number < kStreams; ++number)
+    a_->create({number, number + 1}, request_at(a_), false);
+  wait();
+  for (uint64_t number = 0; number < kStreams; ++number) {
+    a_->claim({number, number + 1});
+    a_->append({number, number + 1}, 0, 5, Finish::kNone);
+  }
+  wait();
+  EXPECT_EQ(read(c_), counts_of(kStreams, kStreams));
+}
+
+TEST_F(Usages, AStreamCountsFromTheFirstRowOfItsPrompt) {
+  for (uint64_t number = 0; number < 6; ++number) {
+    begin(a_, 0, {2, number});
+    if (number % 2 == 1) a_->usage().note_begun({2, number});
+  }
+  for (uint64_t number = 0; number < 2; ++number) a_->end({2, number}, Finish::kCancelled);
+  for (uint64_t number = 2; number < 4; ++number) erase(b_, {2, number});
+  EXPECT_EQ(read(c_), counts_of(3, 0));
+  wait(kLongAfter);
+  begin(a_, 10);
+  EXPECT_EQ(read(b_), counts_of(4, 10));
+}
+
+TEST_F(Usages, TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk) {
+  constexpr StreamId kExpiring{2, 2};
+  for (const StreamId& id : {kId, kExpiring}) begin(a_, 10, id);
+  c_.crash();
+  wait(kSecond);
+  mute(a_, b_);
+  for (const StreamId& id : {kId, kExpiring}) drive(a_, 70, id);
+  erase(a_);
+  wait(kLongAfter);
+  EXPECT_EQ(read(b_), counts_of(2, 20));
+}
+
+// A known issue: the two that are left hold the same as if the third had saved and delivered these.
+TEST_F(Usages, TokensThatWereOnTheirWayToAMemberThatWentShouldNotCount) {
+  begin(a_, 10);
+  mute(a_, b_);
+  mute(a_, c_);
+  drive(a_, 70);
+  c_.crash();
+  erase(a_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(b_)[kCompletionTokens], 10), "Which is: 70");
+}
+
+TEST_F(Usages, ADriversUnsavedTokensDoNotCountWhileItsPeersHaveYetToHearOfAnErasure) {
+  begin(a_, 10);
+  for (const SimMember* peer : {&b_, &c_}) {
+    mute(a_, *peer);
+    a_.muted.emplace(peer->node, Erasures::kKind);
+  }
+  drive(a_, 70);
+  b_.muted.emplace(c_.node, Erasures::kKind);
+  mute(b_, c_);
+  erase(b_);
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+}
+
+TEST_F(Usages, AChoiceWhoseListNeverBeganCountsAsRefused) {
+  Request choice = request_at(a_);
+  choice.refusable_for = 5 * kSecond;
+  choice.needs_verdict = true;
+  for (uint64_t number = 1; number <= 2; ++number) begin(a_, choice, number * 10, {2, number});
+  b_->usage().settle(0, {2, 1}, ListVerdict::kServed, [](bool) {});
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+  for (const Micros later : {choice.refusable_for + kSecond, kLongAfter}) {
+    wait(later);
+    EXPECT_EQ(read(c_), (UsageCounts{1, kPrompt, 10, kPrompt + 20}));
+  }
+}
+
 TEST_F(Usages, NoReadingIsGivenWithoutAMajority) {
   begin(a_, kMaxTokens);
   b_.crash();

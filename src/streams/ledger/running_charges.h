@@ -1,0 +1,52 @@
+#pragma once
+
+// What the streams that still run add to a reading of usage.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "streams/ledger/usage_rows.h"
+
+namespace moehub {
+
+struct RunningCharge {
+  Charge saved;                         // as far as this member knows
+  uint64_t tokens_on_disk = 0;          // on its own, where they count towards a save
+  std::optional<uint64_t> tokens_held;  // empty from releases up to 0.12.0
+};
+
+// Between members, in sessions. Each hears of only some streams' saves, so a reading asks them all.
+struct AskRunningCharges {
+  static constexpr MessageKind kKind = 0x0364;
+  uint64_t number = 0;
+};
+
+struct RunningCharges {
+  static constexpr MessageKind kKind = 0x0365;
+  uint64_t number = 0;
+  std::vector<RunningCharge> charges;
+  uint32_t page = 0;
+  uint32_t last_page = 0;
+  bool may_lack_some = false;  // its disk may be empty or an old copy
+};
+
+// The members' answers to one such question.
+class RunningAnswers {
+ public:
+  void add(Seat from, RunningCharges page);
+  // Those that have listed every stream that they ever held and have not charged.
+  MemberSet whole() const;
+
+  // These two can be added to the ledger's charges. The first has only tokens that are surely saved.
+  std::vector<Charge> least(MemberSet trusted, Seat members) const;
+  // The second has all that may have been delivered, if `trusted` is a majority.
+  std::vector<Charge> most(MemberSet trusted, Seat members) const;
+
+ private:
+  std::vector<Charge> charges(MemberSet trusted, const auto& add_copy) const;
+
+  std::map<Seat, std::map<uint32_t, RunningCharges>> pages_;
+};
+
+}  // namespace moehub
