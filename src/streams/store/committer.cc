@@ -11,12 +11,12 @@ namespace {
 
 constexpr Micros kWriteRetry = 500 * kMillisecond;
 constexpr Micros kStuckWrite = 5 * kSecond;
-// A busy log comes round sooner than this, and so needs no clearing.
-constexpr Micros kClearingPeriod = 10 * kSecond;
+// An erasure can wait for two rounds, which must take under 20 s. A busy log has folded its records by then.
+constexpr Micros kClearingPeriod = 8 * kSecond;
 // More than a whole group has on its way to a majority, so only a member that lags turns any away.
 constexpr size_t kMostRequestBytes = 48 << 20;
 // Each commit clears at least this much, and as much more as ends a round in time.
-constexpr Micros kClearingTime = 5 * kSecond;
+constexpr Micros kClearingTime = kSecond / 2;
 constexpr size_t kSlotsClearedPerCommit = 32;
 constexpr size_t kFoldsForClearingPerCommit = 2;
 

@@ -87,8 +87,8 @@ class Committer {
 
   // Erased records may have tokens in the slots up to `clear_through_`. The store is purged once those are
   // gone.
-  bool erased_ = true;  // since clearing last began; the last start may have been cut short
-  bool purge_owed_ = false;
+  bool erased_ = false;     // since clearing last began
+  bool purge_owed_ = true;  // a start empties the log, but the last purge may have been cut short
   Micros clear_at_ = 0;
   uint64_t clear_through_ = 0;
   uint64_t oldest_slot_ = 0;

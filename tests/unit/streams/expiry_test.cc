@@ -134,7 +134,8 @@ TEST_F(Expiry, AWipedMemberAndALaggingOneDoNotBringARecordBack) {
   b_.muted.clear();
   wait(kRetention);
   wipe(b_);
-  ASSERT_TRUE(network_.run_until([&] { return b_.replica().health().current; }));
+  wait(110 * kMillisecond);  // its greeting can take a heartbeat, and it then merges and commits
+  ASSERT_TRUE(b_->health().current);
   EXPECT_NE(open(b_), std::nullopt);
   EXPECT_NE(open(c_), std::nullopt);
   a_.muted.clear();

@@ -29,14 +29,18 @@ class LingeringText : public GroupFixture {
   }
 };
 
-TEST_F(LingeringText, LeavesTheLogOfASlowDiskWhileManyStreamsRun) {
+// The parameter is the second of the erasure, and covers a whole round.
+class ErasedText : public LingeringText, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(, ErasedText, testing::Range(5U, 15U));
+
+TEST_P(ErasedText, LeavesTheLogOfASlowDiskIn20SecondsWhileManyStreamsRun) {
   constexpr uint64_t kStreams = 400;
   for (uint64_t n = 0; n < kStreams; ++n) create(a_, {2, n});
   c_.disk.min_latency = c_.disk.max_latency = kSecond / 2;
-  for (uint32_t second = 0; second < 45; ++second) {
+  for (uint32_t second = 0; second < GetParam() + 20; ++second) {
     for (uint64_t n = 0; n < kStreams; ++n) a_->append({2, n}, second, 1, Finish::kNone);
-    if (second == 2) drive(a_, 5);
-    if (second == 5) {
+    if (second == GetParam() - 3) drive(a_, 5);
+    if (second == GetParam()) {
       ASSERT_TRUE(logs_its_tokens(c_));
       a_->erase(0, kId, [](EraseOutcome) {});
     }
