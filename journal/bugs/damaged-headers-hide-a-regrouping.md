@@ -1,6 +1,6 @@
 # Damage to every header in a regrouping hides the former group
 
-Rank 2, fixed.
+Rank 2, partly fixed.
 
 **Found in** a check by a model, as a suspicion. It was then shown on real processes.
 
@@ -16,8 +16,9 @@ Under the same names that changes nothing, so an ordinary group still repairs it
 
 **Cost.** Each commit decodes its header once more. The store's format is the same.
 
-**Second fix.** That file may be lost too, or not yet written, as in a folder that only 0.8.0 or earlier has used. Such a folder now counts as an unknown group's. It waits until a peer shows that it remembers this member's writes,
-or until `--accept-loss`. Meanwhile it tells no peer of its writes, or a restart would end the wait. An ordinary group with two wiped disks and such a damaged one must ask too, but that has lost all three.
-A store that has lost every byte along with its folder is still a new one.
+**What remains.** That file may be lost too, or not yet written, as in a folder that only 0.8.0 or earlier has used. The folders then hold the same bytes as
+those of an ordinary group with two wiped disks and a damaged one. Asking whenever every peer is empty would stop that group too, so it was not built. With [`distrust_restarts`](known-2-disk-put-back-unseen.md), the two that were replaced do not pass for an intact majority if they return.
 
-**Tests.** `test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group`, and `Regrouping.AMinorityWhoseHeadersAreDamagedWaitsToo`, whose disk has no such file.
+**Tests.** `test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group`. `Regrouping.AMinorityWhoseHeadersAreDamagedShouldWaitToo`, whose disk has no such file, is expected to fail.
+
+**A fix that was undone.** A salvaged folder without a header waited for a peer that remembered it. In about one simulated run of a thousand none did, and a group within the assumptions never served again.

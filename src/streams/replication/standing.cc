@@ -34,9 +34,6 @@ Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> 
   }
   Standing standing = stored.value_or(blank);
   if (!stored) standing.provenance = Provenance{place};
-  // Any group may have written it. A lone member has been told to go on before it salvages.
-  if (!stored && salvaged && blank.members.size() > 1)
-    standing.provenance->former = FormerGroup{.self = blank.self};
   const bool copied = std::exchange(standing.provenance->place, place) != place;
   if (copied && !salvaged) {
     MOEHUB_PROBE("records.disk_copied");
