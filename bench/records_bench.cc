@@ -96,15 +96,13 @@ class Driver final : public Actor, private RecordListener {
   std::vector<StreamId> sample_of_finished(size_t count) {
     std::promise<std::vector<StreamId>> sample;
     on_lane([&] {
-      recover(
-          *store_, {ReplicaOptions{}.retention, ReplicaOptions{}.max_clock_skew},
-          [&](const Result<Recovered>& found) {
-            std::vector<StreamId> ended;
-            found.value().ended.for_each([&](const StreamId& id, const EndedEntry&) { ended.push_back(id); });
-            std::vector<StreamId> ids;
-            while (ids.size() < count && !ended.empty()) ids.push_back(ended[random_() % ended.size()]);
-            sample.set_value(std::move(ids));
-          });
+      recover(*store_, {ReplicaOptions{}.retention}, [&](const Result<Recovered>& found) {
+        std::vector<StreamId> ended;
+        found.value().ended.for_each([&](const StreamId& id, const EndedEntry&) { ended.push_back(id); });
+        std::vector<StreamId> ids;
+        while (ids.size() < count && !ended.empty()) ids.push_back(ended[random_() % ended.size()]);
+        sample.set_value(std::move(ids));
+      });
     });
     return sample.get_future().get();
   }

@@ -2,6 +2,20 @@
 
 Each [bug's entry](bugs/README.md) gives its own cost in availability and formats. This is the speed of all together, on the main job.
 
+## 0.13.0
+
+`bench/demo.py build/moehub --seconds 6` ran three times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. The short requests add `--seconds 4 --traffic keyed --prompt-tokens 50 --max-tokens 50`.
+0.13.0 is 2204553f here, a few small fixes before the release. No request failed, and the 32 answers that each run checked matched the reference.
+
+| Load | Build | Tokens/s | p99 gap, ms | Median first token, ms | p99 first token, ms |
+|---|---|---|---|---|---|
+| The main job | 0.12.0 | 44,047 to 46,583 | 12.5 to 13.1 | 94 to 100 | 189 to 203 |
+| | 0.13.0 | 46,543 to 50,578 | 13.0 to 13.1 | 102 to 116 | 246 to 303 |
+| Short keyed requests | 0.12.0 | 47,915 to 51,448 | 17.8 to 19.6 | 63 to 70 | 119 to 154 |
+| | 0.13.0 | 49,151 to 52,917 | 16.9 to 20.2 | 75 to 77 | 140 to 146 |
+
+The rate did not fall. The median first token is about a tenth later, and the main job's p99 a fifth. No fix was timed by itself. Lists, follow-ups, erasures and gateways were not timed.
+
 ## 0.8.0 and 0.9.0
 
 `bench/demo.py build/moehub --seconds 15` ran three or four times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. No request failed or was refused, and every answer that was checked matched the reference.

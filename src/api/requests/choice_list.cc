@@ -25,10 +25,12 @@ ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order&
       merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt, saved_ids_);
   const auto whole = streamed_ ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
   // Unless it is flex, a streamed list begins or is refused within one stall timeout and the last attempt's
-  // waits.
+  // waits. The choices of any other may run one after another, each until its deadline.
   const HttpLimits& limits = lane.http_limits();
   const bool is_hurried = streamed_ && !order.choices[0].request.precedence.flex;
-  const Micros refusable_for = is_hurried ? 2 * limits.stall_timeout + kLongestHoldUp : limits.deadline;
+  const Micros refusable_for =
+      is_hurried ? 2 * limits.stall_timeout + kLongestHoldUp
+                 : std::ssize(readings) * (limits.deadline + limits.queue_timeout + kLongestHoldUp);
   for (size_t i = 0; i < readings.size(); ++i) {
     readings[i].exchange = exchanges[i];
     readings[i].whole_choices = whole;

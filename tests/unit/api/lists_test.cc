@@ -51,6 +51,11 @@ TEST_F(ApiLists, AnUnstreamedListThatFailsOnceItIsChargedTellsAllItsIds) {
   }
 }
 
+TEST_F(ApiLists, ItsFirstChoiceAwaitsTheVerdictForAsLongAsAllCanRunInTurn) {
+  call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}}, key_);
+  EXPECT_GT(last<Submit>().request.refusable_for, 2 * HttpLimits().deadline);
+}
+
 TEST_F(ApiLists, AChoiceThatWaitedForItsTurnIsSentOnlyIfItsStreamIsStillKept) {
   const ClientPtr client = ask_for(2);
   const std::vector<Submit> submits = control_.all<Submit>();
