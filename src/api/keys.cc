@@ -128,6 +128,16 @@ void compare_with_issued(KeysFile& parsed, KeyEntry* named, const std::string& n
   if (is_set_aside) parsed.set_aside.insert(hash);
 }
 
+// Under another name, a key would have that name's streams.
+void drop_misnamed(std::vector<KeyEntry>& entries, const toml::table& issued) {
+  std::set<std::string> hashes;
+  for (const auto& [name, hash] : issued) hashes.insert(hash.value_or(std::string()));
+  std::erase_if(entries, [&](const KeyEntry& entry) {
+    const std::string hash = short_text(entry.sha256);
+    return hashes.contains(hash) && issued[entry.holder.name].value<std::string>() != hash;
+  });
+}
+
 Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
   toml::table root;
   try {
@@ -157,6 +167,7 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
       parsed.revoked_hashes.insert(short_hash(hash.value_or(std::string())));
   }
   if (const toml::table* issued = root["issued"].as_table()) {
+    drop_misnamed(parsed.entries, *issued);
     std::map<std::string_view, KeyEntry*> by_name;
     for (KeyEntry& entry : parsed.entries) by_name[entry.holder.name] = &entry;
     for (const auto& [name, hash] : *issued) {
@@ -318,6 +329,10 @@ std::vector<KeyEntry> salvage_keys(std::string_view text, const std::vector<KeyE
         return table.find(entry.sha256) != std::string::npos;
       });
     }
+  }
+  for (const std::string& table : tables) {
+    if (table.starts_with("[issued]") && parse(table))
+      drop_misnamed(entries, *toml::parse(table)["issued"].as_table());
   }
   return entries;
 }

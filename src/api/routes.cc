@@ -134,7 +134,10 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
     call.caller = std::make_shared<Caller>(KeyHolder{.name = "(the cluster's secret)", .admin = true}, 0);
     return route;
   }
-  const auto caller = front_->keyring->identify(call.key);
+  auto caller = front_->keyring->identify(call.key);
+  if (!caller && route != nullptr && route->outage == Outage::kWorks &&
+      !knows_keys(clock_.now(), Outage::kWaits))
+    caller.error().field = kSecretIsNeeded;
   if (!caller) return tl::unexpected(caller.error());
   call.caller = *caller;
   if (methods.empty()) return refuse(404, "not_found", "there is no such route; /openapi.json lists them");

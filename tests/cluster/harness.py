@@ -258,10 +258,12 @@ class Node:
         status = self.get("/status").json()
         if status.get("error", {}).get("param") != "cluster_secret":
             return status
+        return self.get("/status", key=self.key_from_secret()).json()
+
+    def key_from_secret(self):
         config = Path(self.argv[self.argv.index("--config") + 1])
         secret = config.parent / tomllib.loads(config.read_text())["secret_file"]
-        key = hashlib.sha256(b"moehub key commands\n" + secret.read_bytes().strip()).hexdigest()
-        return self.get("/status", key=key).json()
+        return hashlib.sha256(b"moehub key commands\n" + secret.read_bytes().strip()).hexdigest()
 
     def states(self):
         """Each node's state by name, as this coordinator sees it."""

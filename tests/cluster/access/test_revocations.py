@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 from pathlib import Path
@@ -383,6 +384,36 @@ def test_a_restore_brings_back_what_the_backup_and_the_logs_have_taken_away(star
             401,
             403,
         ]
+
+
+@pytest.mark.xfail(
+    reason="a known issue: journal/bugs/restored-group-vouches-for-keys-by-its-file.md", strict=False
+)
+def test_a_restored_group_waits_for_a_group_that_one_of_its_files_lacks(start_cluster):
+    cluster = start_cluster("--keys", groups=2, workers=4, set="key_groups=1")
+    restored = [node for node in cluster.coordinators if node.status()["group"] == 0]
+    first, _, stale = restored
+    keys, config, own = (cluster.dir / name for name in ("keys.toml", "cluster.toml", "own.toml"))
+    key = add_key(keys, "ana")
+    tables = re.split(r"(?m)^(?=\[)", config.read_text())
+    own.write_text("".join(table for table in tables if not re.search(r"(?m)^\s*group = 1$", table)))
+    stale.argv[stale.argv.index("--config") + 1] = str(own)
+    stale.restart()
+    cluster.wait_calm()
+    first.kill(signal.SIGINT)
+    backup, older_keys = shutil.copytree(first.data_dir, cluster.folder / "backup"), keys.read_text()
+    first.restart()
+    cluster.wait_calm()
+    moehub("key", "revoke", "--file", keys, "ana")
+    for node in cluster.coordinators:
+        node.kill()
+    for node in restored:
+        node.wipe()
+    keys.write_text(older_keys)
+    moehub("restore", "--config", config, "--name", first.name, "--from", backup, "--accept-undone-erasures")
+    for node in restored:
+        node.restart()
+    assert [first_status_at(node, key) for node in restored] == [503] * 3
 
 
 def test_an_outage_longer_than_the_lease_cuts_no_stream(start_cluster):

@@ -87,6 +87,8 @@ def test_counts_outlive_a_restart_and_a_revoked_key_and_a_gap_in_them_is_told(ke
     assert partial.returncode == 1
     assert first.url in partial.stderr
     wait_until(lambda: "moehub_key_" not in third.get("/metrics").text(), "the key to lose its majority")
+    scrape = third.get("/metrics", key=third.key_from_secret()).text()
+    assert 'moehub_key_requests_total{group="0",key="ana"} 1' in scrape
 
     for node in keyed.coordinators:
         node.restart()

@@ -16,6 +16,11 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
+std::string with_flipped_bit(std::string text, size_t bit) {
+  text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+  return text;
+}
+
 class KeyFacts : public ServerFixture {
  protected:
   // A node keeps the file as it is now, and the operator goes on with a copy.
@@ -149,8 +154,7 @@ TEST_F(KeyFacts, NoBitOfOneCopyChangesWhatTheRightCopyGrants) {
   const KeysFile right = read_keys_file(file_).value();
   int readable = 0;
   for (size_t bit = 0; bit < whole.size() * 8; ++bit) {
-    std::string text = whole;
-    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+    const std::string text = with_flipped_bit(whole, bit);
     std::ofstream(edited_) << text;
     const Result<KeysFile> damaged = read_keys_file(edited_);
     if (!damaged) continue;
@@ -168,6 +172,19 @@ TEST_F(KeyFacts, NoBitOfOneCopyChangesWhatTheRightCopyGrants) {
       ASSERT_FALSE(entry.sha256 == right.entries[0].sha256 && terms_in_force(entry, facts).admin) << text;
   }
   EXPECT_GT(readable, 1000);
+}
+
+TEST_F(KeyFacts, NoBitGivesAKeyAnotherName) {
+  std::map<std::string, std::string> names;
+  for (const char* name : {"user1", "user3"})
+    names[hash_key(add_key(file_, {.name = name}, true).value())] = name;
+  const std::string whole = read_file(file_).value();
+  for (size_t bit = 0; bit < whole.size() * 8; ++bit) {
+    const std::string text = with_flipped_bit(whole, bit);
+    std::ofstream(edited_) << text;
+    for (const KeyEntry& entry : read_keys(edited_).value_or(salvage_keys(text, {})))
+      ASSERT_TRUE(!names.contains(entry.sha256) || names[entry.sha256] == entry.holder.name) << text;
+  }
 }
 
 TEST_F(KeyFacts, ANewKeyWorksOnceItsTableIsMended) {
@@ -249,7 +266,8 @@ TEST_F(KeyFacts, WithoutAMajorityNoRouteTakesAKey) {
     }
   }
   EXPECT_THAT(get("/metrics", key)->response.body, HasSubstr("moehub_serving"));
-  EXPECT_EQ(get("/status", key)->json()["error"]["param"], kSecretIsNeeded);
+  for (const std::string& any : {key, std::string("unknown")})
+    EXPECT_EQ(get("/status", any)->json()["error"]["param"], kSecretIsNeeded);
   const ClientPtr resuming = get("/v1/streams/" + StreamId{1, 2}.to_string(), key);
   network_.run_for(4 * kSecond);
   EXPECT_EQ(resuming->response.status, 503);
