@@ -20,3 +20,5 @@ could, at a commit and a round trip for every token. That has not been tried.
 
 **Tests.** `Usages.TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding`. `Usages.AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered` guards the other side.
 `TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk` shows the second fix, and `TokensThatWereOnTheirWayToAMemberThatWentShouldNotCount` is expected to fail.
+
+`moehub_sim --replay 557019919` at 8854e924 shows the case of a cancel: a member erases the stream before it learns of the ending at 0 tokens, and a reading counts its 38. The simulator does not excuse that, so about one seed in 16,000 fails.

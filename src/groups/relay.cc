@@ -344,7 +344,12 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   const bool room_may_be_near = overloaded && chooser_.table().gateway &&
                                 (!is_flex || clock_.now() - round.progress_at < kPromptRefusal) &&
                                 !watch_.doubts(next_control(trip));
-  if ((failed || room_may_be_near) && !at_home && send_on(trip)) {
+  // A search that is begun again forgets who was tried, so slow failures would go round for minutes.
+  round.slow_failures += failed && trip.rests_on_a_claim() && clock_.now() - round.sent_at >= kHoldTime;
+  const GroupNews* group = chooser_.find(trip.group());
+  const bool has_gone_round =
+      round.slow_failures > 0 && group != nullptr && round.slow_failures >= group->coordinators.size();
+  if ((failed || room_may_be_near) && !at_home && !has_gone_round && send_on(trip)) {
     MOEHUB_PROBE("groups.tried_next_coordinator");
     return;
   }

@@ -16,7 +16,7 @@ void note_copy(Charge& charge, Seat holder, Seat members, uint64_t tokens) {
 
 void RunningAnswers::add(Seat from, RunningCharges page) {
   const uint32_t number = page.page;
-  pages_[from].try_emplace(number, std::move(page));
+  if (!pages_[from].contains(number)) pages_[from][number] = std::move(page);
 }
 
 MemberSet RunningAnswers::whole() const {
