@@ -373,7 +373,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [The store's upkeep could wait for ever for a write stall, and so block reopening and stopping](upkeep-waits-out-write-stalls.md) |
 | 2 | Fixed | [`moehub usage` counted one coordinator three times, and the others not at all](usage-counts-one-coordinator-three-times.md) |
 | 2 | Fixed | [On a slow link the vote between a key's attempts never ended](vote-between-attempts-never-ends-on-a-slow-link.md) |
-| 2 | Fixed | [An attempt that had been waiting began after a final 404 for its id](waiting-attempt-begins-after-final-404.md) |
+| 2 | Partly fixed | [An attempt that had been waiting began after a final 404 for its id](waiting-attempt-begins-after-final-404.md) |
 | 2 | Fixed | [`group add` gave 429 to flex requests that were waiting in line](waiting-flex-requests-get-429-at-group-add.md) |
 | 2 | Fixed | [A waiting follow-up saved erased text again just after `moehub erase`](waiting-follow-up-outlives-moehub-erase.md) |
 | 2 | Fixed | [A reader that waited for later tokens was not told of a cancel](waiting-reader-is-not-told-of-cancel.md) |
@@ -581,3 +581,4 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A request's separate waits could add up to silence](waits-add-up-to-silence.md) |
 | 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](woken-gateway-sends-erased-answer.md) |
 | 3 | Fixed | [A worker whose checkpoint disk hung did not stop](worker-with-hung-disk-never-exits.md) |
+| 3 | Fixed | [The simulator's recovery drill took a barred follow-up for a lost one](recovery-drill-leaves-a-deletes-bar-standing.md) |

@@ -1,6 +1,6 @@
 # An attempt that had been waiting began after a final 404 for its id
 
-Rank 2, fixed.
+Rank 2, partly fixed.
 
 **Found by** an independent tester, a model. A keyed request waited at a full coordinator. Its retry got `outcome_unknown`, and a cancel and a read got 404. Once there was room the first attempt ran, and was charged.
 

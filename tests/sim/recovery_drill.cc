@@ -1,22 +1,37 @@
 #include "sim/recovery_drill.h"
 
 #include "base/probe.h"
+#include "coordinator/bar_settler.h"
 #include "streams/replica.h"
 
 namespace moehub {
 namespace {
 
-struct Survivor final : RecordListener {
+struct Survivor final : RecordListener, Actor {
   Survivor(SimLane& lane, const ReplicaOptions& options, const MemoryDisk& copied, uint64_t seed)
       : disk{.contents = copied.is_damaged() ? copied.salvaged() : copied.contents},
         store(disk, lane, seed),
-        replica(options, lane, lane, store, *this, seed) {
+        replica(options, lane, lane, store, *this, seed),
+        clock(lane),
+        settler(lane, lane, replica) {
+    lane.add(*this);
     lane.add(replica);
+  }
+
+  // As a coordinator does, since a DELETE that the power cut ends leaves its bar on follow-ups.
+  void on_message(const Envelope& envelope) override { settler.on_message(envelope, kHomeGroup); }
+  Micros poll() override {
+    for (const StreamId& id : std::exchange(held_up_by_a_bar, {})) replica.open(id);
+    settler.tick({.home = kHomeGroup});
+    return clock.now() + 100 * kMillisecond;
   }
 
   void on_opened(const StreamId& /*id*/) override {}
   void on_open_failed(const StreamId& id, OpenFailure why) override {
     if (why == OpenFailure::kNoSuchStream) denied.insert(id);
+    const Bars* bars = replica.bars();
+    if (why == OpenFailure::kUnavailable && bars != nullptr && !bars->standing_since(clock.now()).empty())
+      held_up_by_a_bar.push_back(id);
   }
   void on_changed(const StreamId& /*id*/) override {}
 
@@ -33,9 +48,12 @@ struct Survivor final : RecordListener {
   }
 
   std::set<StreamId> denied;
+  std::vector<StreamId> held_up_by_a_bar;
   MemoryDisk disk;
   MemoryStore store;
   Replica replica;
+  const Clock& clock;
+  BarSettler settler;
 };
 
 }  // namespace
