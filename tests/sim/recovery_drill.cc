@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "coordinator/bar_settler.h"
+#include "streams/erasure/bars.h"
 #include "streams/replica.h"
 
 namespace moehub {
