@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import ctypes
 import hashlib
 import http.client
 import json
@@ -180,6 +181,12 @@ class Node:
     def private_bytes(self):
         lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
         return 1024 * next(int(line.split()[1]) for line in lines if line.startswith("RssAnon"))
+
+    def cpu_seconds(self):
+        # /proc rounds the user's and the kernel's time to 10 ms each, so a difference can be 20 ms too high.
+        clock = ctypes.c_int()
+        assert ctypes.CDLL(None).clock_getcpuclockid(self.pid, ctypes.byref(clock)) == 0
+        return time.clock_gettime(clock.value)
 
     def kill(self, how=signal.SIGKILL):
         """Sends the signal and waits for the process to end."""

@@ -3,7 +3,6 @@
 import os
 import signal
 import time
-from pathlib import Path
 
 import pytest
 from harness import PATIENCE, assert_no_crash_in_logs, completion, moehub, wait_until
@@ -150,11 +149,6 @@ def test_a_background_stream_is_adopted_when_its_coordinator_dies(start_cluster)
     assert cluster.finish(stream) == cluster.expected(body)
 
 
-def cpu_seconds(node):
-    fields = Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def test_a_wiped_coordinator_catches_up_on_10000_streams_and_then_idles(cluster):
     first, second, third = cluster.coordinators
     oldest = first.stream(completion(1)).read()
@@ -178,9 +172,9 @@ def test_a_wiped_coordinator_catches_up_on_10000_streams_and_then_idles(cluster)
     assert third.resume(oldest.stream_id).read().chunks == oldest.chunks
 
     def idle():
-        before = sum(map(cpu_seconds, cluster.nodes))
+        before = sum(node.cpu_seconds() for node in cluster.nodes)
         time.sleep(1)
-        return sum(map(cpu_seconds, cluster.nodes)) - before < 0.05 * len(cluster.nodes)
+        return sum(node.cpu_seconds() for node in cluster.nodes) - before < 0.05 * len(cluster.nodes)
 
     wait_until(idle, "the cluster to idle")
 

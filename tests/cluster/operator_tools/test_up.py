@@ -28,11 +28,6 @@ def assert_answers(cluster, seed=1):
         assert cluster.finish(node.stream(body)) == cluster.expected(body)
 
 
-def cpu_seconds(node):
-    fields = Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 @pytest.mark.parametrize("layout", ["spans", "per-layer", "mixed"])
 def test_every_layout_answers_with_injected_delay(start_cluster, layout):
     cluster = start_cluster(layout=layout, rtt_ms=2)
@@ -94,10 +89,10 @@ def test_a_running_cluster_or_node_cannot_be_started_twice(shared_cluster):
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer multiplies CPU time")
 def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
     assert_answers(shared_cluster)
-    before = [cpu_seconds(node) for node in shared_cluster.nodes]
+    before = [node.cpu_seconds() for node in shared_cluster.nodes]
     time.sleep(3)
     for node, earlier in zip(shared_cluster.nodes, before, strict=True):
-        assert cpu_seconds(node) - earlier < 0.03 * 3, node
+        assert node.cpu_seconds() - earlier < 0.03 * 3, node
 
 
 def test_an_existing_folder_comes_back_with_its_streams_and_key(start_cluster):
