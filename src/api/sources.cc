@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "api/keys.h"
 #include "api/shapes/presentation.h"
 
 namespace moehub {
@@ -19,10 +20,18 @@ bool ends_with_the_user(const Request& request) {
   return !turns || turns->empty() || turns->back().role == "user";
 }
 
+// Text that came with several salts must be shared under none of them.
+std::string salt_for_all(const std::set<std::string>& salts) {
+  std::string all;
+  for (const std::string& salt : salts) all = all.empty() ? salt : hash_key(hash_key(all).append(salt));
+  return all;
+}
+
 }  // namespace
 
 void Sources::add(const Mention& mention, const Request& earlier) {
   mentioned_.push_back(mention.stream);
+  if (!earlier.cache_salt.empty()) salts_.insert(earlier.cache_salt);
   oldest_wall_ = std::min(oldest_wall_, earlier.created_wall);
   if (mention.part == Mention::Part::kEverything) earlier_turns_ = earlier.sources;
   if (mention.part == Mention::Part::kTurn && behind_items_.size() <= kUsualMostSources)
@@ -56,6 +65,7 @@ ApiResult<> Sources::give_to(Request& request) const {
     if (!cuts || index < most || index >= earlier_turns_.size() - kOldestSourcesKept)
       take(earlier_turns_[index]);
   }
+  if (request.cache_salt.empty()) request.cache_salt = salt_for_all(salts_);
   if (!mentioned_.empty()) request.created_wall = oldest_wall_;
   return {};
 }

@@ -7,7 +7,8 @@
 
 namespace moehub {
 
-// Gathers the streams whose text a new request copies, so that a DELETE of any of them finds it.
+// Gathers the streams whose text a new request copies, so that a DELETE of any of them finds it, and so
+// that their text is not cached without their salt.
 class Sources {
  public:
   // `earlier` is the request of the stream that is mentioned.
@@ -21,6 +22,7 @@ class Sources {
   // An answer is no copy of these. But it is erased with them, and then so must a copy of it be.
   std::set<StreamId> behind_answers_;
   std::vector<StreamId> earlier_turns_;  // the sources of the previous response
+  std::set<std::string> salts_;          // of those mentioned
   Micros oldest_wall_ = kNever;          // of those mentioned
 };
 

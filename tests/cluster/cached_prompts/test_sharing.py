@@ -73,3 +73,24 @@ def test_only_the_keys_of_one_team_share(start_cluster):
     document = text(1, 300)
     assert [ask(node, document, key)[0] for key in keys.values()] == [0, 256, 0, 0]
     assert ask(node, document, keys["bob"], cache_salt="mine")[0] == 0
+
+
+def test_a_follow_up_is_cached_under_the_salt_of_what_it_copies(cluster):
+    def respond(**fields):
+        body = {"model": cluster.model_id, "max_output_tokens": 16, "seed": 1} | fields
+        return cluster.coordinators[0].post("/v1/responses", body).json()
+
+    def cached(**fields):
+        return respond(**fields)["usage"]["input_tokens_details"]["cached_tokens"]
+
+    def reference_to(response):
+        items = cluster.coordinators[0].get(f"/v1/responses/{response['id']}/input_items").json()["data"]
+        return {"type": "item_reference", "id": items[0]["id"]}
+
+    document = " ".join(str(number) for number in range(150))
+    first, other = respond(input=document, cache_salt="a"), respond(input="hello", cache_salt="b")
+    assert cached(input="go on", previous_response_id=first["id"]) >= 128
+    assert cached(input=[reference_to(first)]) >= 128
+    assert cached(input=[reference_to(first), reference_to(other)]) == 0
+    assert cached(input="go on", previous_response_id=first["id"], cache_salt="c") == 0
+    assert (cached(input=document), cached(input=document, cache_salt="b")) == (0, 0)
