@@ -60,8 +60,7 @@ Result<> forget(const GroupArguments& arguments, const ClusterClient& cluster) {
 CommandAction declare(CLI::App& app) {
   const auto arguments = std::make_shared<GroupArguments>();
   app.require_subcommand(1);
-  app.footer(
-      "All but `forget` edit the cluster file, which loses its comments. Give it to every host afterwards.");
+  app.footer("All but `forget` edit the cluster file. Give it to every host afterwards.");
   CLI::App* adding = app.add_subcommand("add", "Add a standby group on new hosts, and list its nodes");
   adding->add_option("--config", arguments->file, "The cluster file")->envname("MOEHUB_CONFIG")->required();
   arguments->hosts.add_to(*adding);

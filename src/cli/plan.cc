@@ -125,7 +125,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--group", arguments->group, "Plan this group's model and cut [the first with workers]")
       ->needs(config);
   add_override_options(app, arguments->overrides);
-  app.add_flag("--write", arguments->write, "Save the changes in the cluster file, which loses its comments")
+  app.add_flag("--write", arguments->write, "Save the changes in the cluster file")
       ->needs(config)
       ->excludes(model)
       ->excludes(checkpoint)

@@ -147,7 +147,7 @@ Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::str
                                            Paths paths = Paths::kAbsolute);
 Result<ClusterConfig> read_cluster_config(const std::string& path, Paths paths = Paths::kAbsolute);
 std::string format_cluster_config(const ClusterConfig& config);
-// Replaces the file atomically.
+// Replaces the file atomically, and keeps its comments.
 Result<> write_cluster_config(const ClusterConfig& config, const std::string& path);
 
 // Applies "key=value" for a top-level key ("layout=spans") or a setting ("retention_s=5"). "node.key=value"

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "base/files.h"
+#include "plan/config_comments.h"
 #include "plan/config_keys.h"
 
 namespace moehub {
@@ -15,8 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxFileBytes = 4 << 20;
-// The parser recurses once for each level of a dotted key.
-constexpr size_t kMaxLineBytes = 4096;
 // Older files and scripts have this setting, so it is accepted.
 constexpr std::string_view kRetiredSetting = "one_busy_copy";
 
@@ -261,7 +260,11 @@ std::string format_cluster_config(const ClusterConfig& config) {
 }
 
 Result<> write_cluster_config(const ClusterConfig& config, const std::string& path) {
-  return rewrite_file(path, format_cluster_config(config));
+  const std::string text = format_cluster_config(config);
+  if (std::error_code ignored; !fs::exists(path, ignored)) return rewrite_file(path, text);
+  return read_file(path, kMaxFileBytes).and_then([&](const std::string& replaced) {
+    return rewrite_file(path, with_comments_of(replaced, text));
+  });
 }
 
 Result<> apply_override(ClusterConfig& config, std::string_view assignment) {
