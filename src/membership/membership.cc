@@ -31,6 +31,8 @@ constexpr Micros kCutPatience = 5 * kRollCallInterval;
 constexpr Micros kStatusLife = 100 * kMillisecond;
 // Of each roll call in the group's token rate, which so covers about a second.
 constexpr double kRateWeight = 0.2;
+// Each wake-up costs an idle node more than the calls do.
+constexpr size_t kCallsTogether = 4;
 
 }  // namespace
 
@@ -215,7 +217,8 @@ class Membership::Impl {
   Micros call_the_roll(Micros now) {
     const std::vector<Member>& members = view.members();
     for (; called_ < members.size(); ++called_) {
-      const Micros due = last_tick_ + kRollCallInterval / 2 * called_ / members.size();
+      const Micros due =
+          last_tick_ + kRollCallInterval / 2 * (called_ - called_ % kCallsTogether) / members.size();
       if (due > now) return due;
       if (&members[called_] != &view.self()) call(members[called_]);
     }
