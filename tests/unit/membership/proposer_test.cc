@@ -307,15 +307,29 @@ void inflict_a_fault(SimulatedGroup& group) {
   }
 }
 
+// A second copy may make way only after some coordinator has lacked a part for 25 s.
+void run_and_time_outages(SimulatedGroup& group, Micros duration, std::map<std::string, Micros>& covered_at) {
+  for (; duration > 0; duration -= kSecond / 10) {
+    group.network.run_for(std::min(duration, kSecond / 10));
+    for (const char* name : {"c0", "c1", "c2"}) {
+      const Micros now = group.network.now();
+      Micros& since = covered_at.try_emplace(name, now).first->second;
+      if (!group.running(name) || group.membership(name).missing_coverage().empty()) since = now;
+      if (now - since >= 25 * kSecond - kSecond / 10) group.copies_left_by_a_drop = 1;
+    }
+  }
+}
+
 TEST(Proposer, RandomFaultsNeverOverfillAWorkerAndEndInAStablePlacement) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     SCOPED_TRACE(seed);
     const bool spans = seed % 2 == 1;
     SimulatedGroup group(fernhollow_cluster(spans ? LayoutKind::kSpans : LayoutKind::kPerLayer), seed);
     group.start_all();
+    std::map<std::string, Micros> covered_at;
     for (int fault = 0; fault < 40; ++fault) {
       inflict_a_fault(group);
-      group.network.run_for(group.network.random()() % (4 * kSecond));
+      run_and_time_outages(group, group.network.random()() % (4 * kSecond), covered_at);
     }
     group.network.heal();
     for (const NodeConfig& node : group.config.nodes) {
