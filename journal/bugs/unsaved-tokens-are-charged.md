@@ -12,13 +12,26 @@ An independent tester, a model, then showed 32 to 64 tokens too many on real pro
 A silent member was taken to have held everything. Now each member also notes how long its copy was when a peer went out of contact, and whether it remembers all that it delivered.
 Writing that bound into the silent member's own place was tried on paper first. It charges too little when the silent member and the third had saved more.
 
-**What remains.** Tokens that were on their way to a member when it went, or whose driver has since restarted, still count, and so can a copy's length
-if the stream is erased during the vote on its cancel. [Today's disks cannot tell](../exact-usage.md#streams-with-no-ending). Saving the count on a majority before each delivery
-could, at a commit and a round trip for every token. That has not been tried.
+The simulator then charged 38 tokens for a stream that was cancelled at 0 (seed 557019919 at 8854e924). The first guess, an erasure that overtook the ending, was half of it:
+the members that ended the stream had not heard of its driver, and so wrote no row. A property test for the whole kind failed most of its seeds, with every disk back.
 
-**Cost.** Five more counts in such a row, and one pass over the records when a peer goes.
+| A member that | Was taken to have saved | Now |
+|---|---|---|
+| Ended a stream at 0, or voted on it, and knew of no driver | Everything | Writes its row |
+| Took tokens after it had accepted an ending | Those too | Notes its vote, which bounds every member with no later one |
+| Let the stream go while it was starting | Everything | Adds its note once its disk proves intact |
+| Never had the record | Everything | Notes 0 once the stream can no longer come, unless it has lost a disk since |
+| Had tokens in memory only | Those too | Notes what it handed to its store |
 
-**Tests.** `Usages.TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding`. `Usages.AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered` guards the other side.
-`TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk` shows the second fix, and `TokensThatWereOnTheirWayToAMemberThatWentShouldNotCount` is expected to fail.
+The seed still failed, since a reading came before such a member had seen the row. So a reading's question now carries those rows.
+Reading for this also showed a count that could be too low: a member can deliver tokens that only its peers have on disk, so after a restart its own length is no bound.
 
-`moehub_sim --replay 557019919` at 8854e924 shows the case of a cancel: a member erases the stream before it learns of the ending at 0 tokens, and a reading counts its 38. The simulator does not excuse that, so about one seed in 16,000 fails.
+**What remains.** A member that is away, or has lost its disk, is still taken to have held what was on its way to it, or anything if the driver has since restarted.
+If it returns with its disk before the charge is folded, the key's count stands still until its usage has caught up. [Today's disks cannot tell](../exact-usage.md#streams-with-no-ending) sooner.
+Saving the count on a majority before each delivery could, at a second commit and round trip for every token. That has not been built.
+
+**Cost.** Up to 16 more counts in such a row, and one pass over the records when a peer goes.
+
+**Tests.** `RandomUnendedUsage.IsWhatAMajoritySaved` and the scripts beside it, `Usages.TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding` and
+`TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk`. `AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered` guards the other side.
+`TokensThatWereOnTheirWayToAMemberThatWentShouldNotCount` is expected to fail.

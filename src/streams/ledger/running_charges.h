@@ -20,6 +20,7 @@ struct RunningCharge {
 struct AskRunningCharges {
   static constexpr MessageKind kKind = 0x0364;
   uint64_t number = 0;
+  std::vector<LedgerRow> unnoted;  // charges that the receiver's note may lower
 };
 
 struct RunningCharges {

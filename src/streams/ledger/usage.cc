@@ -17,6 +17,8 @@ constexpr Micros kFoldingGap = 10 * kMillisecond;
 constexpr size_t kRunningChargesPerPage = 16384;
 // The first wait, which is about one commit. Later ones grow with the time that has passed.
 constexpr Micros kTimeForSaves = 10 * kMillisecond;
+// As often as peers pull.
+constexpr Micros kNotingPeriod = 250 * kMillisecond;
 
 // It has the time before which that member has charged all the streams that it held, and its last_expiries_.
 RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
@@ -55,10 +57,12 @@ void Usage::read(ReadDone done) { ask({std::move(done), clock_.now() + timeout_}
 void Usage::ask(Reading reading) {
   const uint64_t number = ++numbers_;
   answers_[number];
-  group_.send(group_.peers(), AskRunningCharges{number});
+  group_.send(group_.peers(),
+              AskRunningCharges{number, table_.tally().rows_awaiting_notes(group_.live_peers())});
   ledger_.read([this, number, reading = std::move(reading)](MemberSet read) mutable {
     RunningAnswers answers = std::move(answers_.extract(number).mapped());
     if (read == 0) return reading.done({});
+    write_owed_notes();
     answers.add(group_.self(), {.charges = running()});
     if (try_to_show(reading, answers, read & answers.whole())) return;
     const Micros left = reading.fail_at - clock_.now();
@@ -70,6 +74,9 @@ void Usage::ask(Reading reading) {
 // A longer copy may have been saved together with a member that is away. Repair soon puts it on the rest.
 bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted) {
   if (!group_.is_majority(trusted)) return false;
+  // They may have yet to see those rows, which the next question brings.
+  if (reading.rounds++ == 0 && !table_.tally().rows_awaiting_notes(trusted & group_.peers()).empty())
+    return false;
   UsageSums most = sums(answers.most(trusted, group_.size()));
   UsageSums saved = sums(answers.least(trusted, group_.size()));
   if (!reading.owed) reading.owed = most;
@@ -84,8 +91,10 @@ bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberS
 void Usage::on_message(Seat from, const Envelope& envelope) {
   unheard_ &= ~only(from);
   note_contacts();
-  envelope.handle<AskRunningCharges>(
-      [&](const AskRunningCharges& question) { answer(from, question.number); });
+  envelope.handle<AskRunningCharges>([&](const AskRunningCharges& question) {
+    for (const LedgerRow& row : question.unnoted) table_.ledger().merge(row);
+    answer(from, question.number);
+  });
   envelope.handle<RunningCharges>([&](RunningCharges& page) {
     const auto answers = answers_.find(page.number);
     if (answers != answers_.end()) answers->second.add(from, std::move(page));
@@ -94,6 +103,7 @@ void Usage::on_message(Seat from, const Envelope& envelope) {
 
 // Releases up to 0.12.0 keep only the page that comes last, so that is a full one.
 void Usage::answer(Seat asker, uint64_t number) {
+  write_owed_notes();
   std::vector<RunningCharge> charges = running();
   const auto last_page = static_cast<uint32_t>(charges.size() / kRunningChargesPerPage);
   for (uint32_t page = last_page + 1; page-- > 0;) {
@@ -111,19 +121,39 @@ std::vector<RunningCharge> Usage::running() const {
     auto charge = charge_for(id, record->origin, record->progress, record->length());
     if (!charge || record->ended() || record->dropped) continue;
     const uint64_t held = std::exchange(charge->counts[kCompletionTokens], charge->held.saved);
+    charge->held.votes[group_.self()] = last_vote_of(*record);
     const bool counts = !record->writing && !record->sealed() && !record->diverged;
     const AnswerLayout layout(record->origin.request.generation);
     charges.push_back({*charge, counts ? layout.shown_tokens_in(record->written) : 0, held});
   }
+  for (const Charge& charge : table_.tally().owed_notes().pending())
+    charges.push_back({charge, 0, charge.held.tokens[group_.self()].value_or(0)});
   return charges;
 }
 
 void Usage::note_begun(const StreamId& id) {
-  if (const Record* record = table_.find(id)) table_.tally().charge_beginning(*record);
+  if (const Record* record = table_.find(id); record != nullptr && record->length() == 0)
+    table_.tally().charge_beginning(*record);
 }
 
 void Usage::note_contacts() {
   table_.tally().contacts().note(group_.peers() & ~group_.alive(), table_.in_memory());
+}
+
+void Usage::write_owed_notes() {
+  const auto fate_of = [this](const Charge& charge) {
+    if (table_.entry_held(charge.id)) {
+      const Record* record = table_.find(charge.id);
+      return record != nullptr && is_untouched(record->progress) ? OwedNotes::Fate::kMayYetCome
+                                                                 : OwedNotes::Fate::kHeld;
+    }
+    const bool is_kept_out =
+        charge.expires_wall <= group_.time().confirmed_wall() ||
+        table_.erasure_over(charge.id, charge.account.owner, charge.created_wall, /*ended=*/false, {});
+    return is_kept_out ? OwedNotes::Fate::kKeptOut : OwedNotes::Fate::kMayYetCome;
+  };
+  if (table_.ready()) table_.tally().write_owed_notes(group_, fate_of, margin_);
+  note_at_ = clock_.now() + kNotingPeriod;
 }
 
 UsageSums Usage::sums(const std::vector<Charge>& running) const {
@@ -217,6 +247,7 @@ std::set<OwnerId> Usage::owners() const {
 
 Micros Usage::poll() {
   note_contacts();
+  if (clock_.now() >= note_at_) write_owed_notes();
   const auto next_reading = [this] {
     return awaiting_saves_.empty() ? kNever : awaiting_saves_.begin()->first;
   };

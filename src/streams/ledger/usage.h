@@ -53,6 +53,7 @@ class Usage {
   struct Reading {
     ReadDone done;
     Micros fail_at = 0;
+    uint32_t rounds = 0;
     std::optional<UsageSums> owed;  // no more had been delivered when it began
   };
 
@@ -67,6 +68,7 @@ class Usage {
   std::string name_in_ledger(const OldUsage& old) const;
   Micros fold();
   void note_contacts();
+  void write_owed_notes();
   void note_members_heard();
   void begin_folding();
 
@@ -81,6 +83,7 @@ class Usage {
   std::multimap<Micros, Reading> awaiting_saves_;
   uint64_t numbers_ = 0;
   Micros fold_at_ = 0;
+  Micros note_at_ = 0;
   FoldingTimes folding_;
   MemberSet unheard_ = 0;  // since folding last began; none before that
   std::array<Micros, kMaxMembers>

@@ -29,7 +29,9 @@ enum Field : uint8_t {
   kFirstSeat,
   kFirstTold = kFirstSeat + kMaxMembers,
   kNeedsVerdict = kFirstTold + kMaxMembers,
-  kFields,
+  kEndedEmpty,
+  kFirstVote,
+  kFields = kFirstVote + 2 * kMaxMembers,
 };
 
 // Counts merge by maximum, so that an absent one is the least.
@@ -55,10 +57,14 @@ std::string_view bytes_in(const auto& number) {
 void join(LastHeld& held, const LastHeld& other) {
   held.saved = std::max(held.saved, other.saved);
   held.members = std::max(held.members, other.members);
+  held.ended_empty |= other.ended_empty;
   for (Seat seat = 0; seat < kMaxMembers; ++seat) {
     if (!other.tokens[seat]) continue;
     if (!held.tokens[seat] || count_of(held.told[seat]) < count_of(other.told[seat]))
       held.told[seat] = other.told[seat];
+    const LastVote own = held.tokens[seat] ? held.votes[seat] : LastVote{0, 0};
+    held.votes[seat] = {std::max(own.ballot, other.votes[seat].ballot),
+                        std::max(own.tokens, other.votes[seat].tokens)};
     held.tokens[seat] = std::max(held.tokens[seat], other.tokens[seat]);
   }
 }
@@ -88,12 +94,18 @@ bool is_early_receipt(const Charge& receipt, const std::vector<Charge>& charges)
 
 }  // namespace
 
-// A member delivers only tokens that it holds, and that a majority has told it of.
+// A member delivers only tokens that a majority has told it of. Its own disk need not have them.
 uint64_t LastHeld::tokens_that_count() const {
+  if (ended_empty) return saved;
   if (members == 0 || members > kMaxMembers) return UINT64_MAX;
   const auto on_majority = [this](const auto& tokens_at) {
     std::array<uint64_t, kMaxMembers> lengths{};
-    for (Seat seat = 0; seat < members; ++seat) lengths[seat] = tokens_at(seat);
+    for (Seat seat = 0; seat < members; ++seat) {
+      lengths[seat] = tokens_at(seat);
+      for (const LastVote& vote : votes) {
+        if (vote.ballot >= votes[seat].ballot) lengths[seat] = std::min<uint64_t>(lengths[seat], vote.tokens);
+      }
+    }
     std::ranges::sort(lengths, std::greater());
     return lengths[members / 2];
   };
@@ -101,12 +113,26 @@ uint64_t LastHeld::tokens_that_count() const {
   for (Seat deliverer = 0; deliverer < members; ++deliverer) {
     if (told[deliverer].unreached != 0) continue;
     const auto heard_of = [&](Seat seat) -> uint64_t {
-      return (told[seat].unreached & only(deliverer)) != 0 ? told[seat].tokens
-                                                           : tokens[seat].value_or(UINT64_MAX);
+      const bool is_unreached = (told[seat].unreached & only(deliverer)) != 0;
+      return std::min(tokens[seat].value_or(UINT64_MAX), is_unreached ? told[seat].tokens : UINT64_MAX);
     };
-    most = std::max(most, std::min(heard_of(deliverer), on_majority(heard_of)));
+    most = std::max(most, on_majority(heard_of));
   }
   return most;
+}
+
+MemberSet Charge::awaited_notes() const {
+  if (ended || counts[kCompletionTokens] <= held.saved) return 0;
+  LastHeld least = held;
+  if (least.members == 0) least.members = kMaxMembers;
+  MemberSet silent = 0;
+  for (Seat seat = 0; seat < kMaxMembers; ++seat) {
+    if (held.tokens[seat]) continue;
+    silent |= only(seat);
+    least.tokens[seat] = 0;
+  }
+  return least.tokens_that_count() < std::min(counts[kCompletionTokens], held.tokens_that_count()) ? silent
+                                                                                                   : 0;
 }
 
 UsageCounts Charge::cost_at(Micros wall) const {
@@ -137,7 +163,7 @@ Charge Charge::receipt() const {
 
 std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                                  const RecordProgress& progress, size_t words) {
-  if (progress.driver == 0 && progress.tokens.empty()) return std::nullopt;
+  if (is_untouched(progress)) return std::nullopt;
   const Request& request = origin.request;
   // A ballot's copy has no request to measure its words by. Its sender charges the whole record.
   if (request.generation.prompt.empty()) return std::nullopt;
@@ -159,6 +185,13 @@ std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
   if (words > 0) charge.counts = cost_of_beginning(request);
   charge.counts[kCompletionTokens] = layout.shown_tokens_in(words);
   return charge;
+}
+
+LastVote last_vote_of(const Record& record) {
+  const RecordProgress& progress = record.progress;
+  if (progress.value.reason == Finish::kNone) return {progress.stand.accepted};
+  return {progress.stand.accepted,
+          AnswerLayout(record.origin.request.generation).shown_tokens_in(progress.value.length)};
 }
 
 UsageCounts cost_of_beginning(const Request& request) {
@@ -200,9 +233,13 @@ LedgerRow row_of(const Charge& charge) {
   counts[kNeedsVerdict] = charge.needs_verdict;
   counts[kSaved] = charge.held.saved;
   counts[kMembers] = charge.held.members;
+  counts[kEndedEmpty] = charge.held.ended_empty;
   for (Seat seat = 0; seat < kMaxMembers; ++seat) {
     counts[kFirstSeat + seat] = count_of(charge.held.tokens[seat]);
-    if (charge.held.tokens[seat]) counts[kFirstTold + seat] = count_of(charge.held.told[seat]);
+    if (!charge.held.tokens[seat]) continue;
+    counts[kFirstTold + seat] = count_of(charge.held.told[seat]);
+    counts[kFirstVote + 2 * seat] = charge.held.votes[seat].ballot;
+    counts[kFirstVote + 2 * seat + 1] = count_of(charge.held.votes[seat].tokens);
   }
   const auto last = std::find_if(counts.rbegin(), counts.rend(), std::identity());
   LedgerRow row{.key = key_of(charge.account),
@@ -231,9 +268,12 @@ Charge charge_in(const LedgerRow& row) {
                 .held = {count_at(row, kSaved), count_at(row, kMembers)},
                 .counts = counts_in(row.counts),
                 .needs_verdict = count_at(row, kNeedsVerdict) != 0};
+  charge.held.ended_empty = count_at(row, kEndedEmpty) != 0;
   for (Seat seat = 0; seat < kMaxMembers; ++seat) {
     charge.held.tokens[seat] = number_in(count_at(row, kFirstSeat + seat));
     charge.held.told[seat] = told_in(count_at(row, kFirstTold + seat));
+    if (const auto tokens = number_in(count_at(row, kFirstVote + 2 * seat + 1)))
+      charge.held.votes[seat] = {count_at(row, kFirstVote + 2 * seat), static_cast<uint32_t>(*tokens)};
   }
   return charge;
 }

@@ -15,6 +15,8 @@
 
 namespace moehub {
 
+using OwnedId = std::pair<OwnerId, StreamId>;
+
 // On the list that a stream is a choice of. Stored, and the higher one stands.
 enum class ListVerdict : uint8_t { kNone, kRefused, kServed };
 
@@ -34,12 +36,21 @@ struct LastTold {
   uint32_t tokens = 0;      // those peers never heard that it held more
 };
 
+// The last ballot that one member accepted. If its value is an ending, no ballot up to it saved more tokens.
+struct LastVote {
+  uint64_t ballot = UINT64_MAX;  // if it has not said
+  uint32_t tokens = UINT32_MAX;  // of that ending
+};
+
 // What the members held when they let a stream go without an ending, and so gave up saving it.
 struct LastHeld {
   uint64_t saved = 0;  // as far as any knew
   uint64_t members = 0;
   std::array<std::optional<uint64_t>, kMaxMembers> tokens;  // by seat
   std::array<LastTold, kMaxMembers> told;
+  std::array<LastVote, kMaxMembers> votes;
+  // Such an ending has no row of its own, which would replace the one that says that the prompt was begun.
+  bool ended_empty = false;
 
   // Those that a majority is known to have held, or that any member may have delivered. One that has not said
   // may have held any number.
@@ -64,16 +75,19 @@ struct Charge {
   bool needs_verdict = false;  // as in Request
 
   bool awaits_verdict() const { return refusable_until != 0 && verdict == ListVerdict::kNone; }
+  // The members that have not said what they held, if that could lower its cost.
+  MemberSet awaited_notes() const;
   // What it adds to its owner's usage at that time.
   UsageCounts cost_at(Micros wall) const;
   // Stays when the stream is folded, so that a copy with a later date does not count again.
   Charge receipt() const;
 };
 
-// For an answer of so many words. Empty if it has had no driver. Without words it costs nothing, since the
+// For an answer of so many words. Empty if nobody has acted on it. Without words it costs nothing, since the
 // record does not show whether its prompt was begun.
 std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                                  const RecordProgress& progress, size_t words);
+LastVote last_vote_of(const Record& record);
 // What a stream costs from the first row of its prompt on.
 UsageCounts cost_of_beginning(const Request& request);
 

@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
+#include "base/answer_layout.h"
 #include "base/probe.h"
 #include "streams/replication/group.h"
 
 namespace moehub {
 namespace {
 
-// Keeps one turn of the lane under a millisecond.
+// These keep one turn of the lane under a millisecond.
 constexpr size_t kFoldedPerTurn = 64;
+constexpr size_t kMostRowsAwaitingNotes = 512;
 constexpr Micros kShortestRenewal = 30 * kSecond;
 // Below any restore's era, which is its time.
 constexpr uint64_t kFirstEras = uint64_t{1} << 48;
@@ -98,27 +100,11 @@ void UsageTally::stamp(RecordOrigin& origin, const ReplicaGroup& group) const {
   origin.usage_folded_before = folded_before({origin.request.owner, origin.usage_era});
 }
 
-// An ending's row replaces the one of the beginning, which this member may not have heard of. So it then
-// says only that no token counts.
-Charge UsageTally::ended_without_words(Charge charge) const {
-  const std::optional<Charge> known = stream_of(charge, charges_of({charge.account.owner, charge.id}));
-  if (known && known->counts[kRequests] != 0 &&
-      !is_later_stream(charge.created_wall, known->created_wall, known->expires_wall)) {
-    charge.counts = known->counts;
-    charge.counts[kCompletionTokens] = 0;
-  } else {
-    charge.ended = false;
-    charge.held.members = kMaxMembers;
-    charge.held.tokens.fill(0);
-  }
-  return charge;
-}
-
 void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
-  const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
+  std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
   if (!charge) return;
-  const LedgerRow row =
-      row_of(charge->ended && progress.tokens.empty() ? ended_without_words(*charge) : *charge);
+  if (progress.tokens.empty()) charge->held.ended_empty = std::exchange(charge->ended, false);
+  const LedgerRow row = row_of(*charge);
   // A refill has pulled it already, and an old row is found far sooner by id than by key.
   for (const LedgerCopy::Slot slot : by_id_.candidates(id)) {
     if (ledger_.packed().unpack(slot) == row) return;
@@ -130,18 +116,40 @@ void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
   if (record.ended()) return this->charge(record.id, record.origin, record.progress);
   std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, record.length());
   if (!charge) return;
+  Charge noted = *charge;
+  const LastTold told = noted.held.told[group.self()] = contacts_.told_of(record, group);
+  noted.held.members = group.size();
+  noted.held.votes[group.self()] = last_vote_of(record);
+  // What it has merged since a start stands in for what its disk may have lost.
+  noted.held.tokens[group.self()] =
+      AnswerLayout(record.origin.request.generation)
+          .shown_tokens_in(told.unreached != 0 ? record.written : record.length());
   // An untrusted disk may have saved more, and forgotten it.
-  if (!record.diverged && group.size() > 1 && group.trust_for(record.origin) != Trust::kNone) {
-    charge->held.members = group.size();
-    charge->held.tokens[group.self()] = charge->counts[kCompletionTokens];
-    charge->held.told[group.self()] = contacts_.told_of(record, group);
+  const bool is_trusted = group.trust_for(record.origin) != Trust::kNone;
+  ledger_.merge(row_of(is_trusted && !record.diverged ? noted : *charge));
+  owed_notes_.remove(noted);
+  if (!is_trusted && !record.diverged) owed_notes_.add(noted);
+}
+
+void UsageTally::write_owed_notes(const ReplicaGroup& group, const OwedNotes::FateOf& fate_of,
+                                  Micros margin) {
+  for (const Charge& noted : owed_notes_.take_due(group, fate_of, margin)) ledger_.merge(row_of(noted));
+}
+
+std::vector<LedgerRow> UsageTally::rows_awaiting_notes(MemberSet members) const {
+  std::vector<LedgerRow> rows;
+  for (const auto& [stream, silent] : awaiting_notes_) {
+    if ((silent & members) == 0 || rows.size() >= kMostRowsAwaitingNotes) continue;
+    for (const LedgerCopy::Slot slot : by_id_.candidates(stream.second))
+      rows.push_back(ledger_.packed().unpack(slot));
   }
-  ledger_.merge(row_of(*charge));
+  return rows;
 }
 
 void UsageTally::charge_beginning(const Record& record) {
   std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, 0);
-  if (!charge || record.length() > 0) return;
+  if (!charge) return;
+  charge->ended = false;
   charge->counts = cost_of_beginning(record.origin.request);
   ledger_.merge(row_of(*charge));
 }
@@ -169,6 +177,7 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after, Ledg
   } else {
     *std::ranges::find_if(former, is_it) = charge_in(*before);
   }
+  owed_notes_.on_change(former, present);
   subtract(sum, cost_of(std::move(former)));
   count_anew(stream, std::move(present), sum);
 }
@@ -182,12 +191,15 @@ UsageCounts& UsageTally::sum_for(const Account& account) {
 void UsageTally::count(const Charge& stream, UsageCounts& sum) {
   add(sum, stream.cost_at(kNever));
   if (stream.awaits_verdict()) awaiting_verdict_.emplace(stream.account.owner, stream.id);
+  if (const MemberSet silent = stream.awaited_notes())
+    awaiting_notes_[{stream.account.owner, stream.id}] |= silent;
   first_created_wall_ = std::min(first_created_wall_, stream.created_wall);
   group_ = stream.id.group();
 }
 
 void UsageTally::count_anew(const OwnedId& stream, std::vector<Charge> charges, UsageCounts& sum) {
   awaiting_verdict_.erase(stream);
+  awaiting_notes_.erase(stream);
   for (const Charge& one : streams_among(std::move(charges))) count(one, sum);
 }
 

@@ -6,6 +6,7 @@
 
 #include "streams/ledger/last_contacts.h"
 #include "streams/ledger/ledger.h"
+#include "streams/ledger/owed_notes.h"
 #include "streams/ledger/usage_rows.h"
 #include "streams/records/id_index.h"
 
@@ -44,6 +45,11 @@ class UsageTally {
   // Call once some of its prompt has been computed.
   void charge_beginning(const Record& record);
   LastContacts& contacts() { return contacts_; }
+  // Says what this member held of streams that it never had, or let go before it could trust its disk.
+  void write_owed_notes(const ReplicaGroup& group, const OwedNotes::FateOf& fate_of, Micros margin);
+  const OwedNotes& owed_notes() const { return owed_notes_; }
+  // Some of the rows that a note by one of those members could lower.
+  std::vector<LedgerRow> rows_awaiting_notes(MemberSet members) const;
 
   UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
   // Of the streams that it has seen; kNever and empty if there were none.
@@ -57,14 +63,11 @@ class UsageTally {
   bool fold_some(const FoldingTimes& times);
 
  private:
-  using OwnedId = std::pair<OwnerId, StreamId>;
-
   struct Folding {
     std::vector<LedgerRow> rows;  // the new total is the last
     size_t parts = 0;             // that it replaces
   };
 
-  Charge ended_without_words(Charge charge) const;
   void on_change(const LedgerRow* before, const LedgerRow* after, LedgerCopy::Slot slot);
   UsageCounts& sum_for(const Account& account);
   void count(const Charge& stream, UsageCounts& sum);
@@ -77,11 +80,13 @@ class UsageTally {
 
   LedgerCopy& ledger_;
   LastContacts contacts_;
+  OwedNotes owed_notes_;
   UsageSums sums_;  // with those that await a verdict
   // Higher eras are folded first, since their rows can move to a lower one.
   std::set<Account, std::greater<>> accounts_;
   IdIndex by_id_;
   std::set<OwnedId> awaiting_verdict_;
+  std::map<OwnedId, MemberSet> awaiting_notes_;
   Micros first_created_wall_ = kNever;
   std::optional<GroupId> group_;
   Micros first_era_ = kNever;

@@ -87,6 +87,7 @@ void HeldRecords::touch(Record& record, Rewrite rewrite) {
 }
 
 void HeldRecords::end(Record& record, RecordEnding ending) {
+  if (ending.length == 0 && record.length() > 0) tally_.charge_beginning(record);
   record.end(ending, group_.wall());
   store_ending(record, /*may_be_misdated=*/!group_.time().is_known());
   touch(record, Rewrite::kProgress);
@@ -101,6 +102,8 @@ void HeldRecords::merge(RecordCopy copy, bool takes_new) {
   if (record != nullptr) {
     if (is_expired(*record) || record->origin.request.owner != copy.origin.request.owner) return;
     const auto before = std::pair(record->length(), record->progress.driver);
+    if (progress.ending != Finish::kNone && progress.tokens.empty() && record->length() > 0)
+      tally_.charge_beginning(*record);
     budget_.remove(record->origin.request);
     index_.remove(*record);
     rewrite = record->merge(std::move(copy));

@@ -112,8 +112,15 @@ class Clients:
             self.use(seed, choices)
 
     def counts(self):
-        got = list(self.got)
+        got = [(prompt, answer) for prompt, answer in list(self.got) if answer]
         return len(got), sum(prompt for prompt, _ in got), sum(answer for _, answer in got)
+
+    def possible_counts(self):
+        """A stream that was cancelled before its first token counts only if its prompt had been begun."""
+        possible = {self.counts()}
+        for prompt in (prompt for prompt, answer in self.got if not answer):
+            possible |= {(requests + 1, prompts + prompt, answers) for requests, prompts, answers in possible}
+        return possible
 
     def watch(self):
         """Every reading has all that was finished before it, and all that the last one had."""
@@ -152,7 +159,8 @@ def test_usage_is_what_clients_got_while_coordinators_fail_and_streams_expire(st
         for work in working:
             work.result()
         assert watching.result() > 10
-    assert usage_of(cluster) == clients.counts()
+    usage = usage_of(cluster)
+    assert usage in clients.possible_counts()
 
     wait_until(lambda: 'name="usage.folded"' in first.get("/metrics").text(), "a fold", interval=0.5)
     for node in cluster.coordinators:
@@ -161,4 +169,4 @@ def test_usage_is_what_clients_got_while_coordinators_fail_and_streams_expire(st
         node.restart()
     cluster.wait_calm()
     for node in cluster.coordinators:
-        assert counts_in(node.get("/usage").json()) == clients.counts()
+        assert counts_in(node.get("/usage").json()) == usage

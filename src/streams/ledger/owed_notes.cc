@@ -1,0 +1,43 @@
+#include "streams/ledger/owed_notes.h"
+
+#include <algorithm>
+
+#include "streams/replication/group.h"
+
+namespace moehub {
+
+// If this member had let a copy with tokens go, it would have had such a row already.
+void OwedNotes::on_change(std::span<const Charge> former, std::span<const Charge> present) {
+  const auto has_tokens = [](const Charge& one) { return one.counts[kCompletionTokens] != 0; };
+  const auto found = std::ranges::find_if(present, has_tokens);
+  if (found == present.end() || found->ended || std::ranges::any_of(former, has_tokens)) return;
+  Charge charge = *found;
+  charge.held = {};
+  owed_.try_emplace({charge.account.owner, charge.id}, charge);
+}
+
+std::vector<Charge> OwedNotes::take_due(const ReplicaGroup& group, const FateOf& fate_of, Micros margin) {
+  pending_.clear();
+  if (!group.remembers_every_stream() || !group.time().is_known()) return {};
+  if (group.has_recovered() && recovered_wall_ == 0) {
+    recovered_wall_ = later_by(group.wall(), margin);
+    owed_.clear();
+  }
+  std::vector<Charge> due;
+  std::erase_if(owed_, [&](const auto& entry) {
+    const Charge& charge = entry.second;
+    if (charge.created_wall - charge.spread < recovered_wall_) return true;
+    const Fate fate = fate_of(charge);
+    if (fate != Fate::kHeld) (fate == Fate::kKeptOut ? due : pending_).push_back(charge);
+    return fate != Fate::kMayYetCome;
+  });
+  for (Charge& charge : due) {
+    if (charge.held.members != 0) continue;
+    charge.held.members = group.size();
+    charge.held.tokens[group.self()] = 0;
+    charge.held.votes[group.self()].ballot = 0;
+  }
+  return due;
+}
+
+}  // namespace moehub

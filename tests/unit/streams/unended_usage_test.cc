@@ -1,0 +1,151 @@
+// What a stream costs when some members let it go without knowing of an ending.
+
+#include "unit/streams/usage_fixture.h"
+
+namespace moehub {
+namespace {
+
+class UnendedUsage : public Usages {
+ protected:
+  // Until then a new disk may be one that has lost the stream.
+  UnendedUsage() { wait(2 * kDeadline); }
+
+  void cut_off(SimMember& member) {
+    for (const auto& peer : members_) {
+      mute(member, *peer);
+      mute(*peer, member);
+    }
+  }
+  void heal() {
+    for (const auto& member : members_) member->muted.clear();
+    wait();
+  }
+};
+
+TEST_F(UnendedUsage, APromptCountsThoughACancelCutsItsOnlyTokens) {
+  begin(a_, 0);
+  ASSERT_EQ(open(b_), std::nullopt);
+  cut_off(a_);
+  drive(a_, 5);
+  cancel(b_);
+  ASSERT_EQ(ending(b_), Finish::kCancelled);
+  heal();
+  EXPECT_EQ(read(c_), counts_of(1, 0));
+}
+
+TEST_F(UnendedUsage, APromptCountsThoughItsFirstTokenComesDuringTheVoteOnItsCancel) {
+  begin(a_, 0);
+  for (SimMember* peer : {&b_, &c_}) peer->disk.min_latency = peer->disk.max_latency = 50 * kMillisecond;
+  a_->end(kId, Finish::kCancelled);
+  wait(75 * kMillisecond);
+  drive(a_, 5);
+  wait();
+  ASSERT_EQ(ending(a_), Finish::kCancelled);
+  ASSERT_EQ(saved(a_), 0);
+  EXPECT_EQ(read(c_), counts_of(1, 0));
+}
+
+TEST_F(UnendedUsage, ACancelByMembersThatKnewOfNoDriverCutsTheDriversTokens) {
+  create(a_);
+  ASSERT_EQ(open(b_), std::nullopt);
+  wait();
+  cut_off(a_);
+  a_->claim(kId);
+  drive(a_, 38);
+  cancel(b_);
+  ASSERT_EQ(ending(b_), Finish::kCancelled);
+  c_.crash();
+  erase(b_);
+  EXPECT_EQ(read(a_), counts_of(1, 0));
+}
+
+TEST_F(UnendedUsage, TokensThatCameDuringAVoteDoNotCountThoughNobodyLearnsItsOutcome) {
+  begin(a_, 10);
+  wait();
+  for (const auto& member : members_) member->disk.min_latency = member->disk.max_latency = 50 * kMillisecond;
+  a_->end(kId, Finish::kCancelled);
+  wait(75 * kMillisecond);
+  for (const auto& from : members_) {
+    for (const auto& to : members_) from->muted.emplace(to->node, DiskReports::kKind);
+  }
+  drive(a_, 40);
+  wait(200 * kMillisecond);
+  ASSERT_EQ(ending(a_), Finish::kNone);
+  erase(a_);
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+}
+
+TEST_F(UnendedUsage, AReadingAsksAMemberThatNeverHadTheStreamAndKnowsNothingOfItsErasure) {
+  cut_off(c_);
+  begin(a_, 10);
+  cut_off(a_);
+  drive(a_, 70);
+  for (SimMember* peer : {&a_, &b_}) {
+    peer->muted.emplace(c_.node, Erasures::kKind);
+    c_.muted.emplace(peer->node, PullRows::kKind);
+  }
+  erase(b_);
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+}
+
+TEST_F(UnendedUsage, AWipedMemberDoesNotSayThatItHeldNothing) {
+  cut_off(b_);
+  begin(a_, 1);
+  ASSERT_EQ(open(c_), std::nullopt);
+  mute(c_, a_);
+  drive(a_, 30);
+  ASSERT_EQ(saved(c_), 30);
+  ASSERT_EQ(saved(a_), 1);
+  c_.crash();
+  erase(a_);
+  wipe(c_);
+  heal();
+  EXPECT_EQ(read(b_), counts_of(1, 30));
+}
+
+TEST(LastHeld, AMemberThatRestartedMayHaveDeliveredMoreThanItsDiskHad) {
+  LastHeld held{.saved = 10, .members = 3, .tokens = {std::nullopt, 30, 10}};
+  held.told[1] = {.unreached = only(0) | only(1), .tokens = 10};
+  EXPECT_EQ(held.tokens_that_count(), 30);
+}
+
+class RandomUnendedUsage : public UnendedUsage, public testing::WithParamInterface<uint32_t> {};
+
+// A driver is cut off and runs ahead. The stream goes in one of many ways, and in the end every disk is back.
+TEST_P(RandomUnendedUsage, IsWhatAMajoritySaved) {
+  std::mt19937 random(GetParam());
+  const auto one_in = [&](uint32_t count) { return random() % count == 0; };
+  const bool third_holds_it = one_in(2);
+  if (!third_holds_it) cut_off(c_);
+  const uint32_t length = one_in(3) ? 0 : 1 + random() % 30;
+  begin(a_, length, kId, /*keyed=*/third_holds_it && one_in(2));
+  ASSERT_EQ(open(b_), std::nullopt);
+  cut_off(a_);
+  drive(a_, length + 1 + random() % 60);
+  if (third_holds_it && one_in(2)) {
+    b_->end(kId, Finish::kCancelled);
+    wait(static_cast<Micros>(random() % (5 * kMillisecond)));
+  }
+  const bool expires = one_in(2);
+  for (const auto& member : members_) {
+    if ((expires || member.get() == &a_) && one_in(2)) member->crash();
+  }
+  if (expires) {
+    wait(kDeadline + kRetention + kSecond);
+  } else {
+    erase(b_);
+  }
+  for (const auto& member : members_) {
+    if (!member->is_up()) member->start();
+  }
+  heal();
+  EXPECT_EQ(read(*members_[random() % 3]), counts_of(1, length));
+  wait(kLongAfter);
+  begin(b_, kMaxTokens, {2, 2});
+  EXPECT_EQ(read(*members_[random() % 3]), counts_of(2, length + kMaxTokens));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomUnendedUsage, testing::Range(1U, 41U));
+
+}  // namespace
+}  // namespace moehub
