@@ -175,6 +175,10 @@ TEST_F(CopiedDisks, TheEndOfTheLogIsGuardedWhileAPeerWouldNotMissIt) {
 }
 
 TEST_F(CopiedDisks, AVoteIsAlwaysGuarded) {
+  // Or a peer's charge would make the last commit.
+  for (const auto& from : members_) {
+    for (const auto& to : members_) from->muted.emplace(to->node, RowChanges::kKind);
+  }
   create(a_);
   cancel(a_);
   for (const auto& member : members_) EXPECT_TRUE(member->disk.end_of_log_guarded);
