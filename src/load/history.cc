@@ -163,6 +163,8 @@ class StreamCheck {
   }
 
   bool may_have_expired(const Exchange& exchange) const {
+    if (const auto known = history_.kept_until.find(id_); known != history_.kept_until.end())
+      return exchange.ended >= known->second;
     return exchange.ended - first_started_ >= history_.retention;
   }
 

@@ -74,9 +74,10 @@ struct History {
   std::vector<std::string> requests;  // /v1/completions bodies by number; the checker does not read them
   std::vector<Exchange> exchanges;    // in any order
   std::vector<Outage> outages;
-  Micros retention = kNever;            // a stream may be unknown this long after it was first submitted
-  std::map<StreamId, Micros> erasures;  // or from when its erasure was first asked for
-  bool audited = false;                 // every acknowledged stream must have a kAudit exchange
+  Micros retention = kNever;              // a stream may be unknown this long after it was first submitted
+  std::map<StreamId, Micros> kept_until;  // in place of that, if it is known how soon it can have ended
+  std::map<StreamId, Micros> erasures;    // it may also be unknown from when its erasure was first asked for
+  bool audited = false;                   // every acknowledged stream must have a kAudit exchange
   bool operator==(const History&) const = default;
 };
 

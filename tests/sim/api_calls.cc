@@ -93,8 +93,9 @@ void Clients::add_list() {
     user.erased_if_refused = user.may_be_erased = !keyed;
     const ReaderId reader =
         open_connection({.user = &user, .tries_left = keyed ? 2U : 0U}, coordinator, api->lane(), api);
-    connections_.at(reader).in_list = true;
     call.readers.push_back(reader);
+    connections_.at(reader).list = call.readers.front();
+    connections_.at(reader).silent_until_the_end = !streamed;
     call.order.choices.push_back(submission_of(user, reader, streamed));
     if (dice_.one_in(cluster_.scenario.cancel_one_in))
       later(dice_.duration(1, cluster_.scenario.answer_time()), {.user = &user, .verb = Verb::kCancel});
@@ -118,10 +119,12 @@ void Clients::on_created(ReaderId reader, int64_t created) {
   const Connection& connection = found->second;
   User& user = *connection.task.user;
   check_created(user, created);
-  // A machine that was suspended cannot tell how long ago anything was.
-  const bool lost_time =
-      connection.lane->self().node() == connection.coordinator->id && connection.coordinator->ever_suspended;
-  if (must_be_erased(user) && cluster_.network.now() - user.erased_at > kReadAfterErasure && !lost_time)
+  if (!must_be_erased(user)) return;
+  // No clock shows a machine the time for which it was suspended.
+  const bool is_own = connection.lane->self().node() == connection.coordinator->id;
+  const Micros asleep = is_own ? connection.coordinator->time_suspended_since(user.erased_at) : 0;
+  const bool began_before = connection.exchange.started <= user.erased_at;
+  if (cluster_.network.now() - user.erased_at - (began_before ? asleep : 0) > kReadAfterErasure)
     cluster_.violation(
         fmt::format("erased: stream {} was written long after its erasure", user.id.to_string()));
 }

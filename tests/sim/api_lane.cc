@@ -107,12 +107,17 @@ class SimApiLane::Socket final : public HttpExchange, public std::enable_shared_
     Dice& dice = api_.cluster_.dice;
     if (stalled_ || stall_one_in_ == 0 || !dice.one_in(stall_one_in_)) return true;
     MOEHUB_PROBE("sim.client_stalled");
-    stalled_ = true;
+    set_stalled(true);
     api_.post(dice.duration(kMillisecond, 3 * kSecond), [self = shared_from_this()] {
-      self->stalled_ = false;
+      self->set_stalled(false);
       self->notify();
     });
     return true;
+  }
+
+  void set_stalled(bool stalled) {
+    stalled_ = stalled;
+    for (const Choice& choice : choices_) api_.client_.on_client_stalled(choice.reader, stalled);
   }
 
   void notify() {

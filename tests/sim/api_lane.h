@@ -35,6 +35,8 @@ class ApiClient {
   // EraseAnswer has the follow-ups that stand in the way.
   virtual void on_message(const Envelope& envelope) = 0;
   virtual void on_created(ReaderId reader, int64_t created) = 0;
+  // It stops taking bytes, or goes on.
+  virtual void on_client_stalled(ReaderId reader, bool stalled) = 0;
 };
 
 // The real Readers of one API lane, with clients that now and then stop taking their answers.

@@ -66,7 +66,7 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
       check_hidden(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size));
     }
   });
-  envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
+  note_causes_to_wait(to, envelope);
 }
 
 Clients::User& Clients::make_user(GroupId group) {
@@ -139,13 +139,10 @@ void Clients::audit() {
 void Clients::reuse_a_forgotten_key() {
   for (auto& [id, user] : users_) {
     if (!user.acknowledged || user.large || user.miscomputed || user.may_be_erased) continue;
-    user.idempotent = user.may_end_twice = true;
-    user.acknowledged = user.denied = user.only_its_lane_repeats = false;
+    begin_second_life(user);
+    user.idempotent = true;
+    user.only_its_lane_repeats = false;
     user.began = cluster_.network.now();
-    user.shown.reset();
-    user.cached_tokens.reset();
-    user.key_taken_until = 0;
-    told_.erase(id);
     return insist(user, Verb::kSubmit, nullptr);
   }
 }
@@ -227,22 +224,20 @@ ReaderId Clients::open_connection(const Task& task, SimNode& coordinator, SimLan
   const ReaderId reader = ++last_reader_;
   const Micros now = cluster_.network.now();
   if (!task.stranger) user.began = std::min(user.began, now);
+  if (!task.stranger && task.verb == Verb::kCancel) user.note_cause_to_end(now);
   const bool impatient = !task.insists && dice_.one_in(3);
-  // A gateway may wait at each coordinator in turn, and an API lane may ask again.
   const NodeId node = lane.self().node();
   const bool by_gateway = node == kGatewayNode || node == kApiGatewayNode;
-  const auto waits = static_cast<Micros>(by_gateway ? cluster_.coordinators.size() + 1 : 1) * (api ? 3 : 1);
-  connections_[reader] = {
-      .task = task,
-      .exchange = {task.verb, user.sample, user.id, task.next_index, now},
-      .coordinator = &coordinator,
-      .lane = &lane,
-      .api = api,
-      .heard_at = now,
-      .patience = impatient ? dice_.duration(5 * kMillisecond, 2 * kSecond) : waits * longest_silence(),
-      .must_be_refused = must_be_erased(user),
-      .follows_denial = user.denied,
-      .denial_is_final = user.answered || (user.acknowledged && !may_begin_again(user))};
+  connections_[reader] = {.task = task,
+                          .exchange = {task.verb, user.sample, user.id, task.next_index, now},
+                          .coordinator = &coordinator,
+                          .lane = &lane,
+                          .api = api,
+                          .heard_at = now,
+                          .patience = impatient ? dice_.duration(5 * kMillisecond, 2 * kSecond) : kNever,
+                          .must_be_refused = must_be_erased(user),
+                          .follows_denial = user.denied,
+                          .denial_is_final = user.answered || (user.acknowledged && !may_begin_again(user))};
   connections_[reader].exchange.read_slowly = api != nullptr;
   watch(reader);
   cluster_.note("reader {}: verb {} for {} from {} at {}{}", reader, static_cast<int>(task.verb),
@@ -286,42 +281,6 @@ bool Clients::may_begin_again(const User& user) const {
 bool Clients::was_told_nothing(const User& user) const {
   const auto told = told_.find(user.id);
   return told == told_.end() || (told->second.tokens == 0 && told->second.ending == Finish::kNone);
-}
-
-// Looking for an earlier attempt, queueing and saving each take a few seconds at most.
-Micros Clients::longest_silence() const {
-  return std::max(cluster_.scenario.config.settings.stall_timeout, 9 * kSecond) + kSecond;
-}
-
-// Getting further into a prompt or a replay is progress too, for the readers on that coordinator, or on a
-// guest's keeper.
-void Clients::note_rows(NodeId coordinator, const RowsComputed& rows) {
-  const bool is_guest = cluster_.node(coordinator).group != rows.id.group();
-  for (auto& [reader, connection] : connections_) {
-    const Task& task = connection.task;
-    if ((connection.coordinator->id != coordinator && !is_guest) || task.user->id != rows.id ||
-        task.verb == Verb::kCancel || rows.end <= connection.rows_computed) {
-      continue;
-    }
-    connection.rows_computed = rows.end;
-    connection.heard_at = cluster_.network.now();
-  }
-}
-
-void Clients::watch(ReaderId reader) {
-  const auto found = connections_.find(reader);
-  if (found == connections_.end()) return;
-  const Connection& connection = found->second;
-  const Micros left = connection.heard_at + connection.patience - cluster_.network.now();
-  if (left > 0) return cluster_.network.after(left, [this, reader] { watch(reader); });
-  const SimNode& coordinator = *connection.coordinator;
-  const NodeId node = connection.lane->self().node();
-  const bool could_speak =
-      node == kGatewayNode ||
-      (node == kApiGatewayNode && cluster_.api_gateway_frozen_until < connection.heard_at) ||
-      (node == coordinator.id && !coordinator.paused && coordinator.resumed_at < connection.heard_at);
-  hang_up(reader,
-          could_speak && connection.patience >= longest_silence() ? Outcome::kSilent : Outcome::kLeft);
 }
 
 void Clients::hang_up(ReaderId reader, Outcome outcome) {
@@ -387,10 +346,11 @@ void Clients::retry(Task task) {
 }
 
 void Clients::on_message(const Envelope& envelope) {
-  const auto heard = [this](ReaderId reader) -> Connection* {
+  const auto heard = [this](ReaderId reader, bool is_news = true) -> Connection* {
     const auto found = connections_.find(reader);
     if (found == connections_.end()) return nullptr;
-    found->second.heard_at = cluster_.network.now();
+    // Word that a stream is being computed, or waits for others, counts only as far as that is true.
+    note_cause_to_wait(found->second, is_news ? cluster_.network.now() : line_moved_until());
     found->second.rows_computed = 0;
     return &found->second;
   };
@@ -398,7 +358,8 @@ void Clients::on_message(const Envelope& envelope) {
     if (Connection* connection = heard(opened.reader)) on_opened(*connection, opened);
   });
   envelope.handle<Delivered>([&](const Delivered& delivered) {
-    if (Connection* connection = heard(delivered.reader)) on_delivered(*connection, delivered);
+    if (Connection* connection = heard(delivered.reader, !delivered.tokens.empty()))
+      on_delivered(*connection, delivered);
   });
   envelope.handle<Ended>([&](const Ended& ended) {
     if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
@@ -420,12 +381,12 @@ void Clients::on_message(const Envelope& envelope) {
 void Clients::on_opened(Connection& connection, const Opened& opened) {
   User& user = *connection.task.user;
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
-  user.list_began |= connection.in_list;
+  user.list_began |= connection.list != 0;
   if (connection.api == nullptr)
     check_created(user, Presentation::decode(opened.request.presentation).value().created);
   if (connection.must_be_refused && must_be_erased(user))
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
-  if (connection.follows_denial && !may_return(user))
+  if (connection.follows_denial && !has_hidden_erasure(user))
     cluster_.violation(fmt::format("expired: stream {} was read after a 404", user.id.to_string()));
   if (opened.saved_tokens < connection.must_open_at && !user.may_be_forgotten &&
       !is_excused(user, Rule::kSaved))
@@ -531,14 +492,7 @@ void Clients::on_refused(const Refused& refused) {
 void Clients::note_token_made(const TokenMade& made) {
   MOEHUB_PROBE("sim.tokens_made");
   User& user = users_.at(made.id);
-  // The choices of a list wait for each other, and a flex request for anybody.
-  for (auto& [reader, connection] : connections_) {
-    const User* waiter = connection.task.user;
-    const bool is_owed_words = connection.exchange.acknowledged != kNever && !connection.silent_until_the_end;
-    if (connection.in_list || (waiter->precedence.flex && !is_owed_words) ||
-        (connection.silent_until_the_end && waiter == &user))
-      connection.heard_at = cluster_.network.now();
-  }
+  if (made.finish != Finish::kNone) user.note_cause_to_end(cluster_.network.now());
   // Nobody may be reading a background stream, yet others rightly wait for its room. Each index counts once.
   if (user.background && !user.audit_pending && made.index >= user.tokens_made)
     last_news_at_ = cluster_.network.now();
@@ -577,8 +531,16 @@ void Clients::check() {
   report_violations(history_);
 }
 
+Micros Clients::kept_until(const User& user) const {
+  const Settings& settings = cluster_.scenario.config.settings;
+  const Micros retention = user.retention == kNever ? settings.retention : user.retention;
+  return std::min(user.may_end_from, user.began + settings.deadline) + retention - time_error(cluster_);
+}
+
 void Clients::report_violations(History& history) {
-  history.retention = cluster_.scenario.config.settings.retention - time_error(cluster_);
+  for (const auto& [id, user] : users_) {
+    if (user.began != kNever) history.kept_until[id] = kept_until(user);
+  }
   history.outages = cluster_.outages;
   const auto reference = [this](uint32_t sample) { return &cluster_.workload.samples()[sample].answer; };
   for (const Violation& violation : check_history(history, reference)) {

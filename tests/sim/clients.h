@@ -88,8 +88,12 @@ class Clients final : public ApiClient {
     std::map<int64_t, Micros> retentions;
     Micros key_taken_until =
         0;  // the deadline plus the retention, as a wall time, once a reader was shown them
+    Micros retention = kNever;     // the shortest of the attempts that were shown
+    Micros may_end_from = kNever;  // unless by its deadline
     uint32_t tokens_made = 0;
     uint32_t cancel_at_token = UINT32_MAX;
+
+    void note_cause_to_end(Micros now) { may_end_from = std::min(may_end_from, now); }
   };
   // One thread of a user's program, which may take several exchanges.
   struct Task {
@@ -108,10 +112,12 @@ class Clients final : public ApiClient {
     SimNode* coordinator = nullptr;
     SimLane* lane = nullptr;
     SimApiLane* api = nullptr;  // if it goes through that lane's Readers
-    bool in_list = false;
+    ReaderId list = 0;          // the first choice's, if it is one of several
     bool silent_until_the_end = false;
-    Micros heard_at = 0;
-    Micros patience = 0;
+    Micros heard_at = 0;  // or last had a cause to wait
+    Micros patience = kNever;
+    bool stalled = false;
+    bool was_sent_back = false;  // or another request of its lane was, meanwhile
     bool must_open_ended = false;
     uint32_t must_open_at = 0;
     bool must_be_refused = false;
@@ -147,7 +153,6 @@ class Clients final : public ApiClient {
   void on_sent(Address to, const Envelope& envelope);
   bool may_begin_again(const User& user) const;
   bool was_told_nothing(const User& user) const;
-  void watch(ReaderId reader);
   void hang_up(ReaderId reader, Outcome outcome);
   void break_connections(Address front, NodeId coordinator, bool crashed = false);
   void finish(ReaderId reader, Outcome outcome);
@@ -161,9 +166,9 @@ class Clients final : public ApiClient {
   void on_delivered(Connection& connection, const Delivered& delivered);
   void on_ended(Connection& connection, const Ended& ended);
   void on_refused(const Refused& refused);
-  void note_rows(NodeId coordinator, const RowsComputed& rows);
   void note_token_made(const TokenMade& made);
   void check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden);
+  Micros kept_until(const User& user) const;
   void report_violations(History& history);
   void insist(User& user, Verb verb, SimNode* coordinator);
 
@@ -174,6 +179,17 @@ class Clients final : public ApiClient {
   void call_api(SimApiLane& api, ReaderId reader);
   void note_erase_sent(const Erase& erase);
   void on_created(ReaderId reader, int64_t created) override;
+
+  // In silence.cc.
+  Micros longest_silence(const Connection& connection) const;
+  void watch(ReaderId reader);
+  void note_cause_to_wait(Connection& connection, Micros at);
+  void on_client_stalled(ReaderId reader, bool stalled) override;
+  void note_causes_to_wait(Address to, const Envelope& envelope);
+  void note_computing();
+  Micros line_moved_until() const;
+  void note_unseen_progress(const StreamId& id, Micros at);
+  void note_rows(NodeId coordinator, const RowsComputed& rows);
 
   // In erasures.cc.
   void give_to_leaving_owner(User& user);
@@ -195,6 +211,7 @@ class Clients final : public ApiClient {
 
   // In reused_keys.cc.
   void live_first_life(User& user, SimNode& away);
+  void begin_second_life(User& user);
   void forget(const StreamId& id);
 
   // What docs/guarantees.md allows beyond its assumptions, in excuses.cc.
@@ -205,9 +222,7 @@ class Clients final : public ApiClient {
   void note_attempt(NodeId coordinator, const Submit& submit);
   void note_life(User& user, const Request& shown);
   void end_first_life(User& user);
-  bool may_return(const User& user) const;
-  bool is_older_than_a_hidden_rollback(const User& user) const;
-  Micros longest_silence() const;
+  bool has_hidden_erasure(const User& user) const;
 
   SimCluster& cluster_;
   Dice& dice_;
@@ -228,6 +243,7 @@ class Clients final : public ApiClient {
   bool cut_off_given_ = false;
   History history_;
   Micros last_news_at_ = 0;
+  Micros computed_at_ = 0;  // anything, for anybody
   ReaderId last_reader_ = 0;
   uint32_t drills_left_ = 4;
   uint32_t audits_left_ = 0;

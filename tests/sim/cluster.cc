@@ -40,6 +40,12 @@ void TamperedLane::send_bytes(Address to, MessageKind kind, ByteView body) {
   lane_.send(to, made);
 }
 
+Micros SimNode::time_suspended_since(Micros time) const {
+  Micros sum = 0;
+  for (const auto& [from, to] : suspensions) sum += std::max(to, time) - std::max(from, time);
+  return sum;
+}
+
 SimCluster::SimCluster(Workload& shared, uint64_t seed, ScenarioOptions options, bool verbose)
     : workload(shared),
       dice(seed),
@@ -145,7 +151,7 @@ void SimCluster::pause(SimNode& node) {
 void SimCluster::suspend(SimNode& node) {
   if (!node.process) return;
   note("suspend {}", node.name);
-  node.paused = node.ever_suspended = true;
+  node.paused = true;
   node.suspended_at = std::min(node.suspended_at, network.now());
   network.suspend(node.id);
 }
@@ -161,6 +167,7 @@ void SimCluster::resume(SimNode& node) {
 // A clock that is only a little behind counts as right, and may date a request.
 void SimCluster::end_suspension(SimNode& node) {
   const Micros lost = std::max<Micros>(0, network.now() - std::exchange(node.suspended_at, kNever));
+  if (lost > 0) node.suspensions.emplace_back(network.now() - lost, network.now());
   if (node.is_coordinator && lost <= scenario.config.settings.max_clock_skew + kHoldTime)
     unnoticed_shifts += lost;
 }
@@ -203,8 +210,11 @@ void SimCluster::refresh_disk_states() {
             fmt::format("repair: {} says that it has caught up, but lacks part of a record", node->name));
       node->disk_damaged = node->disk_new = false;
       node->damaged_unseen_at = 0;
+      node->lost_erasures.clear();
     }
   }
+  if (std::ranges::none_of(coordinators, &SimNode::disk_damaged))
+    disk_damaged_until = std::min(disk_damaged_until, network.now());
 }
 
 size_t SimCluster::damaged_disks() {

@@ -79,6 +79,7 @@ struct SimNode {
   bool disk_new = true;
   // When it was last damaged in a way that some majority cannot notice, or 0.
   Micros damaged_unseen_at = 0;
+  std::vector<Erasure> lost_erasures;  // since it was last current
   // The peers that remember more than its replaced disk holds. Its own commits soon catch up with what they
   // remember, so this holds only for the start after the damage.
   std::set<NodeId> witnesses;
@@ -87,9 +88,10 @@ struct SimNode {
   uint32_t starts = 0;
   bool paused = false;
   Micros suspended_at = kNever;
-  bool ever_suspended = false;
+  std::vector<std::pair<Micros, Micros>> suspensions;  // from and to
   Micros resumed_at = 0;
 
+  Micros time_suspended_since(Micros time) const;
   bool is_home_coordinator() const { return is_coordinator && group == kHomeGroup; }
   bool is_neighbour() const { return is_coordinator && group != kHomeGroup; }
 };
@@ -146,9 +148,11 @@ class SimCluster {
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
   bool disk_was_damaged = false;
+  Micros disk_damaged_until = 0;    // kNever while one is
   bool may_have_lost_data = false;  // by a rollback that no peer could notice, or a loss that was accepted
   Micros slow_peer_delay = 0;       // the longest so far; by that much its peers' clocks look slow to it
-  Micros unnoticed_shifts = 0;  // short suspensions, and the second of each jump that passes for a slow turn
+  Micros unnoticed_shifts = 0;   // short suspensions, and the second of each jump that passes for a slow turn
+  Micros api_gateway_delay = 0;  // the longest so far
   Micros api_gateway_frozen_until = 0;
   std::vector<Outage> outages;
   std::vector<std::string> violations;

@@ -87,7 +87,7 @@ void Clients::on_erased(ReaderId reader) {
 
 // A rollback that no peer within reach can notice may hide an earlier erasure, as it may a cancel.
 bool Clients::must_be_erased(const User& user) const {
-  return user.erased_at != kNever && !is_older_than_a_hidden_rollback(user);
+  return user.erased_at != kNever && !has_hidden_erasure(user);
 }
 
 void Clients::demand_erased_bytes_gone() {

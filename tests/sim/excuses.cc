@@ -17,6 +17,7 @@ void Clients::miscompute(TokenMade& made) {
   MOEHUB_PROBE("fault.wrong_token");
   cluster_.note("miscompute token {} of {}", made.index, made.id.to_string());
   user.miscomputed = true;
+  user.note_cause_to_end(cluster_.network.now());
   const Token right = made.token;
   // A hub that made the end token would have ended the answer.
   while (made.token == right || made.token == cluster_.workload.model().eos_token)
@@ -92,20 +93,15 @@ void Clients::note_attempt(NodeId coordinator, const Submit& submit) {
 }
 
 // The API refuses a key only until its stream's deadline plus its retention. The erasure that an expiry
-// leaves does so for longer, which is demanded too unless a disk may have lost it.
+// leaves does so for longer, which is demanded too unless a disk that may have held the stream was damaged.
 void Clients::note_life(User& user, const Request& shown) {
   const Micros retention = user.retentions.at(Presentation::decode(shown.presentation).value().created);
+  user.retention = std::min(user.retention, retention);
   const Micros taken_until =
       std::exchange(user.key_taken_until, std::max(user.key_taken_until, shown.deadline_wall + retention));
-  if (taken_until == 0 || shown.created_wall < taken_until || !user.idempotent || !cluster_.disk_was_damaged)
-    return;
-  // The first is still held to every rule.
-  History first{.erasures = history_.erasures};
-  std::ranges::copy_if(history_.exchanges, std::back_inserter(first.exchanges),
-                       [&](const Exchange& exchange) { return exchange.stream == user.id; });
-  report_violations(first);
-  user.may_be_forgotten = user.may_end_twice = true;
-  end_first_life(user);
+  if (taken_until != 0 && shown.created_wall >= taken_until && user.idempotent &&
+      cluster_.disk_damaged_until >= user.began)
+    begin_second_life(user);
 }
 
 void Clients::end_first_life(User& user) {
@@ -114,16 +110,16 @@ void Clients::end_first_life(User& user) {
   for (auto& [reader, owed] : erasing_) std::erase(owed, &user);
 }
 
-// The only disk that held a request may have been given up, or a disk may have forgotten an ending unnoticed.
-bool Clients::may_return(const User& user) const {
-  return user.may_be_forgotten || user.waited_for_a_lost_disk || is_older_than_a_hidden_rollback(user);
-}
-
-// A follow-up goes by the erasure of any of its sources.
-bool Clients::is_older_than_a_hidden_rollback(const User& user) const {
-  const Micros began = user.sources.empty() ? user.began : users_.at(user.sources.back()).began;
-  return std::ranges::any_of(cluster_.coordinators,
-                             [began](const SimNode* node) { return node->damaged_unseen_at >= began; });
+// A rollback that went unnoticed took its erasure from a disk, or that of its owner or one of its sources.
+bool Clients::has_hidden_erasure(const User& user) const {
+  const auto covers_it = [&](const Erasure& erasure) {
+    if (erasure.cause == Erasure::Cause::kOwnerErased) return erasure.owner == user.owner;
+    return erasure.id == user.id ||
+           (erasure.with_follow_ups && std::ranges::count(user.sources, erasure.id) > 0);
+  };
+  return std::ranges::any_of(cluster_.coordinators, [&](const SimNode* node) {
+    return node->damaged_unseen_at != 0 && std::ranges::any_of(node->lost_erasures, covers_it);
+  });
 }
 
 }  // namespace moehub

@@ -370,6 +370,7 @@ void Faults::cut_the_log() {
 bool Faults::may_damage(SimNode& node) {
   if (cluster_.damaged_disks() + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return false;
   for (SimNode* peer : cluster_.coordinators) peer->witnesses.erase(node.id);
+  cluster_.disk_damaged_until = kNever;
   return cluster_.disk_was_damaged = node.disk_damaged = true;
 }
 
@@ -412,6 +413,10 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
   node.starts_before_damage = node.starts;
   for (SimNode* peer : cluster_.coordinators) {
     if (peer != &node && !cannot_notice(peer) && !wiped) node.witnesses.insert(peer->id);
+  }
+  for (const auto& [key, value] : node.disk.contents) {
+    if (key.starts_with(key_of(KeyKind::kErased)) && (!contents.contains(key) || contents.at(key) != value))
+      MOEHUB_CHECK(decode_entry({key, value}, node.lost_erasures.emplace_back()));
   }
   node.disk.contents = std::move(contents);
   return true;

@@ -25,6 +25,7 @@ void Faults::clog_gateways_links() {
   MOEHUB_PROBE("fault.gateways_links_clogged");
   cluster_.note("clog the gateway's links");
   const auto set_delay = [this](LinkDelay delay) {
+    cluster_.api_gateway_delay = std::max(cluster_.api_gateway_delay, delay.least);
     for (const SimNode* node : cluster_.coordinators) network_.set_delay(node->id, kApiGatewayNode, delay);
   };
   constexpr Micros kStep = kSecond / 10;

@@ -31,8 +31,11 @@ struct Survivor final : RecordListener, Actor {
   void on_open_failed(const StreamId& id, OpenFailure why) override {
     if (why == OpenFailure::kNoSuchStream) denied.insert(id);
     const Bars* bars = replica.bars();
-    if (why == OpenFailure::kUnavailable && bars != nullptr && !bars->standing_since(clock.now()).empty())
-      held_up_by_a_bar.push_back(id);
+    if (why != OpenFailure::kUnavailable || bars == nullptr) return;
+    const auto tickets = bars->standing_since(clock.now());
+    // No other group is here to give a verdict, so clients delete only the home group's streams.
+    for (const DeleteTicket& ticket : tickets) MOEHUB_CHECK(ticket.group == kHomeGroup);
+    if (!tickets.empty()) held_up_by_a_bar.push_back(id);
   }
   void on_changed(const StreamId& /*id*/) override {}
 

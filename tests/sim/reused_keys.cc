@@ -72,6 +72,26 @@ void Clients::live_first_life(User& user, SimNode& away) {
   network.run_for(kTimeToGiveUp);
 }
 
+// Each of the two streams is held to every rule by itself.
+void Clients::begin_second_life(User& user) {
+  std::vector<ReaderId> readers;
+  for (const auto& [reader, connection] : connections_) {
+    if (connection.task.user == &user) readers.push_back(reader);
+  }
+  for (const ReaderId reader : readers) hang_up(reader, Outcome::kLeft);
+  const auto is_its = [&](const Exchange& exchange) { return exchange.stream == user.id; };
+  History first{.erasures = history_.erasures};
+  std::ranges::copy_if(history_.exchanges, std::back_inserter(first.exchanges), is_its);
+  report_violations(first);
+  std::erase_if(history_.exchanges, is_its);
+  told_.erase(user.id);
+  end_first_life(user);
+  user.acknowledged = user.denied = false;
+  user.shown.reset();
+  user.cached_tokens.reset();
+  user.key_taken_until = 0;
+}
+
 void Clients::forget(const StreamId& id) {
   std::erase_if(history_.exchanges, [&](const Exchange& exchange) { return exchange.stream == id; });
   history_.erasures.erase(id);

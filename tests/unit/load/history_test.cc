@@ -95,6 +95,15 @@ TEST_F(HistoryTest, CatchesALostRequestUnlessItMayHaveExpired) {
   EXPECT_THAT(broken_rules(), IsEmpty());
 }
 
+TEST_F(HistoryTest, CatchesAnExpiryThatComesTooSoonAfterTheEnding) {
+  audit = reading(Verb::kAudit, 300, 0, 0, Outcome::kNotFound);
+  history.retention = 150;
+  history.kept_until[kStream] = audit.ended + 1;
+  EXPECT_THAT(broken_rules(), ElementsAre(Rule::kSaved));
+  history.kept_until[kStream] = audit.ended;
+  EXPECT_THAT(broken_rules(), IsEmpty());
+}
+
 TEST_F(HistoryTest, CatchesARequestThatIsLostBeforeItsErasure) {
   audit = reading(Verb::kAudit, 300, 0, 0, Outcome::kNotFound);
   history.erasures[kStream] = 400;
