@@ -29,7 +29,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--dir", options.dir, "An empty folder for the cluster and its logs [a temporary one]");
   app.add_option("--history", options.history, "Write the history here, for `moehub check`");
   app.add_option("--other-program", options.other_program,
-                 "The release before this one, from which all nodes but one coordinator roll, and back")
+                 "The release before this one, from which every node rolls, and back while it may")
       ->check(CLI::ExistingFile);
   app.add_option("--only", options.only, "Only these kinds of fault")
       ->delimiter(',')

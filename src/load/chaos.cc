@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "load/chaos_gateway.h"
 #include "load/chaos_scenarios.h"
 #include "load/history_file.h"
 #include "load/load_run.h"
@@ -83,6 +84,8 @@ Result<> inflict(const std::vector<ChaosScenario>& faults, ChaosStage& stage, co
       faults[i].play(stage);
       sleep_for(static_cast<Micros>(stage.random() % 200) * kMillisecond);
     }
+    if (std::ranges::count(faults, &roll_behind_gateway, &ChaosScenario::play) > 0 && stage.load.failed == 0)
+      finish_upgrade(stage);
     stage.cluster.await_calm();
   } catch (const ChaosFailure& failure) {
     return fail(failure.what());

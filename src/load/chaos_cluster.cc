@@ -31,7 +31,8 @@ bool is_calm(const json& status) {
 
 ChaosCluster::ChaosCluster(const std::filesystem::path& dir, const std::vector<std::string>& up_arguments,
                            std::filesystem::path other_program, Micros patience)
-    : other_program_(std::move(other_program)), patience_(patience) {
+    : other_program_(other_program.empty() ? std::move(other_program) : canonical(other_program)),
+      patience_(patience) {
   // Nodes inherit this, so that a write past the file size limit fails and does not kill.
   std::signal(SIGXFSZ, SIG_IGN);
   const std::filesystem::path cluster_dir = dir / "cluster";
@@ -102,13 +103,53 @@ void ChaosCluster::restart(const NodeList& nodes) {
   }
 }
 
+bool ChaosCluster::may_go_back() const {
+  std::set<std::optional<GroupId>> held_back;
+  for (const LocalNode& node : local_.nodes) {
+    if (node.endpoint && runs_other_program(node)) held_back.insert(node.group);
+  }
+  return held_back.size() == groups();
+}
+
+NodeList ChaosCluster::nodes_of_every_group() {
+  NodeList nodes;
+  for (LocalNode& node : local_.nodes) {
+    if (&node != &gateway()) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+std::string ChaosCluster::version_of(const LocalNode& node) const {
+  for (const LocalNode& coordinator : local_.nodes) {
+    if (!coordinator.endpoint || coordinator.group != node.group.value_or(kStruckGroup)) continue;
+    const Result<json> status = fetch_json(local_.target, *coordinator.endpoint, "/status");
+    if (!status) return {};
+    for (const json& seen : status->at("nodes")) {
+      if (seen.at("name") == node.name && seen.at("version").is_string() && is_calm(*status))
+        return seen.at("version");
+    }
+  }
+  return {};
+}
+
 void ChaosCluster::restart_with_other_program(LocalNode& node) {
+  std::string before;
+  await(node.name + " to tell its version", [&] { return !(before = version_of(node)).empty(); });
   kill({&node}, SIGTERM);
-  node.argv[0] = node.argv[0] == other_program_ ? own_program() : other_program_;
+  node.argv[0] = runs_other_program(node) ? own_program() : other_program_;
   restart({&node});
+  std::string after;
+  await(fmt::format("{} to run another version than {}", node.name, before),
+        [&] { return !(after = version_of(node)).empty() && after != before; });
+  fmt::print("          {} went from {} to {}\n", node.name, before, after);
   // A status can be half a second old.
   sleep_for(600 * kMillisecond);
   await_calm();
+}
+
+void ChaosCluster::upgrade_gateway() {
+  gateway().argv[0] = own_program();
+  restart({&gateway()});
 }
 
 void ChaosCluster::set_standby(bool standby) {

@@ -40,10 +40,17 @@ class ChaosCluster {
   const std::vector<NodeList>& sites() const { return sites_; }
   const std::filesystem::path& other_program() const { return other_program_; }
 
+  bool runs_other_program(const LocalNode& node) const { return node.argv[0] == other_program_; }
+  // Once all of a group's coordinators have been upgraded, its store may be of a format that only they read.
+  bool may_go_back() const;
+  NodeList nodes_of_every_group();
+
   void kill(const NodeList& nodes, int signal = SIGKILL);
   void restart(const NodeList& nodes);
-  // Lets the node drain, starts it with the program that it did not run, and waits until it is seen again.
+  // Lets the node drain, starts it with the program that it did not run, and waits until it is seen with
+  // another version.
   void restart_with_other_program(LocalNode& node);
+  void upgrade_gateway();
   // Edits the cluster file, and waits until every coordinator follows.
   void set_standby(bool standby);
   static void freeze(const NodeList& nodes);
@@ -67,6 +74,8 @@ class ChaosCluster {
   void stop();
   std::filesystem::path cluster_file() const { return local_.dir / "cluster.toml"; }
   void find_sites();
+  // As a coordinator of its group has it, or empty.
+  std::string version_of(const LocalNode& node) const;
   NodeList holders_of(uint32_t layer, bool of_experts) const;
 
   std::filesystem::path other_program_;

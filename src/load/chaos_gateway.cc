@@ -63,6 +63,16 @@ void strike_under_plain_clients(ChaosStage& stage, const NodeList& victims, doub
   });
 }
 
+void roll(ChaosStage& stage, const NodeList& nodes) {
+  under_plain_clients(stage, 0.5, [&](const LoadRun& plain) {
+    for (LocalNode* node : nodes) {
+      if (!stage.cluster.runs_other_program(*node) && !stage.cluster.may_go_back()) continue;
+      stage.cluster.restart_with_other_program(*node);
+      await_answers(stage, plain, kPlainUsers, "plain clients' answers during an upgrade");
+    }
+  });
+}
+
 }  // namespace
 
 void strike_behind_gateway(ChaosStage& stage) {
@@ -90,18 +100,23 @@ void lose_site_behind_gateway(ChaosStage& stage) {
 }
 
 void roll_behind_gateway(ChaosStage& stage) {
-  under_plain_clients(stage, 0.5, [&](const LoadRun& plain) {
-    NodeList nodes = stage.cluster.everyone();
-    // Once the last coordinator is upgraded, there may be no way back.
-    std::erase(nodes, stage.cluster.coordinators().back());
-    std::ranges::shuffle(nodes, stage.random);
-    // It may stop part-way, so that later faults meet both programs.
-    nodes.resize(1 + stage.random() % nodes.size());
-    for (LocalNode* node : nodes) {
-      stage.cluster.restart_with_other_program(*node);
-      await_answers(stage, plain, kPlainUsers, "plain clients' answers during an upgrade");
-    }
-  });
+  NodeList nodes = stage.cluster.everyone();
+  std::ranges::shuffle(nodes, stage.random);
+  // It may stop part-way, so that later faults meet both programs.
+  nodes.resize(1 + stage.random() % nodes.size());
+  // One coordinator first goes there and back, so that even a short run does that.
+  const NodeList& coordinators = stage.cluster.coordinators();
+  nodes.insert(nodes.begin(), 2, coordinators[stage.random() % coordinators.size()]);
+  roll(stage, nodes);
+}
+
+void finish_upgrade(ChaosStage& stage) {
+  ChaosCluster& cluster = stage.cluster;
+  NodeList nodes = cluster.nodes_of_every_group();
+  std::erase_if(nodes, [&](const LocalNode* node) { return !cluster.runs_other_program(*node); });
+  std::ranges::shuffle(nodes, stage.random);
+  roll(stage, nodes);
+  cluster.upgrade_gateway();
 }
 
 void switch_group_behind_gateway(ChaosStage& stage) {

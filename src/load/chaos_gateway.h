@@ -12,6 +12,8 @@ void lose_workers_behind_gateway(ChaosStage& stage);
 void lose_site_behind_gateway(ChaosStage& stage);
 // Nor may they notice an upgrade or its undoing, or a group that goes on standby and returns.
 void roll_behind_gateway(ChaosStage& stage);
+// Rolls every node that still runs the other program, and the gateway last.
+void finish_upgrade(ChaosStage& stage);
 void switch_group_behind_gateway(ChaosStage& stage);
 void kill_gateway(ChaosStage& stage);
 

@@ -133,8 +133,15 @@ def test_chaos_strikes_a_cluster_that_rolls_between_two_releases(tmp_path, last_
     ]
     done = moehub("chaos", "--dir", tmp_path, *faults, "--users", 30, "--distinct", 100, timeout=5 * PATIENCE)
     assert "0 failed streams, 0 violations" in done.stdout
-    last = subprocess.check_output([last_program, "--version"], text=True).strip()
-    assert any(last in log.read_text() for log in tmp_path.rglob("*.log"))
+    last, this = (
+        subprocess.check_output([program, "--version"], text=True).split()[-1]
+        for program in (last_program, MOEHUB)
+    )
+    assert f"went from {this} to {last}" in done.stdout
+    logs = list((tmp_path / "cluster/logs").glob("*.log"))
+    assert len(logs) > 4
+    for log in logs:
+        assert 0 <= log.read_text().rfind(last) < log.read_text().rfind(this), f"{log.stem} was not upgraded"
 
 
 @REBUILDS
