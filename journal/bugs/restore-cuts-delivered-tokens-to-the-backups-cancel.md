@@ -1,6 +1,6 @@
 # A restore cut a retry down to a cancel in the backup
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a model that tested the operator's tools on real processes.
 
@@ -11,8 +11,12 @@ Rank 1, partly fixed.
 **Fix.** `two_histories.cc` fits a backup's copy to the one that is held if their dates or restore numbers differ. The longer run of tokens is kept, with the retry's times. An earlier cancel does not end the retry.
 If the retry was cancelled and the backup has more tokens, two promises conflict. Delivered tokens win, as they do elsewhere, so the stream ends after those, or as the backup's complete answer.
 
-**Cost.** A restore reads each record that both sides have.
+**Second fix.** A restore sees one folder, so a retry that only the peers held was still cut. Now the restore marks the header. A member so marked sends only heartbeats and questions
+until it has merged from a majority and from every peer within reach, and `homecoming.cc` applies the same rules to each copy that arrives. Two marked members do not wait for each other.
 
-**What remains.** A restore sees one folder. If only the peers have the retry, they merge as usual and cut it, so the manual has that coordinator catch up first. Bringing in every cancelled stream as unfinished was declined, since it would move endings in ordinary restores. Applying these rules between running members has not been tried.
+**Declined.** Bringing in every cancelled stream as unfinished would move endings in ordinary restores. Narrowing every erasure to the backup's time would free erased keys.
+Rules in every merge would need members to take back endings and erasures that had already spread.
 
-**Tests.** `AnyTwoHistories` tries 40 combinations, each restored twice. `TwoHistories.ANewerBackupsCancelCutsNothingThatRanOnAfterAnOlderOne` has no key. `TwoHistories.ARetryThatOnlyThePeersHoldShouldKeepItsTokens` is expected to fail.
+**Cost.** A restore reads each record that both sides have. The peers' first question to the restored member is lost, so they catch up about half a second later.
+
+**Tests.** `AnyTwoHistories` tries 80 combinations, each restored twice. In half of them only the peers hold the retry. `TwoBackups` has no key. See also `TwoHistories.*`.

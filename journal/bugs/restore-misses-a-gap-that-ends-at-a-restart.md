@@ -1,11 +1,16 @@
-# A restore misses a gap in the logs that ends at a restart
+# A restore missed a gap in the logs that ends at a restart
 
-Rank 1, open.
+Rank 1, fixed.
 
 **Found by** a tester of the fixes, a model, before the release.
 
-**Cause.** Each line names the one before it, but a process's first names none. So a gap just before a restart looks like none, and an erasure in it is undone.
+**Cause.** Each line names the one before it, but a process's first named none. So a gap just before a restart looked like none, and an erasure in it was undone.
 
-A fix would save the last line's time with what that line tells of. None has been tried.
+**Fix.** Each commit's header has the time of the last line, and the next process's lines follow on from it. A member logs an erasure before it stores it, and counts
+towards the majority only once its header names that line. A file beside the store was declined: a power cut could take it together with the line.
 
-**Test.** `test_a_gap_that_ends_at_a_restart_is_noticed` expects the failure.
+**Cost.** One more commit for some erasures, alongside the peers' own, and one each hour.
+
+A log that loses its last lines together with its disk cannot show that. Refusing every log with an empty start in it would refuse the usual restore.
+
+**Test.** `test_a_gap_that_ends_at_a_restart_is_noticed`.

@@ -10,6 +10,8 @@ Rank 1, partly fixed.
 
 **Fix.** An expired copy stays out if its retry is held, and one that has not expired takes the retry's times. An erasure is made to outlast every copy that there was, so a held copy that outlasts it came later, and is spared.
 
-**What remains.** A retry that [only the peers hold](restore-cuts-delivered-tokens-to-the-backups-cancel.md) is still deleted. So is one that does not outlast the erasure, because it has a shorter deadline or retention.
+The same holds if [only the peers have the retry](restore-cuts-delivered-tokens-to-the-backups-cancel.md).
+
+**What remains.** A retry that does not outlast the backup's erasure, because it has a shorter deadline or retention, is still deleted.
 
 **Tests.** `AnyTwoHistories` and `TwoHistories.WhatExpiryLeftInTheBackupSparesTheRetry`.

@@ -70,36 +70,40 @@ class WorkingCopy {
 
 Result<> restore_cluster_note(const fs::path& backup, const fs::path& folder,
                               const std::set<ClusterMark>& marks) {
-  return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) -> Result<> {
-    if (!note) return {};
-    ClusterNote restored{note->wall, {marks.begin(), marks.end()}};
-    restored.add(note->marks.back());
-    return write_cluster_note(folder, restored);
-  });
+  // check_cluster() has let it pass, even if it is damaged.
+  const std::optional<ClusterNote> note = read_cluster_note(backup).value_or(std::nullopt);
+  if (!note) return {};
+  ClusterNote restored{note->wall, {marks.begin(), marks.end()}};
+  restored.add(note->marks.back());
+  return write_cluster_note(folder, restored);
 }
 
 }  // namespace
 
 Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const NodeConfig& node,
                                             const fs::path& backup, std::set<ClusterMark> vouched) {
-  return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) {
-    return read_secret(config.secret_file)
-        .and_then([&](const std::string& secret) -> Result<std::set<ClusterMark>> {
-          vouched.insert(cluster_mark_of(secret));
-          // The folder may be damaged, or on another host.
-          if (const auto own = read_cluster_note(node.data_dir).value_or(std::nullopt))
-            vouched.insert(own->marks.begin(), own->marks.end());
-          if (!note) return vouched;
-          if (!vouched.contains(note->marks.back())) {
-            return fail(
-                fmt::format("this is a backup of a cluster with another secret; if that was this cluster's, "
-                            "add --former-mark {:08x}",
-                            note->marks.back()));
-          }
-          vouched.insert(note->marks.begin(), note->marks.end());
-          return vouched;
-        });
-  });
+  const Result<ClusterMark> present = read_secret(config.secret_file).map(cluster_mark_of);
+  if (!present) return tl::unexpected(present.error());
+  const Result<std::optional<ClusterNote>> found = read_cluster_note(backup);
+  if (!found && !vouched.contains(*present)) {
+    return fail(fmt::format(
+        "{}; if this is this cluster's backup and there is no better copy, add --former-mark {:08x}",
+        found.error().message, *present));
+  }
+  vouched.insert(*present);
+  // The folder may be damaged, or on another host.
+  if (const auto own = read_cluster_note(node.data_dir).value_or(std::nullopt))
+    vouched.insert(own->marks.begin(), own->marks.end());
+  const std::optional<ClusterNote> note = found.value_or(std::nullopt);
+  if (!note) return vouched;
+  if (!vouched.contains(note->marks.back())) {
+    return fail(
+        fmt::format("this is a backup of a cluster with another secret; if that was this cluster's, "
+                    "add --former-mark {:08x}",
+                    note->marks.back()));
+  }
+  vouched.insert(note->marks.begin(), note->marks.end());
+  return vouched;
 }
 
 Result<> check_logs(const ClusterConfig& config, const NodeConfig& node, const fs::path& backup,

@@ -24,6 +24,11 @@ constexpr uint32_t kFirstMarkedFormat = 6;
 constexpr Micros kMarkPeriod = 3600 * kSecond;
 constexpr Micros kLookPeriod = 50 * kMillisecond;
 
+std::string text_of(const ClusterNote& note) {
+  const std::string lines = fmt::format("{}\n{:08x}\n", note.wall, fmt::join(note.marks, " "));
+  return fmt::format("{}sum {}\n", lines, hash_key(lines));
+}
+
 class ClusterMarker final : public Actor {
  public:
   ClusterMarker(fs::path data_dir, bool folder_is_new, ClusterMark own, const Replica& replica,
@@ -47,6 +52,8 @@ class ClusterMarker final : public Actor {
  private:
   void look() {
     const ReplicaHealth health = replica_.health();
+    // A new folder may have joined a group that an earlier release is still in.
+    if (health.current && health.format < kFirstMarkedFormat && mark_at_ != kNever) unmark();
     const bool may_mark = mark_at_ != kNever || health.format >= kFirstMarkedFormat;
     // Once it is current, its peers' logs have begun too.
     if (may_mark && (health.current || mark_at_ == kNever)) mark();
@@ -59,6 +66,15 @@ class ClusterMarker final : public Actor {
     boost::asio::post(writer_, [this, note = note_] {
       if (const Result<> written = write_cluster_note(data_dir_, note); !written)
         spdlog::warn("a backup may not say which cluster it is of: {}", written.error().message);
+    });
+  }
+
+  void unmark() {
+    stop_marking_log();
+    mark_at_ = kNever;
+    boost::asio::post(writer_, [this] {
+      std::error_code ignored;
+      fs::remove(data_dir_ / kFile, ignored);
     });
   }
 
@@ -92,15 +108,13 @@ Result<std::optional<ClusterNote>> read_cluster_note(const fs::path& data_dir) {
     std::istringstream words(text);
     words >> note.wall >> std::hex;
     for (ClusterMark mark = 0; words >> mark;) note.add(mark);
-    if (note.marks.empty() || !words.eof() || !text.ends_with('\n'))
-      return fail(file.string() + " is damaged");
+    if (note.marks.empty() || text != text_of(note)) return fail(file.string() + " is damaged");
     return note;
   });
 }
 
 Result<> write_cluster_note(const fs::path& data_dir, const ClusterNote& note) {
-  return write_file_atomically(data_dir / kFile,
-                               fmt::format("{}\n{:08x}\n", note.wall, fmt::join(note.marks, " ")), 0600);
+  return write_file_atomically(data_dir / kFile, text_of(note), 0600);
 }
 
 std::unique_ptr<Actor> make_cluster_marker(const fs::path& data_dir, bool folder_is_new, ClusterMark mark,

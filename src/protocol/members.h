@@ -67,6 +67,7 @@ struct MemberStatus {
   Micros life = 0;  // the longest deadline plus the retention that it gives new records
   StoreFormats formats;
   bool disk_seems_intact = false;  // whether or not the receiver has said what it remembers
+  bool restored = false;           // so it will tell of no record until it has merged its peers'
 };
 
 }  // namespace moehub

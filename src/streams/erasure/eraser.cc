@@ -18,6 +18,13 @@ void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
   }
 }
 
+// A restore notices that a line is missing before a restart only if the store had named it.
+uint64_t commit_that_names_last_line(ReplicaGroup& group, const Committer& committer) {
+  group.note_last_log_line();
+  if (group.has_stored_last_log_line()) return 0;
+  return group.standing_changed() ? committer.next_commit() : committer.commits() + 1;
+}
+
 }  // namespace
 
 Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options)
@@ -178,6 +185,7 @@ void Eraser::on_erasures(Seat from, const Erasures& erasures) {
   };
   // The log of the member that runs the job may be lost with its disk.
   if (std::ranges::none_of(owed_, is_repeat)) log_for_a_restore(erasures.erasures, erasures.sums_up);
+  commit = std::max(commit, commit_that_names_last_line(group_, table_.committer()));
   owed_.push_back({from, group_.session(from), commit, {erasures.job, erasures.end}});
 }
 
@@ -222,7 +230,11 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
     job.shares[member].listed &= job.shares[member].session == group_.session(member);
   if (!group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; })))
     return std::nullopt;
-  if (!job.storing && !begin_storing(job)) return EraseOutcome{};
+  if (!job.storing) {
+    if (!begin_storing(job)) return EraseOutcome{};
+    log_for_a_restore(job.erasures, true);
+    job.own_commit = std::max(job.own_commit, commit_that_names_last_line(group_, table_.committer()));
+  }
   // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
   // disk since then has got them back by merging.
   const MemberSet stored = group_.select([&](Seat member) {
@@ -232,7 +244,6 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   });
   if (!group_.is_majority(stored)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
-  log_for_a_restore(job.erasures, true);
   return job.outcome;
 }
 

@@ -1,5 +1,6 @@
 #include "streams/erasure/erasure_log.h"
 
+#include <atomic>
 #include <mutex>
 
 #include <fmt/ranges.h>
@@ -19,15 +20,17 @@ constexpr size_t kQueuedLines = 16384;
 
 struct Chain {
   std::recursive_mutex mutex;
-  std::optional<ClusterMark> mark;
+  std::atomic<std::optional<ClusterMark>> mark;
   Micros last_wall = 0;
+  bool follows_store = false;
 } chain;
 
 std::string marked(const std::string& message) {
   const std::lock_guard lock(chain.mutex);
-  if (!chain.mark) return message;
+  const std::optional<ClusterMark> mark = chain.mark;
+  if (!mark) return message;
   const Micros after = std::exchange(chain.last_wall, std::max(SystemClock().wall(), chain.last_wall + 1));
-  return fmt::format("{} cluster={:08x} at={} after={}", message, *chain.mark, chain.last_wall, after);
+  return fmt::format("{} cluster={:08x} at={} after={}", message, *mark, chain.last_wall, after);
 }
 
 // A restore needs these lines. So only the level `off` leaves them out, and no other line pushes them out of
@@ -57,6 +60,18 @@ Micros log_cluster_marks(const std::vector<ClusterMark>& marks) {
   const std::lock_guard lock(chain.mutex);
   chain.mark = marks.back();
   log_for_a_restore(fmt::format("cluster marks={:08x}", fmt::join(marks, ",")));
+  return chain.last_wall;
+}
+
+void stop_marking_log() {
+  const std::lock_guard lock(chain.mutex);
+  chain.mark = std::nullopt;
+}
+
+Micros continue_log_after(Micros stored_wall) {
+  if (!chain.mark.load()) return stored_wall;
+  const std::lock_guard lock(chain.mutex);
+  if (!std::exchange(chain.follows_store, true) && stored_wall != 0) chain.last_wall = stored_wall;
   return chain.last_wall;
 }
 

@@ -33,6 +33,10 @@ using ClusterMark = uint32_t;
 // Every line of this process then bears the last of these, its own time, and that of the line before it.
 // Returns this line's time.
 Micros log_cluster_marks(const std::vector<ClusterMark>& marks);
+void stop_marking_log();
+// Returns the time of the last marked line. `stored_wall` is what the store has for that, which after a start
+// is an earlier process's, and the next line then names it as the one before.
+Micros continue_log_after(Micros stored_wall);
 void log_erasure(const Erasure& erasure);
 // Only for a small row that changes seldom, and holds no secret.
 void log_ledger_row(const LedgerRow& row);

@@ -1,5 +1,6 @@
 #include "streams/erasure/log_reader.h"
 
+#include <bit>
 #include <istream>
 #include <regex>
 #include <set>
@@ -17,16 +18,37 @@ namespace {
 using Cause = Erasure::Cause;
 using Entries = std::vector<std::string>;
 
+// Any time since 2001.
+constexpr size_t kDigitsOfATime = 16;
+
+// Whether a message opens a quotation before that place and closes it afterwards. A quotation mark's
+// backslashes show how often it has been escaped, by the message or by a collector.
+bool is_quoted(std::string_view message, size_t place) {
+  std::optional<int> own_depth;
+  bool is_open = false;
+  for (size_t next = 0, backslashes = 0; next < message.size(); ++next) {
+    const int depth =
+        std::countr_one(std::exchange(backslashes, message[next] == '\\' ? backslashes + 1 : 0));
+    if (message[next] != '"' || depth > own_depth.value_or(depth)) continue;
+    if (depth < own_depth) return false;
+    if (next > place) return is_open;
+    own_depth = depth;
+    is_open = !is_open;
+  }
+  return false;
+}
+
 // std::regex recurses for each character that it matches, so every repetition has a bound.
 class LogReader {
  public:
   // False if it cannot be read.
-  bool take_line(const std::string& line) {
+  bool take_line(const std::string& line, bool has_line_end) {
     const auto has = [&](const char* text) { return line.find(text) != std::string::npos; };
     if (!has("erased stream") && !has("cancelled stream") && !has("saved stream") && !has("ledger row") &&
         !has("cluster marks") && !has("\\u00"))
       return true;
     const Entries entries = entries_in(line);
+    may_be_torn_ = !has_line_end && entries == Entries{line} && !line.ends_with('"');
     // A collector may have made a field of what a message quotes.
     std::set<std::string> quoted;
     for (const std::string& entry : entries) {
@@ -88,22 +110,30 @@ class LogReader {
     std::smatch start;
     if (!std::regex_search(entry, start, start_)) return true;
     if (!std::regex_search(entry, head, head_) || start[0].first < head[0].second) return false;
-    if (start[0].first > head[0].second) return std::count(head[0].second, start[0].first, '"') > 0;
+    if (start[0].first > head[0].second) {
+      // Otherwise it is a line of its own, which follows a torn one.
+      return std::all_of(
+          std::sregex_iterator(head[0].second, entry.end(), start_), {},
+          [&](const std::smatch& one) { return is_quoted({head[0].second, entry.end()}, one.position()); });
+    }
     return !quoted.contains(head.str()) && take_message(head[1], start[0].first, entry.end()) &&
            !std::regex_search(start[0].second, entry.end(), start_);
   }
 
   bool take_message(const std::string& coordinator, Place first, Place last) {
     std::smatch parts;
+    // Every form ends with the groups of end_. Without them, nothing shows that a last number is whole.
+    const auto is_marked = [&] { return parts[parts.size() - 1].matched; };
     const auto has_form = [&](const std::regex& form) {
-      return std::regex_search(first, last, parts, form, std::regex_constants::match_continuous);
+      return std::regex_search(first, last, parts, form, std::regex_constants::match_continuous) &&
+             (is_marked() || !may_be_torn_);
     };
-    // Every form ends with the groups of end_.
     const auto its_cluster = [&]() -> ClusterLogs& {
       const size_t mark = parts.size() - 3;
-      if (!parts[mark].matched) return by_mark_[std::nullopt];
+      if (!is_marked()) return by_mark_[std::nullopt];
       ClusterLogs& logs = by_mark_[std::stoul(parts[mark], nullptr, 16)];
-      logs.chains[coordinator][std::stoll(parts[mark + 1])] = std::stoll(parts[mark + 2]);
+      const bool link_is_whole = parts[mark + 2] == "0" || parts.length(mark + 2) >= parts.length(mark + 1);
+      if (link_is_whole) logs.chains[coordinator][std::stoll(parts[mark + 1])] = std::stoll(parts[mark + 2]);
       return logs;
     };
     if (has_form(marks_)) {
@@ -121,6 +151,7 @@ class LogReader {
     }
     if (has_form(erased_)) {
       const std::optional<StreamId> id = StreamId::parse(parts.str(1));
+      if (!is_marked() && (parts.str(3).size() < kDigitsOfATime || (id && !parts[4].matched))) return false;
       const OwnerId owner = std::stoull(parts[2], nullptr, 16);
       const Micros wall = std::stoll(parts[3]);
       const Cause cause = parts[4] == "yes" ? Cause::kErased : Cause::kErasedUnseen;
@@ -159,6 +190,7 @@ class LogReader {
   const std::regex row_{"ledger row="};
   const std::regex marks_{R"(cluster marks=((?:[\da-f]{8},){0,200}[\da-f]{8}))" + end_};
   std::map<std::optional<ClusterMark>, ClusterLogs> by_mark_;
+  bool may_be_torn_ = false;  // the present line
 };
 
 }  // namespace
@@ -178,7 +210,7 @@ Result<ClusterLogs> read_logs(std::istream& log, std::set<ClusterMark> marks) {
     ++number;
     // UTF-16 has these between its letters, and so can a log after a power cut.
     std::erase(line, '\0');
-    if (reader.take_line(line)) continue;
+    if (reader.take_line(line, !log.eof())) continue;
     return fail(fmt::format(
         "line {} of the logs seems to tell of an erasure, a cancel or a key, but cannot be read; give "
         "it as the coordinator wrote it, with its date, or take it out",

@@ -33,6 +33,13 @@ class RecordTable final : public HeldRecords {
   void absorb(RecordCopy copy);
   // Drops what the erasure covers, and keeps any copy of that out. Returns the commit that stores it.
   uint64_t erase(Erasure erasure);
+  // These two let what a restore brought give way to a peer's copy.
+  using HeldRecords::drop;
+  void replace(const Erasure& erasure) {
+    erasures_.forget(erasure);
+    erasures_.add(erasure);
+  }
+  Micros erasure_margin() const { return options_.erasure_margin(); }
 
   const HeldErasures& erasures() const { return erasures_; }
   Pledges& pledges() { return pledges_; }

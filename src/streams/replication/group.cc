@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "streams/erasure/erasure_log.h"
 
 namespace moehub {
 namespace {
@@ -20,6 +21,10 @@ constexpr Micros kAbsence = kSecond;
 constexpr size_t kBootsKept = 64;
 
 bool is_guess(const std::optional<OldRetention>& old) { return old && old->guessed; }
+
+bool tells_of_no_record(MessageKind kind) {
+  return kind == PullChanges::kKind || kind == FetchRecords::kKind || kind == PullRows::kKind;
+}
 
 }  // namespace
 
@@ -210,6 +215,7 @@ Micros ReplicaGroup::poll(const Condition& condition) {
   if (!started_) return kNever;
   const Micros now = clock_.now();
   update_alive(now);
+  note_last_log_line();
   const bool to_all = now >= heartbeat_at_ || condition.can_write != condition_.can_write;
   if (to_all) {
     heartbeat_at_ = now + kHeartbeat;
@@ -275,10 +281,12 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
                                .old_retention = condition_.old_retention,
                                .life = condition_.life,
                                .formats = formats_,
-                               .disk_seems_intact = standing_.disk == DiskState::kIntact});
+                               .disk_seems_intact = standing_.disk == DiskState::kIntact,
+                               .restored = is_restored()});
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {
+  if (is_restored() && !tells_of_no_record(kind)) return;
   for (Seat member = 0; member < size(); ++member) {
     if ((to & live_peers() & only(member)) == 0) continue;
     std::memcpy(scratch_.data(), &peers_[member].status.session, sizeof(uint64_t));
@@ -367,6 +375,16 @@ uint64_t ReplicaGroup::boots_mark() const {
   return mark;
 }
 
+MemberSet ReplicaGroup::restored_peers() const {
+  return live_peers() & select([&](Seat member) { return peers_[member].status.restored; });
+}
+
+void ReplicaGroup::end_restore() {
+  standing_.provenance->restored = false;
+  standing_changed_ = true;
+  heartbeat_at_ = 0;
+}
+
 void ReplicaGroup::become_current() {
   settled_ = current_ = standing_changed_ = true;
   counter_when_current_ = standing_.write_counters[self_];
@@ -395,7 +413,16 @@ Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   return kept ? Trust::kSaves : Trust::kNone;
 }
 
+void ReplicaGroup::note_last_log_line() {
+  Micros& noted = standing_.provenance->logged_wall;
+  const Micros last = continue_log_after(noted);
+  if (std::exchange(noted, last) == last) return;
+  standing_changed_ = true;
+  counter_with_last_line_ = standing_.write_counters[self_] + 1;
+}
+
 const Standing& ReplicaGroup::begin_commit() {
+  note_last_log_line();
   committing_counter_ = ++standing_.write_counters[self_];
   standing_changed_ = false;
   return awaits_former_group() ? former_standing_ : standing_;

@@ -102,6 +102,11 @@ class ReplicaGroup {
   // Whether its word counts on streams that it does not hold, however old.
   bool remembers_every_stream() const { return trust_for({.keyed = true}) != Trust::kNone; }
   DiskState disk() const { return standing_.disk; }
+  // Until end_restore(), this member only asks for records, and tells of none. See homecoming.h.
+  bool is_restored() const { return standing_.provenance->restored; }
+  MemberSet restored_peers() const;
+  void begin_restore() { standing_changed_ = standing_.provenance->restored = true; }
+  void end_restore();
   // Its disk was suspect, and has become intact since this start.
   bool has_recovered() const { return recovered_; }
   // The disk was written by a group with other members, and too few of that group's disks have been seen.
@@ -117,6 +122,9 @@ class ReplicaGroup {
   std::string why_program_is_too_old() const;
 
   bool standing_changed() const { return standing_changed_; }
+  // Has the next commit name the last log line for a restore, so that a later process's lines can follow on.
+  void note_last_log_line();
+  bool has_stored_last_log_line() const { return durable_counter_ >= counter_with_last_line_; }
   // Counts a commit, and returns what it must store.
   const Standing& begin_commit();
   void end_commit() { durable_counter_ = committing_counter_; }
@@ -175,6 +183,7 @@ class ReplicaGroup {
   uint64_t counter_when_current_ = 0;
   uint64_t committing_counter_ = 0;
   uint64_t durable_counter_ = 0;
+  uint64_t counter_with_last_line_ = 0;
   Micros polled_at_ = 0;
   Micros heartbeat_at_ = 0;
   Bytes scratch_;

@@ -85,7 +85,7 @@ void Repair::on_changes(Seat from, const RecordChanges& changes) {
   source.listed_due = clock_.now() + (catching_up() || changes.more ? 0 : kInFlightAllowance);
   for (const Erasure& erasure : changes.erasures) table_.erase(erasure);
   for (const RecordSummary& summary : changes.summaries) {
-    if (table_.is_behind(summary)) source.listed.push_back(summary);
+    if (is_worth_fetching(summary)) source.listed.push_back(summary);
   }
 }
 
@@ -103,6 +103,20 @@ void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
 }
 
 void Repair::on_copies(Seat from, RecordCopies& copies) {
+  if (!group_.is_restored()) return take_copies(from, copies);
+  std::vector<StreamId> ids;
+  std::ranges::transform(copies.copies, std::back_inserter(ids), &RecordCopy::id);
+  table_.read_copies(ids, [this, from, copies = std::move(copies)](const auto& held) mutable {
+    if (!held) return;
+    for (const RecordCopy& theirs : copies.copies) {
+      const auto own = std::ranges::find(*held, theirs.id, &RecordCopy::id);
+      homecoming_.give_way_to(theirs, own == held->end() ? nullptr : &*own);
+    }
+    take_copies(from, copies);
+  });
+}
+
+void Repair::take_copies(Seat from, RecordCopies& copies) {
   for (const Erasure& erasure : copies.erasures) table_.erase(erasure);
   if (copies.number == 0 && table_.committer().is_full()) {
     MOEHUB_PROBE("records.left_for_a_later_commit");
@@ -166,6 +180,7 @@ Micros Repair::poll() {
       source.wanted.clear();
     }
   }
+  homecoming_.merge_fitted();
   if (!group_.current()) advance_standing();
   return next;
 }
@@ -209,7 +224,7 @@ void Repair::choose_listed(Source& source) {
   for (size_t left = source.listed.size(); left > 0 && source.fetching.size() < fetch_size(source); --left) {
     const RecordSummary summary = source.listed.front();
     source.listed.pop_front();
-    if (!table_.is_behind(summary)) continue;
+    if (!is_worth_fetching(summary)) continue;
     if (is_being_fetched(summary.id) || table_.is_leaving(summary.id)) {
       source.listed.push_back(summary);
     } else {
@@ -217,6 +232,10 @@ void Repair::choose_listed(Source& source) {
       source.fetching_listed.push_back(summary);
     }
   }
+}
+
+bool Repair::is_worth_fetching(const RecordSummary& summary) {
+  return table_.is_behind(summary) || homecoming_.must_see(summary);
 }
 
 bool Repair::is_being_fetched(const StreamId& id) const {
@@ -281,11 +300,21 @@ bool Repair::may_do_without_the_lost(MemberSet read) const {
          (group_.is_majority(intact) || group_.is_loss_accepted_by(read));
 }
 
+// Two restored members would wait for each other.
+bool Repair::has_fitted_restore(MemberSet read) {
+  const MemberSet done = read | group_.restored_peers();
+  return homecoming_.merge_fitted() && group_.is_majority(done) &&
+         (awaited() & ~done & ~group_.absent()) == 0;
+}
+
 void Repair::advance_standing() {
   const MemberSet unmerged = group_.peers() & ~merged();
   const MemberSet read = group_.everyone() & ~unmerged;
-  if (!group_.is_majority(read) || group_.awaits_former_group()) return;
+  if (group_.awaits_former_group()) return;
+  if (group_.is_restored() && has_fitted_restore(read)) group_.end_restore();
+  if (!group_.is_majority(read)) return;
   waiting_since_ = (unmerged & ~group_.absent()) == 0 ? kNever : std::min(waiting_since_, clock_.now());
+  if (group_.is_restored()) return;
   if (unmerged == 0 || may_do_without_the_lost(read)) {
     spdlog::info("stream records are current");
     if (!group_.is_majority(read & group_.intact())) table_.copy_marks().doubt();

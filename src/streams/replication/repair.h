@@ -8,6 +8,7 @@
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/records/record_table.h"
 #include "streams/replication/group.h"
+#include "streams/replication/homecoming.h"
 
 namespace moehub {
 
@@ -57,16 +58,19 @@ class Repair {
   void on_changes(Seat from, const RecordChanges& changes);
   void on_fetch(Seat from, const FetchRecords& fetch);
   void on_copies(Seat from, RecordCopies& copies);
+  void take_copies(Seat from, RecordCopies& copies);
   void take_late_answer(Source& source, const RecordCopies& copies);
   Micros pull_from(Seat member, Micros now);
   bool awaits_ledger(Seat member);
   size_t fetch_size(const Source& source) const;
   Micros fetch_from(Seat member, Micros now);
   void choose_listed(Source& source);
+  bool is_worth_fetching(const RecordSummary& summary);
   bool is_being_fetched(const StreamId& id) const;
   MemberSet merged() const;
   bool needs_merge(Seat member) const;
   bool may_do_without_the_lost(MemberSet read) const;
+  bool has_fitted_restore(MemberSet read);
   void advance_standing();
   MemberSet awaited() const;
 
@@ -74,6 +78,7 @@ class Repair {
   RecordTable& table_;
   LedgerExchange& ledger_;
   const Clock& clock_;
+  Homecoming homecoming_{group_, table_};
   std::vector<Source> sources_;
   uint64_t numbers_ = 0;
   Micros waiting_since_ = kNever;  // for the rest, with a majority merged

@@ -19,6 +19,8 @@ struct Provenance {
   std::optional<FormerGroup> former;
   uint64_t takeover = 0;  // as in ReplicaOptions
   LongestLife longest_life;
+  bool restored = false;   // a backup has been added, and not yet fitted to the peers' copies
+  Micros logged_wall = 0;  // of the member's last log line for a restore
 };
 
 struct Standing {

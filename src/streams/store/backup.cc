@@ -64,6 +64,11 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
     return write_entries({{Store::kSalvagedKey, Bytes()}}).and_then([&] { return read_again(); });
   }
 
+  Result<> begin_restore() {
+    group_->begin_restore();
+    return commit();
+  }
+
   Result<Store::Entries> read_entries(std::vector<std::string> keys) {
     std::optional<Result<Store::Entries>> entries;
     store_->read(std::move(keys), [&](Result<Store::Entries> read) { entries = std::move(read); });
@@ -257,6 +262,8 @@ void note_cancel(RecordTable& table, const LoggedCancel& cancel, size_t length_i
   if (cancel.created_wall < origin.request.created_wall ||
       cancel.created_wall >= origin.request.deadline_wall)
     return;
+  // If it was a retry that was cancelled, this copy must not give way to a peer's that missed the cancel.
+  origin.request.created_wall = cancel.created_wall;
   // An ending that saved tokens overruled is logged again, at a greater length.
   origin.cancelled_at = std::max(origin.cancelled_at.value_or(0), cancel.length);
   table.touch(*record, Rewrite::kAll);
@@ -310,6 +317,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
         }
         return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(folder); });
       })
+      .and_then([&] { return target.begin_restore(); })
       .and_then([&] { return merge_records(target, logged.erasures, {}, terms.wall); })
       .and_then([&] {
         if (const auto& old = target.table().old_retention()) source_options.retention = old->retention;

@@ -7,10 +7,6 @@ namespace {
 
 bool has_ended(const RecordCopy& copy) { return copy.progress.ending != Finish::kNone; }
 
-auto place_in_time(const RecordCopy& copy) {
-  return std::pair(copy.origin.request.created_wall, copy.origin.restore);
-}
-
 // The date in a prompt can give one key two answers.
 bool is_one_answer(const RecordCopy& one, const RecordCopy& other) {
   const auto [left, right] = std::ranges::mismatch(one.progress.tokens, other.progress.tokens);

@@ -9,6 +9,10 @@
 
 namespace moehub {
 
+inline auto place_in_time(const RecordCopy& copy) {
+  return std::pair(copy.origin.request.created_wall, copy.origin.restore);
+}
+
 // The backup's copy in a form that cuts neither side's tokens, nor the life of `held`, when it is merged into
 // that. Empty if it must stay out.
 std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, Micros wall);

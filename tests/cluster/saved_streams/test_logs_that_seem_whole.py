@@ -4,7 +4,6 @@ import re
 import shutil
 import signal
 
-import pytest
 from availability.test_edits import edit, without_node
 from harness import completion, moehub, wait_until
 
@@ -81,7 +80,6 @@ def test_a_removed_groups_logs_do_not_stand_in_for_rotated_ones(start_cluster):
     assert "must go back to the backup" in group.restore(others).stderr
 
 
-@pytest.mark.xfail(reason="journal/bugs/restore-misses-a-gap-that-ends-at-a-restart.md")
 def test_a_gap_that_ends_at_a_restart_is_noticed(cluster):
     group = Group(cluster)
     before_gap = "".join(group.logs())
@@ -90,3 +88,13 @@ def test_a_gap_that_ends_at_a_restart_is_noticed(cluster):
     group.restart()
     group.erase(1)
     assert "without a gap" in group.restore(before_gap + group.since(with_gap)).stderr
+    assert group.restore("".join(group.logs())).returncode == 0
+
+
+def test_a_backup_whose_time_is_damaged_is_restored_only_on_the_operators_word(cluster):
+    group = Group(cluster)
+    note, logs = group.backup / "cluster-marks", "".join(group.logs())
+    note.write_text("9" + note.read_text()[1:])
+    hint = re.search(r"is damaged.* (--former-mark) (\w{8})", group.restore(logs).stderr)
+    assert hint and "--accept-undone-erasures" in group.restore(logs, *hint.groups()).stderr
+    assert group.restore(logs, *hint.groups(), "--accept-undone-erasures").returncode == 0

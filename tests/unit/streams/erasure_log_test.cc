@@ -16,23 +16,25 @@
 namespace moehub {
 namespace {
 
+constexpr Micros kWall = 1767323045678000;
+
 TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
-  const std::string told = "erased stream=all owner=00000000000000ff before=123";
+  const std::string told = "erased stream=all owner=00000000000000ff before=1767323045678000";
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
-  std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\n");
+  std::istringstream log(start + "admin request \"" + start + told + "\"\n" + start + told + "\n");
   const std::vector<Erasure> erasures = read_logs(log).value().erasures;
   ASSERT_EQ(erasures.size(), 1);
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
   EXPECT_EQ(erasures[0].owner, 255);
-  EXPECT_EQ(erasures[0].before_wall, 123);
+  EXPECT_EQ(erasures[0].before_wall, kWall);
 }
 
 TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
-  const std::string line = start + "erased stream=all owner=00000000000000ff before=123";
+  const std::string line = start + "erased stream=all owner=00000000000000ff before=1767323045678000";
   const auto count_in = [](const std::string& text) {
     std::istringstream log(text + "\n");
-    return std::ranges::count(read_logs(log).value().erasures, 123, &Erasure::before_wall);
+    return std::ranges::count(read_logs(log).value().erasures, kWall, &Erasure::before_wall);
   };
   const std::string syslog = "Jan 02 03:04:05 host moehub[12]: ";
   EXPECT_EQ(count_in(line + "\r"), 1);
@@ -41,7 +43,7 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   EXPECT_EQ(count_in(R"({"log":")" + line + R"(\n","stream":"stderr"})"), 1);
   EXPECT_EQ(count_in("ts=1 msg=\"" + line + "\""), 1);
   EXPECT_EQ(count_in("ts=1 msg=\"" + line + R"(\n" host.name=a)"), 1);
-  EXPECT_EQ(count_in(syslog + start + "admin request \"" + line), 0);
+  EXPECT_EQ(count_in(syslog + start + "admin request \"" + line + "\""), 0);
   EXPECT_EQ(count_in("2026-01-02 03:04:05.678 c0 warning: refused key=\"" + line + "\", and"), 0);
 }
 
@@ -68,7 +70,7 @@ std::vector<std::string> collected(const std::string& text) {
 
 TEST(ErasureLog, IsReadWholeHoweverLongOrEscapedItsLinesAre) {
   const CapturedLog written;
-  log_erasure({{1, 2}, 3, 4});
+  log_erasure({{1, 2}, 3, kWall});
   log_cancel({{1, 2}, 3, 4});
   log_saved_length({{1, 2}, 3, 4});
   log_ledger_row({.key = {RowKind::kKeyFact, "a"}, .value = Bytes(100'000, 7)});
@@ -84,7 +86,7 @@ TEST(ErasureLog, IsReadWholeHoweverLongOrEscapedItsLinesAre) {
 
 TEST(ErasureLog, ALineThatCannotBeReadIsNamed) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
-  const std::string told = "erased stream=all owner=00000000000000ff before=123";
+  const std::string told = "erased stream=all owner=00000000000000ff before=1767323045678000";
   const std::string line = start + told;
   const std::string quoting = start + "finished request_id=\"" + line + "\"";
   for (const std::string& text :
@@ -102,7 +104,7 @@ TEST(ErasureLog, ALineThatCannotBeReadIsNamed) {
 
 TEST(ErasureLog, SaysWhetherFollowUpsWereErasedToo) {
   const std::string line = "2026-01-02 03:04:05.678 c0 info: erased stream=" + StreamId{1, 2}.to_string() +
-                           " owner=00000000000000ff before=123 found=no";
+                           " owner=00000000000000ff before=1767323045678000 found=no";
   std::istringstream log(line + "\n" + line + " follow_ups=yes\n");
   const std::vector<Erasure> erasures = read_logs(log).value().erasures;
   ASSERT_EQ(erasures.size(), 2);
@@ -113,14 +115,14 @@ TEST(ErasureLog, SaysWhetherFollowUpsWereErasedToo) {
 TEST(ErasureLog, HasTheMarkByWhichARetryFindsAnErasureUnderAnotherId) {
   const KeyMark mark{.digest = UINT64_MAX, .epoch = 7};
   const CapturedLog log;
-  log_erasure({.id = {1, 2}, .owner = 3, .lapses_wall = 4, .key = mark});
+  log_erasure({.id = {1, 2}, .owner = 3, .lapses_wall = kWall, .key = mark});
   EXPECT_EQ(log.read().erasures.at(0).key, mark);
 }
 
 TEST(ErasureLog, HasCancelsToo) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   const std::string told = "cancelled stream=" + StreamId{1, 2}.to_string() + " created=34 length=56";
-  std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\n");
+  std::istringstream log(start + "admin request \"" + start + told + "\"\n" + start + told + "\n");
   const std::vector<LoggedCancel> cancels = read_logs(log).value().cancels;
   ASSERT_EQ(cancels.size(), 1);
   EXPECT_EQ(cancels[0].id, (StreamId{1, 2}));
@@ -132,16 +134,16 @@ TEST(ErasureLog, HasRowsOfTheLedgerToo) {
   const LedgerRow row{.key = {RowKind::kKeyFact, std::string("a\0\n\"", 4)}, .version = 5, .value = {6}};
   const CapturedLog log;
   log_ledger_row(row);
-  spdlog::info("admin request \"{}", log.text());
+  spdlog::info("admin request {:?}", log.text());
   EXPECT_EQ(log.read().rows, std::vector{row});
 }
 
 TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
   using enum Erasure::Cause;
   const CapturedLog log;
-  for (const Erasure::Cause cause : {kDenied, kCutOff}) log_erasure({{1, 2}, 3, 4, cause});
+  for (const Erasure::Cause cause : {kDenied, kCutOff}) log_erasure({{1, 2}, 3, kWall, cause});
   EXPECT_EQ(log.text(), "");
-  log_erasure({{1, 2}, 3, 4, kErasedUnseen});
+  log_erasure({{1, 2}, 3, kWall, kErasedUnseen});
   EXPECT_EQ(log.read().erasures.size(), 1);
 }
 
@@ -176,6 +178,53 @@ TEST(ErasureLog, IsNotWholeIfALineSinceTheBackupIsMissingBeforeTheLast) {
   }
 }
 
+// A tear that leaves no line end has the next line follow at once, or ends the log.
+TEST(ErasureLog, NoTearHidesAWholeLineOrChangesWhatOneSays) {
+  const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
+  const std::string id = StreamId{1, 2}.to_string();
+  const auto erasure_of = [&](OwnerId owner) {
+    return fmt::format("{}erased stream={} owner={:016x} before={} found=no follow_ups=yes", start, id, owner,
+                       kWall);
+  };
+  constexpr OwnerId kTorn = 1;
+  constexpr OwnerId kWhole = 2;
+  constexpr OwnerId kForged = 3;
+  const auto check = [&](const std::string& text, bool has_whole_line) {
+    std::istringstream log(text);
+    const Result<Logged> read = read_logs(log);
+    if (!read) return;
+    EXPECT_EQ(std::ranges::count(read->erasures, kWhole, &Erasure::owner), has_whole_line) << text;
+    for (const Erasure& one : read->erasures)
+      EXPECT_TRUE(one.owner != kForged && one.lapses_wall == kWall && one.with_follow_ups) << text;
+    for (const LoggedCancel& one : read->cancels) EXPECT_TRUE(one.length == 123 && one.restore == 45) << text;
+  };
+  for (const std::string& line :
+       {erasure_of(kTorn),
+        fmt::format("{} cluster=00000001 at={} after={}", erasure_of(kTorn), kWall, kWall - 1),
+        fmt::format("{}cancelled stream={} created={} length=123 restore=45", start, id, kWall),
+        fmt::format("{}finished key={:?} request_id={:?}", start, "a\"\\", erasure_of(kForged))}) {
+    for (size_t size = 0; size < line.size() && !HasFailure(); ++size) {
+      const std::string glued = line.substr(0, size) + erasure_of(kWhole);
+      check(line.substr(0, size), false);
+      check(glued + "\n", true);
+      check(fmt::format("msg={:?} host=\"a\"\n", glued), true);
+      check(nlohmann::json{{"log", glued}}.dump(), true);
+    }
+  }
+}
+
+TEST(ErasureLog, ATornTimeIsNoticedEvenIfACollectorEndsItsLine) {
+  for (Micros torn = kWall / 10; torn > 0; torn /= 10) {
+    std::istringstream unmarked(
+        fmt::format("2026-01-02 03:04:05.678 c0 info: erased stream=all owner={:016x} before={}\n", 1, torn));
+    EXPECT_FALSE(read_logs(unmarked));
+    std::istringstream marked(marked_line("cluster marks=00000001", 1, kWall - 2, 0) +
+                              marked_line("cluster marks=00000001", 1, kWall + 1, torn) +
+                              marked_line("cluster marks=00000001", 1, kWall + 2, kWall + 1));
+    EXPECT_FALSE(read_logs(marked, {1}).value().is_whole_since("c0", kWall - 1));
+  }
+}
+
 // Takes no line until it is let go.
 struct HeldUpSink : spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
@@ -198,7 +247,7 @@ TEST(ErasureLog, NoOtherLinePushesAnErasureOutOfALogThatIsHeldUp) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::async_logger>("", sink, queue, spdlog::async_overflow_policy::overrun_oldest));
   for (int round = 0; round < 3; ++round) {
-    log_erasure({{1, 2}, 3, 4});
+    log_erasure({{1, 2}, 3, kWall});
     for (int line = 0; line < 10000; ++line) {
       spdlog::info("finished");
       log_cancel({});

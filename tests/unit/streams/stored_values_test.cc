@@ -140,7 +140,9 @@ TEST(StoredValues, Header) {
       .place = 7,
       .former = FormerGroup{.members = {8}, .self = 9, .intact = true, .awaited = false},
       .takeover = 10,
-      .longest_life = {.life = 11, .former_end_wall = 12}};
+      .longest_life = {.life = 11, .former_end_wall = 12},
+      .restored = true,
+      .logged_wall = 15};
   expect_stored_as(StoredHeader{.standing = {.members = {1},
                                              .self = 3,
                                              .write_counters = {4},
@@ -149,8 +151,8 @@ TEST(StoredValues, Header) {
                                              .provenance = provenance,
                                              .boots = {13}},
                                 .log_position = 14},
-                   "0a3e0a040100000010031a080400000000000000220405000000280232180807120c0a0408000000100918"
-                   "012000180a2204080b100c3a080d00000000000000100e");
+                   "0a420a040100000010031a0804000000000000002204050000002802321c0807120c0a0408000000100918"
+                   "012000180a2204080b100c2801300f3a080d00000000000000100e");
 }
 
 TEST(StoredValues, OldRetention) {
@@ -190,7 +192,7 @@ TEST(StoredValues, EveryFieldHasACase) {
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 10, 3, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
-              ElementsAre(2, 7, 4, 4, 2));
+              ElementsAre(2, 7, 6, 4, 2));
   EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(3, 3, 4, 4));
 }
 

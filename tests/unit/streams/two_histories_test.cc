@@ -1,7 +1,5 @@
 // A backup has a keyed stream. Then every disk is lost, and the empty group serves a retry of that key.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 
@@ -46,9 +44,12 @@ class TwoHistories : public GroupFixture {
     restart_all([this] { clear_disks(); });
   }
 
-  void restore_backup() {
+  void restore_backup(bool onto_empty_disk) {
     const Micros wall = b_->wall();
-    restart_all([&] { restore(a_, backup_, {}, wall); });
+    restart_all([&] {
+      if (onto_empty_disk) a_.disk.contents.clear();
+      restore(a_, backup_, {}, wall);
+    });
   }
 
   void expect_everywhere(uint32_t length, Finish finish) {
@@ -63,10 +64,11 @@ class TwoHistories : public GroupFixture {
   DiskContents backup_;
 };
 
-struct AnyTwoHistories : TwoHistories, testing::WithParamInterface<std::tuple<Serving, Serving, bool>> {};
+struct AnyTwoHistories : TwoHistories,
+                         testing::WithParamInterface<std::tuple<Serving, Serving, bool, bool>> {};
 
 TEST_P(AnyTwoHistories, KeepTheRetryAndEveryTokenThatIsNeitherErasedNorExpired) {
-  const auto [first, retry, is_late] = GetParam();
+  const auto [first, retry, is_late, only_peers_hold_retry] = GetParam();
   serve(first);
   back_up_and_lose_every_disk();
   wait(kRetention / 2);
@@ -76,7 +78,7 @@ TEST_P(AnyTwoHistories, KeepTheRetryAndEveryTokenThatIsNeitherErasedNorExpired) 
   const uint32_t length = first_is_gone ? retry.length : std::max(first.length, retry.length);
   const Finish if_cut_short = retry.fate == Fate::kCancelled ? Finish::kCancelled : Finish::kNone;
   for (int time = 0; time < 2; ++time) {
-    restore_backup();
+    restore_backup(only_peers_hold_retry);
     expect_everywhere(length, length == kMaxTokens ? Finish::kLength : if_cut_short);
   }
 }
@@ -88,18 +90,24 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(Serving{10, Fate::kRunning}, Serving{70, Fate::kRunning},
                                      Serving{10, Fate::kCancelled}, Serving{70, Fate::kCancelled},
                                      Serving{100, Fate::kFinished}),
-                     testing::Bool()));
+                     testing::Bool(), testing::Bool()));
 
 TEST_F(TwoHistories, WhatExpiryLeftInTheBackupSparesTheRetry) {
   serve({kMaxTokens, Fate::kFinished});
   wait(2 * kRetention);
   back_up_and_lose_every_disk();
   serve({10, Fate::kRunning});
-  restore_backup();
-  expect_everywhere(10, Finish::kNone);
+  for (const bool onto_empty_disk : {false, true}) {
+    restore_backup(onto_empty_disk);
+    expect_everywhere(10, Finish::kNone);
+  }
 }
 
-TEST_F(TwoHistories, ANewerBackupsCancelCutsNothingThatRanOnAfterAnOlderOne) {
+struct TwoBackups : TwoHistories, testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(OntoEmptyDisk, TwoBackups, testing::Bool());
+
+TEST_P(TwoBackups, ANewerBackupsCancelCutsNothingThatRanOnAfterAnOlderOne) {
   create(b_);
   drive(b_, 10);
   const DiskContents older = a_.disk.contents;
@@ -109,7 +117,7 @@ TEST_F(TwoHistories, ANewerBackupsCancelCutsNothingThatRanOnAfterAnOlderOne) {
   ASSERT_EQ(open(b_), std::nullopt);
   wait();
   drive(b_, 70);
-  restore_backup();
+  restore_backup(GetParam());
   for (const auto& member : members_) {
     ASSERT_EQ(open(*member), std::nullopt);
     wait();
@@ -117,18 +125,38 @@ TEST_F(TwoHistories, ANewerBackupsCancelCutsNothingThatRanOnAfterAnOlderOne) {
   }
 }
 
-// Expected to fail: a restore sees only its own folder, and the peers then merge as usual.
-TEST_F(TwoHistories, ARetryThatOnlyThePeersHoldShouldKeepItsTokens) {
+TEST_F(TwoHistories, ALoggedCancelOfTheRetryReachesThePeers) {
+  serve({40, Fate::kRunning});
+  back_up_and_lose_every_disk();
+  serve({70, Fate::kRunning});
+  const Logged logged{.cancels = {{kId, b_->created_wall_of(kId).value(), 70}}};
+  restart_all([&] {
+    a_.disk.contents.clear();
+    restore(a_, backup_, logged);
+  });
+  expect_everywhere(70, Finish::kCancelled);
+}
+
+TEST_F(TwoHistories, MembersThatWereAllRestoredDoNotWaitForEachOther) {
+  serve({40, Fate::kCancelled});
+  restart_all([&] {
+    for (const auto& member : members_) restore(*member, std::exchange(member->disk.contents, {}));
+  });
+  expect_everywhere(40, Finish::kCancelled);
+}
+
+TEST_F(TwoHistories, ARetryThatOnlyThePeersHoldOutlastsAStartWithoutThem) {
   serve({40, Fate::kCancelled});
   back_up_and_lose_every_disk();
   serve({70, Fate::kRunning});
   restart_all([&] {
     a_.disk.contents.clear();
     restore(a_, backup_);
+    a_.start();
+    wait(5 * kSecond);
+    a_.crash();
   });
-  ASSERT_EQ(open(b_), std::nullopt);
-  wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved(b_), 70), "saved");
+  expect_everywhere(70, Finish::kNone);
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "streams/records/record_table.h"
+
+namespace moehub {
+
+// A restore fits a backup only to its own folder, but the peers may have computed one of its streams again.
+// So a restored member fits what it holds to their copies, before it tells them of any record or erasure.
+class Homecoming {
+ public:
+  Homecoming(const ReplicaGroup& group, RecordTable& table) : group_(group), table_(table) {}
+
+  // Whether a peer's copy must be looked at, even if this member seems to be ahead of it.
+  bool must_see(const RecordSummary& summary) const;
+  // Call before `theirs` is merged. `own` is null unless an unexpired copy is held.
+  void give_way_to(const RecordCopy& theirs, const RecordCopy* own);
+  // False while some copy waits for the one that gave way to leave memory.
+  bool merge_fitted();
+
+ private:
+  const ReplicaGroup& group_;
+  RecordTable& table_;
+  std::vector<RecordCopy> fitted_;
+};
+
+}  // namespace moehub
