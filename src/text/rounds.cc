@@ -1,9 +1,11 @@
 #include "text/rounds.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <span>
+#include <tuple>
 #include <utility>
 
 #include <fmt/core.h>
@@ -17,25 +19,34 @@ constexpr size_t kNone = SIZE_MAX;
 // later rounds. Calls are numbered through the whole conversation.
 class UnansweredCalls {
  public:
-  void add(size_t call, const std::string& id) {
-    ids_.emplace(call, id);
-    by_id_.emplace(id, call);
+  void add(size_t number, const ToolCall& call) {
+    calls_.emplace(number, &call);
+    for (const Key& key : keys_of(number)) by_key_.insert(key);
   }
-  size_t first() const { return ids_.empty() ? kNone : ids_.begin()->first; }
-  const std::string& first_id() const { return ids_.begin()->second; }
+  size_t first() const { return calls_.empty() ? kNone : calls_.begin()->first; }
+  const std::string& first_id() const { return calls_.begin()->second->id; }
 
-  size_t take(const std::string& id) {
-    const auto found = by_id_.lower_bound({id, 0});
-    if (found == by_id_.end() || found->first != id) return kNone;
-    const size_t call = by_id_.extract(found).value().second;
-    ids_.erase(call);
-    return call;
+  // The first with that id, or with any if none is given. One of that tool goes before the others.
+  size_t take(std::optional<std::string_view> id, std::optional<std::string_view> tool) {
+    const auto found = by_key_.lower_bound({id, tool, 0});
+    if (found == by_key_.end() || *found > Key{id, tool, kNone}) return tool ? take(id, {}) : kNone;
+    const size_t number = std::get<size_t>(*found);
+    for (const Key& key : keys_of(number)) by_key_.erase(key);
+    calls_.erase(number);
+    return number;
   }
-  size_t take_first() { return ids_.empty() ? kNone : take(first_id()); }
 
  private:
-  std::map<size_t, std::string> ids_;
-  std::set<std::pair<std::string, size_t>> by_id_;
+  using Key = std::tuple<std::optional<std::string_view>, std::optional<std::string_view>, size_t>;
+
+  std::array<Key, 4> keys_of(size_t number) const {
+    const ToolCall& call = *calls_.at(number);
+    return {Key{call.id, call.name, number}, Key{call.id, std::nullopt, number},
+            Key{std::nullopt, call.name, number}, Key{std::nullopt, std::nullopt, number}};
+  }
+
+  std::map<size_t, const ToolCall*> calls_;
+  std::set<Key> by_key_;
 };
 
 struct MatchedResult {
@@ -48,12 +59,12 @@ Parsed<std::vector<MatchedResult>> in_order_of_calls(std::span<Turn> results, Un
   std::vector<MatchedResult> answers;
   for (Turn& result : results) {
     const std::string& id = result.details.answered_call;
-    answers.push_back({id.empty() ? kNone : calls.take(id), std::move(result)});
+    answers.push_back({id.empty() ? kNone : calls.take(id, result.details.name), std::move(result)});
   }
   for (auto& [call, result] : answers) {
     if (call != kNone) continue;
     const std::string& id = result.details.answered_call;
-    call = id.empty() ? calls.take_first() : calls.take("");
+    call = id.empty() ? calls.take({}, result.details.name) : calls.take("", result.details.name);
     if (call != kNone || id.empty() || result.id_field.empty()) continue;
     return refuse_field(result.id_field, "invalid_value",
                         "must be the id of one of the assistant's latest calls that has no result yet");
@@ -79,7 +90,7 @@ Parsed<std::vector<size_t>> sort_results(std::vector<Turn>& turns) {
     if (turns[at].role != "tool") {
       for (const ToolCall& call : turns[at++].details.calls) {
         if (!std::exchange(round_is_open, true)) calls = {};
-        calls.add(result_of.size(), call.id);
+        calls.add(result_of.size(), call);
         result_of.push_back(kNone);
       }
       continue;
@@ -106,19 +117,36 @@ void sort_calls(std::vector<Turn>& turns, const std::vector<size_t>& result_of) 
   }
 }
 
+void add_words(Turn& turn, const Turn& more) {
+  turn.content += more.content;
+  if (more.details.reasoning) {
+    if (!turn.details.reasoning) turn.details.reasoning.emplace();
+    *turn.details.reasoning += *more.details.reasoning;
+  }
+}
+
 std::vector<Turn> with_each_result_after_its_call(std::vector<Turn> turns,
                                                   const std::vector<size_t>& result_of) {
   std::vector<Turn> placed;
   std::vector<bool> is_placed(turns.size());
+  std::map<size_t, size_t> call_by_result;  // of the assistant's present turns
   auto result = result_of.begin();
   for (size_t at = 0; at < turns.size(); ++at) {
     if (is_placed[at]) continue;
     std::vector<ToolCall> calls = std::exchange(turns[at].details.calls, {});
+    if (turns[at].role != "assistant") call_by_result.clear();
+    // What was said before a result must not be shown as the answer to it.
+    if (const auto awaited = call_by_result.upper_bound(at);
+        calls.empty() && awaited != call_by_result.end()) {
+      add_words(placed[awaited->second], turns[at]);
+      continue;
+    }
     placed.push_back(std::move(turns[at]));
     for (size_t i = 0; i < calls.size(); ++i, ++result) {
       if (i > 0) placed.push_back({"assistant"});
       placed.back().details.calls.push_back(std::move(calls[i]));
       if (*result == kNone) continue;
+      call_by_result[*result] = placed.size() - 1;
       placed.push_back(std::move(turns[*result]));
       is_placed[*result] = true;
     }

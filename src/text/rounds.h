@@ -15,7 +15,8 @@ enum class ResultPlace : uint8_t {
 };
 
 // Puts each result where the model will take it for its own call's. A result or a call with no id goes by its
-// order. Refuses a result that no place would show rightly, unless it is from a saved conversation.
+// tool's name, or else its order. Refuses a result that no place would show rightly, unless it is from a
+// saved conversation.
 Parsed<std::vector<Turn>> with_results_placed(std::vector<Turn> turns, ResultPlace place);
 
 }  // namespace moehub

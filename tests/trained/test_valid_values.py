@@ -34,17 +34,19 @@ def is_valid(text, schema):
 
 
 URL = {"type": "string", "format": "uri", "maxLength": 2083}
+NARROW = pytest.mark.xfail(reason="the formats are narrower than their RFCs", strict=True)
+UNSHARED = pytest.mark.xfail(reason="only strings that are alike share their states", strict=True)
 
 
-@pytest.mark.xfail(reason="the formats are narrower than their RFCs", strict=True)
 @pytest.mark.parametrize(
     ("schema", "value"),
     [
         ({"format": "email"}, '"a b"@c.example'),
         ({"format": "hostname"}, ".".join("a" * 19)),
-        (URL, f"https://{'a' * 300}@b.example"),
+        pytest.param({"format": "hostname"}, ".".join(["ab"] * 19), marks=NARROW),
+        pytest.param(URL, f"https://{'a' * 300}@b.example", marks=NARROW),
     ],
-    ids=["email", "hostname", "uri"],
+    ids=["email", "reverse-name", "hostname", "uri"],
 )
 def test_a_formats_rare_value_can_be_written(tmp_path, schema, value):
     model = ScriptedModel(tmp_path, "qwen3", [json.dumps(value)])
@@ -54,8 +56,14 @@ def test_a_formats_rare_value_can_be_written(tmp_path, schema, value):
     assert answer["choices"][0]["text"] == json.dumps(value)
 
 
-@pytest.mark.xfail(reason="a state is repeated for each sign, remainder or place", strict=True)
-@pytest.mark.parametrize("schema", [{"multipleOf": 999, "minimum": 0}, {"prefixItems": [URL] * 3}])
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"multipleOf": 999, "minimum": 0},
+        {"prefixItems": [URL] * 3},
+        pytest.param({"prefixItems": [URL | {"maxLength": 2083 + n} for n in range(3)]}, marks=UNSHARED),
+    ],
+)
 def test_a_small_schema_fits(tmp_path, schema):
     body = {"prompt": "a", "max_tokens": 1, "response_format": {"type": "json_schema", "schema": schema}}
     with Cluster(tmp_path, workers=2, coordinators=1) as cluster:

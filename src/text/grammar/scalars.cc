@@ -141,6 +141,9 @@ struct DigitsSoFar {
   size_t count = 0;
   uint64_t remainder = 0;
   std::vector<Comparison> comparisons;
+  // Once only its length can put a whole number out of bounds, this stands for its sign, count and
+  // comparisons. Bit n says that it may end after n more digits.
+  std::optional<uint32_t> endings;
 
   auto operator<=>(const DigitsSoFar&) const = default;
 };
@@ -197,7 +200,8 @@ class NumberWriter {
     const size_t most = digits.part < Part::kPoint ? kMostWholeDigits
                         : rules_.bounds.empty()    ? kMostDigits
                                                    : kMostBoundedDigits;
-    if (digits.part == Part::kZero || digits.count >= most) return;
+    if (digits.part == Part::kZero || digits.count >= most || (digits.endings && *digits.endings <= 1))
+      return;
     std::array<State, 10> next{};
     for (uint32_t digit = 0; digit < 10; ++digit) next[digit] = states_.state_of(after_digit(digits, digit));
     sketch_.spend(40);
@@ -219,8 +223,12 @@ class NumberWriter {
   DigitsSoFar after_digit(DigitsSoFar digits, uint32_t digit) {
     if (digits.part == Part::kSign) digits.part = digit == 0 ? Part::kZero : Part::kWhole;
     if (digits.part == Part::kPoint) digits.part = Part::kFraction;
-    ++digits.count;
     digits.remainder = like_remainder((10 * digits.remainder + digit) % rules_.multiple_of);
+    if (digits.endings) {
+      *digits.endings >>= 1;
+      return digits;
+    }
+    ++digits.count;
     for (size_t i = 0; i < magnitudes_.size(); ++i) {
       Comparison& comparison = digits.comparisons[i];
       const std::string& own = magnitudes_[i].digits;
@@ -229,7 +237,22 @@ class NumberWriter {
       const uint32_t wanted = comparison.next_digit < own.size() ? own[comparison.next_digit++] - '0' : 0;
       if (digit != wanted) comparison = {digit < wanted ? -1 : 1};
     }
-    return digits;
+    const bool is_settled = rules_.is_whole && digits.part == Part::kWhole &&
+                            std::ranges::count(digits.comparisons, 0, &Comparison::order) == 0;
+    if (!is_settled) return digits;
+    return {.part = Part::kWhole, .remainder = digits.remainder, .endings = endings_of(digits)};
+  }
+
+  uint32_t endings_of(DigitsSoFar digits) {
+    sketch_.spend(kMostWholeDigits);
+    uint32_t endings = 0;
+    for (uint32_t bit = 1; digits.count <= kMostWholeDigits; ++digits.count, bit <<= 1) {
+      for (size_t i = 0; i < magnitudes_.size(); ++i) {
+        if (digits.count > magnitudes_[i].whole_digits) digits.comparisons[i] = {1};
+      }
+      if (is_within_bounds(digits)) endings |= bit;
+    }
+    return endings;
   }
 
   DigitsSoFar after_point(DigitsSoFar digits) const {
@@ -242,6 +265,10 @@ class NumberWriter {
 
   bool may_end(const DigitsSoFar& digits) const {
     if (digits.part == Part::kSign || digits.part == Part::kPoint || digits.remainder != 0) return false;
+    return digits.endings ? (*digits.endings & 1) != 0 : is_within_bounds(digits);
+  }
+
+  bool is_within_bounds(const DigitsSoFar& digits) const {
     const DigitsSoFar settled = digits.part == Part::kFraction ? digits : after_point(digits);
     const int sign = digits.is_negative ? -1 : 1;
     for (size_t i = 0; i < magnitudes_.size(); ++i) {
@@ -266,13 +293,12 @@ class NumberWriter {
 void add_string(Sketch& sketch, State from, const Pattern& pattern, Count length, StringForm form, State to) {
   if (length.most >= pattern.longest) length = {.least = length.least};
   std::map<std::pair<uint32_t, size_t>, std::vector<Branch>> branches;
-  const std::string_view quote = form.is_quoted ? "\"" : "";
   Exploration<std::tuple<uint32_t, uint64_t, size_t>> states(sketch);
-  sketch.text(from, quote, states.state_of({Pattern::kStart, 0, 0}));
+  sketch.skip(from, states.state_of({Pattern::kStart, 0, 0}));
   states.run([&](const auto& place, State state) {
     const auto [id, count, matched] = place;
     const Pattern::Node& node = pattern.nodes[id];
-    if (id == Pattern::kEnd && count >= length.least) sketch.text(state, quote, to);
+    if (id == Pattern::kEnd && count >= length.least) sketch.skip(state, to);
     if (length.most && count > kLongestStart && id < pattern.first_late_node) return;
     for (const uint32_t linked : node.next) {
       const uint32_t next = past_plain_links(sketch, pattern, linked);

@@ -31,6 +31,7 @@ struct StringForm {
   std::string_view forbidden;
 };
 
+// Without the quotation marks.
 void add_string(Sketch& sketch, Sketch::State from, const Pattern& pattern, Count length, StringForm form,
                 Sketch::State to);
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include <fmt/core.h>
 
@@ -27,6 +28,8 @@ using Names = std::set<std::string_view>;
 // Pairs have no escapes, so what could begin a closing tag is never written.
 constexpr std::string_view kNotInKey = "<";
 constexpr std::string_view kNotInValue = "</arg_";
+
+constexpr uint64_t kLongestUnsharedString = 255;
 
 // What a value may be, and how it is spelt.
 struct ValueSlot {
@@ -97,6 +100,8 @@ class SchemaWriter {
       const auto& [schema, bracket, inside] = unwritten_.front();
       bracket == '{' ? add_members(schema, inside) : add_items(schema, inside);
     }
+    for (const auto& [key, string] : long_strings_)
+      naming_the_place(string.place, [&] { add_long_string(string); });
   }
 
  private:
@@ -110,6 +115,21 @@ class SchemaWriter {
     char bracket = 0;
     State inside = 0;
   };
+  struct StringUses {
+    Pattern pattern;
+    Count length;
+    StringForm form;
+    std::string place;
+    std::vector<std::pair<State, State>> ends;
+  };
+
+  static void naming_the_place(const std::string& place, const auto& write) {
+    try {
+      write();
+    } catch (const GrammarTooLarge& error) {
+      throw GrammarError(fmt::format("{}; the room ran out at {}", error.what(), place));
+    }
+  }
 
   void add_value(State from, const Schema& schema, ValueSlot slot, State to, int depth = 0) {
     if (depth > json_schema::kMaxIndirections)
@@ -129,11 +149,15 @@ class SchemaWriter {
     const std::vector<Schema> options = choice == "const" ? std::vector{chosen} : chosen.items();
     if (choice == "allOf" && options.size() != 1) chosen.refuse("is supported only with one schema");
     const std::optional<Pattern> of_constants = choice.ends_with("Of") ? std::nullopt : known_format(slot);
+    unsigned earlier_types = 0;
     for (const Schema& option : options) {
       if (of_constants && option.value.is<Text>() && !of_constants->matches(option.text(), sketch_)) continue;
       sketch_.spend(16 + option.place.size() / 16);
       if (choice.ends_with("Of")) {
         add_value(from, option, slot, to, depth + 1);
+        const unsigned types = types_in(option.at("type")) & slot.types & (kString | kArray | kObject);
+        has_overlapping_options_ |= (earlier_types & types) != 0;
+        earlier_types |= types;
       } else if ((json_schema::type_of(option.value) & slot.types) != 0) {
         add_constant(from, option, slot, to);
       }
@@ -175,12 +199,10 @@ class SchemaWriter {
     if ((types & kBoolean) != 0) {
       for (const char* word : {"true", "false"}) sketch_.text(from, word, to);
     }
-    try {
+    naming_the_place(schema.place, [&] {
       if ((types & kWhole) != 0) add_number(sketch_, from, number_rules(schema, types), to);
       if ((types & kString) != 0) add_string_of(from, schema, slot, to);
-    } catch (const GrammarTooLarge& error) {
-      throw GrammarError(fmt::format("{}; the room ran out at {}", error.what(), schema.place));
-    }
+    });
     if ((types & kArray) != 0) add_bracket(from, schema, '[', to);
     if ((types & kObject) != 0)
       slot.is_bare ? add_paired_members(from, schema, to) : add_bracket(from, schema, '{', to);
@@ -240,8 +262,38 @@ class SchemaWriter {
 
   void add_string_of(State from, const Schema& schema, ValueSlot slot, State to) {
     const Count length{schema.at("minLength").count().value_or(0), schema.at("maxLength").count()};
-    add_string(sketch_, from, pattern_of(schema, slot, length), length,
-               {.is_quoted = !slot.is_bare, .forbidden = forbidden_in(slot)}, to);
+    StringUses string{pattern_of(schema, slot, length),
+                      length,
+                      {.is_quoted = !slot.is_bare, .forbidden = forbidden_in(slot)},
+                      schema.place};
+    if (slot.is_bare) return add_string(sketch_, from, string.pattern, length, string.form, to);
+    if (length.most <= kLongestUnsharedString) return add_quoted(from, string, to);
+    const Schema pattern = schema.at("pattern");
+    const std::string format = pattern.is_given() || slot.format == nullptr ? "" : slot.format->text();
+    long_strings_
+        .try_emplace({pattern.is_given() ? pattern.text() : "", format, length.least, length.most},
+                     std::move(string))
+        .first->second.ends.emplace_back(from, to);
+  }
+
+  void add_quoted(State from, const StringUses& string, State to) {
+    const State last = sketch_.add_state();
+    add_string(sketch_, sketch_.text(from, "\""), string.pattern, string.length, string.form, last);
+    sketch_.text(last, "\"", to);
+  }
+
+  // With its quotation marks as brackets it is written only once. But then no other string may be possible
+  // in the same place.
+  void add_long_string(const StringUses& string) {
+    if (has_overlapping_options_ || string.ends.size() == 1) {
+      for (const auto& [from, to] : string.ends) add_quoted(from, string, to);
+      return;
+    }
+    const State inside = sketch_.add_state();
+    const State last = sketch_.add_state();
+    add_string(sketch_, inside, string.pattern, string.length, string.form, last);
+    sketch_.close(last, '"', inside);
+    for (const auto& [from, to] : string.ends) sketch_.open(from, '"', inside, to);
   }
 
   void add_bracket(State from, const Schema& schema, char bracket, State to) {
@@ -405,6 +457,9 @@ class SchemaWriter {
   const PairSyntax* pairs_;
   std::map<std::pair<const Dictionary*, char>, State> insides_;
   std::deque<Unwritten> unwritten_;
+  // By pattern, format and length.
+  std::map<std::tuple<std::string, std::string, uint64_t, std::optional<uint64_t>>, StringUses> long_strings_;
+  bool has_overlapping_options_ = false;
 };
 
 }  // namespace

@@ -111,7 +111,9 @@ TEST(Grammar, FormatsAllowEverydayValues) {
        {"my-production-database-01.example", "web-0.web.default.svc.cluster.local", "xn--e1a",
         "a.b.c.d." + label},
        {label + "a", "a-.b", "a..b", "a_b", three + "." + label}},
-      {"email", {"o'brien@xn--e1a.example", "a=b@localhost"}, {"a@b@c", ".a@b", "a@b-"}},
+      {"email",
+       {"o'brien@xn--e1a.example", "a=b@localhost", R"("a \"b"@c.example)", "a@[192.0.2.1]"},
+       {R"("a"b"@c)", "a@[1]", "a@b@c", ".a@b", "a@b-"}},
       {"duration", {"PT604800S"}, {"P1S"}},
       {"date", {"0800-02-29", "0001-01-01"}, {"0000-01-01", "0100-02-29"}}};
   for (auto [format, valid, invalid] : cases) {
@@ -125,6 +127,14 @@ TEST(Grammar, FormatsAllowEverydayValues) {
     }
   }
   expect_answers(R"({"format": "hostname", "maxLength": 253})", {json(three).dump()}, {});
+}
+
+TEST(Grammar, AHostNameMayBeginWithManyLabelsOfOneCharacter) {
+  for (std::string name = "ip6.arpa"; name.size() < 260; name.insert(0, "f.")) {
+    static const Grammar kGrammar = grammar_of(R"({"format": "hostname"})");
+    if (name.size() > 232 && name.size() <= 253) continue;
+    EXPECT_EQ(accepts(kGrammar, json(name).dump()), name.size() <= 253) << name;
+  }
 }
 
 TEST(Grammar, AFormatHoldsBesideAChoice) {
@@ -176,6 +186,32 @@ TEST(Grammar, HasTheRoomThatTheManualGives) {
   expect_answers(json{{"prefixItems", {url, url}}, {"items", false}}.dump(),
                  {json{"a:b", "https://a/" + std::string(2073, 'b')}.dump()}, {});
   EXPECT_TRUE(compile(R"({"type": "string", "maxLength": 9000})"));
+}
+
+TEST(Grammar, LongStringsThatAreAlikeShareTheirRoom) {
+  const json url{{"type", "string"}, {"format", "uri"}, {"maxLength", 2083}};
+  const json text{{"type", "string"}, {"maxLength", 300}};
+  const json optional{{"anyOf", {url, {{"type", "null"}}}}};
+  expect_answers(json{{"prefixItems", {url, url, text, text, optional, url}}, {"items", false}}.dump(),
+                 {R"(["a:b", "c:d", "\"", "", null, "e:f"])"},
+                 {R"(["a:b", "c"])", json{"a:b", "a:b", "", std::string(301, 'a')}.dump()});
+  const json overlapping{{"anyOf", {text, {{"const", "a"}}}}};
+  expect_answers(json{{"prefixItems", {text, overlapping}}, {"items", false}}.dump(), {R"(["a", "a"])"}, {});
+}
+
+TEST(Grammar, MultiplesWithBoundsAreExactlyThose) {
+  for (const auto& [least, most] : {std::pair<int64_t, int64_t>{0, 999'999'999'999'999},
+                                    {-123'456'789'012, 5'555'555'555},
+                                    {54'321, 765'432}}) {
+    const Grammar grammar =
+        grammar_of(json{{"multipleOf", 999}, {"minimum", least}, {"maximum", most}}.dump());
+    for (const int64_t middle : {least, least / 10, least * 10, most, most / 10, most * 10}) {
+      for (int64_t number = middle - 1000; number <= middle + 1000; ++number)
+        ASSERT_EQ(accepts(grammar, std::to_string(number)),
+                  number % 999 == 0 && least <= number && number <= most)
+            << number;
+    }
+  }
 }
 
 TEST(Grammar, EachVisitOfAPartPaysForWhatItReads) {

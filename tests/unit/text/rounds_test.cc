@@ -10,7 +10,7 @@ namespace moehub {
 namespace {
 
 // In a script, U is a user's turn, Aab an assistant's with the calls a and b, Ra the result of a, and Sa a
-// saved one. A dot is no id.
+// saved one. A dot is no id, and R.:a has only the name of a's tool.
 std::string placed(const std::string& script, ResultPlace place = ResultPlace::kInOrderOfCalls) {
   const auto id_of = [](char name) { return name == '.' ? "" : std::string{name}; };
   std::vector<Turn> turns;
@@ -23,6 +23,7 @@ std::string placed(const std::string& script, ResultPlace place = ResultPlace::k
       for (const char name : word.substr(1)) turns.back().details.calls.push_back({id_of(name), {name}});
     } else {
       turns.push_back({"tool", word, {.answered_call = id_of(word[1])}, word[0] == 'R' ? word : ""});
+      if (word.find(':') != word.npos) turns.back().details.name = std::string{word.back()};
     }
   }
   const Parsed<std::vector<Turn>> result = with_results_placed(turns, place);
@@ -66,6 +67,21 @@ TEST(Rounds, CallsMayHaveSeveralTurnsAndResultsMayComeLate) {
 TEST(Rounds, WithoutDistinctIdsTheOrderCounts) {
   for (const char* same : {"Aab R.2 R.1", "A.. Rb Ra", "Aaa Ra2 Ra1", "U R."}) EXPECT_EQ(placed(same), same);
   EXPECT_EQ(placed("Aab R. Ra"), "Aab Ra R.");
+}
+
+TEST(Rounds, AResultWithNoIdGoesByItsToolsName) {
+  EXPECT_EQ(placed("Aab R.:b R.:a"), "Aab R.:a R.:b");
+  EXPECT_EQ(placed("Aab R.:b R.:a", ResultPlace::kAfterItsCall), "Aa R.:a Ab R.:b");
+  EXPECT_EQ(placed("Aab R.:y R.:x"), "Aab R.:y R.:x");
+}
+
+TEST(Rounds, WhatWasSaidBeforeAResultIsNotShownAfterIt) {
+  EXPECT_EQ(placed("Aa A Ra", ResultPlace::kAfterItsCall), "Aa Ra");
+  EXPECT_EQ(placed("Aab Ra A Rb A", ResultPlace::kAfterItsCall), "Aa Ra Ab Rb A");
+  const std::vector<Turn> turns{{"assistant", "", {.calls = {{"a", "a"}}}},
+                                {"assistant", "Wait."},
+                                {"tool", "7", {.answered_call = "a"}}};
+  EXPECT_EQ(with_results_placed(turns, ResultPlace::kAfterItsCall).value().at(0).content, "Wait.");
 }
 
 TEST(Rounds, RefusesOnlyWhatIsNotSavedYet) {
