@@ -5,16 +5,19 @@
 
 #include <fstream>
 #include <set>
+#include <sstream>
 
 #include <fmt/ranges.h>
 #include <xxhash.h>
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
+#include "api/shapes/wording.h"
 #include "base/edit_lock.h"
 #include "base/files.h"
 #include "base/json_text.h"
 #include "text/jinja/conversions.h"
+#include "text/request_fields.h"
 
 namespace moehub {
 namespace {
@@ -41,11 +44,10 @@ Result<> for_each_line(const fs::path& path, const auto& handle) {
 }
 
 // As the server reads it, with its long integers and the order of its fields: both can decide the answer.
-std::string body_to_send(const jinja::Value& body, bool is_unstored) {
+std::string body_to_send(const jinja::Value& body) {
   jinja::Fields fields = body.as<jinja::Dictionary>()->fields;
-  std::erase_if(fields, [&](const auto& field) {
-    return std::ranges::count(kIgnoredFields, field.first) > 0 || (is_unstored && field.first == "store");
-  });
+  std::erase_if(fields,
+                [](const auto& field) { return std::ranges::count(kIgnoredFields, field.first) > 0; });
   fields.emplace_back("service_tier", "flex");
   return jinja::to_json(fields, {.after_item = ",", .after_key = ":"});
 }
@@ -60,8 +62,7 @@ Result<BatchRequest> request_in(std::string_view text) {
     return fail(fmt::format("needs a `url` that is one of {}", fmt::join(kUrls, ", ")));
   const jinja::Value body = jinja::from_json(text).field("body");
   if (!body.is<jinja::Dictionary>()) return fail("needs a `body` that is an object");
-  const bool is_unstored = line["body"]["store"] == false;
-  return BatchRequest{line["custom_id"], line["url"], body_to_send(body, is_unstored), is_unstored};
+  return BatchRequest{line["custom_id"], line["url"], body_to_send(body), line["body"]["store"] == false};
 }
 
 // Ends a line's `id`.
@@ -92,6 +93,15 @@ bool is_cut_short(std::string_view last_line) {
 }
 
 }  // namespace
+
+std::optional<Finish> cut_ending_of(const json& answer) {
+  if (!answer.is_object()) return {};
+  const json status = answer.value("status", json());
+  if (status == "cancelled") return Finish::kCancelled;
+  if (status != "failed") return {};
+  const json* reason = find_path(answer, "error.reason");
+  return reason != nullptr && *reason == "deadline_exceeded" ? Finish::kDeadline : Finish::kDiverged;
+}
 
 Result<std::vector<BatchRequest>> read_batch(const fs::path& path) {
   std::vector<BatchRequest> requests;
@@ -137,12 +147,18 @@ Result<BatchOutput> BatchOutput::open(const fs::path& path, const std::vector<Ba
     }
     cut_bytes = text.size() - before_zeros.size();
     lacks_line_feed = !has_line_feed;
-    output.statuses_[line["custom_id"]] = status;
+    // 0.12.0 wrote these as 200.
+    const std::optional<Finish> cut = cut_ending_of(line["response"]["body"]);
+    output.statuses_[line["custom_id"]] = cut ? error_of(*cut, {}).status : status.get<int>();
     return {};
   });
   if (!read) return tl::unexpected(read.error());
   std::ifstream spent(output.spent_path());
-  for (std::string id; spent >> id;) spent >> output.spent_[id];
+  for (std::string note; std::getline(spent, note);) {
+    std::string id;
+    uint32_t streams = 0;
+    if (std::istringstream(note) >> id >> streams) output.spent_[id] = std::max(output.spent_[id], streams);
+  }
   output.file_ = Descriptor(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
   output.bytes_ = fs::file_size(path) - cut_bytes;
   if (!output.file_ || ftruncate(output.file_.get(), static_cast<off_t>(output.bytes_)) != 0)
@@ -202,11 +218,14 @@ uint32_t BatchOutput::spent_streams(const BatchRequest& request) const {
   return found == spent_.end() ? 0 : found->second;
 }
 
-// If a crash loses this, the request only gets its old error once more.
 Result<> BatchOutput::note_spent(const BatchRequest& request, uint32_t streams) const {
-  std::ofstream file(spent_path(), std::ios::app);
-  file << fmt::format("{} {}\n", id_of(request), streams) << std::flush;
-  return file ? Result<>() : fail_to("write", spent_path());
+  // A crash may have cut the last note short.
+  const std::string note = fmt::format("\n{} {}", id_of(request), streams);
+  if (is_absent(spent_path())) return write_file_atomically(spent_path(), note);
+  const Descriptor file(::open(spent_path().c_str(), O_WRONLY | O_APPEND | O_DSYNC | O_CLOEXEC));
+  return file && write(file.get(), note.data(), note.size()) == std::ssize(note)
+             ? Result<>()
+             : fail_to("write", spent_path());
 }
 
 }  // namespace moehub

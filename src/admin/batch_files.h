@@ -4,10 +4,14 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "base/descriptor.h"
+#include "base/request.h"
 #include "base/result.h"
 
 namespace moehub {
@@ -15,9 +19,12 @@ namespace moehub {
 struct BatchRequest {
   std::string custom_id;
   std::string url;
-  std::string body;          // flex, stored and not streamed
+  std::string body;          // flex and not streamed
   bool is_unstored = false;  // its stream is to be erased once its answer is safe
 };
+
+// How a Response object says that it was cut short. Empty for any other answer.
+std::optional<Finish> cut_ending_of(const nlohmann::json& answer);
 
 // A mistake in any line fails it, with the line's number.
 Result<std::vector<BatchRequest>> read_batch(const std::filesystem::path& path);
@@ -39,8 +46,8 @@ class BatchOutput {
                std::string_view body);
   Result<> sync() const;
 
-  // How many of a request's streams have ended in a line with an error. A file beside this one keeps that, so
-  // that the request gets a new stream once its line is deleted.
+  // How many of a request's streams have failed or been erased. A file beside this one keeps that, so that
+  // every run goes on with the next.
   uint32_t spent_streams(const BatchRequest& request) const;
   Result<> note_spent(const BatchRequest& request, uint32_t streams) const;
 

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/batch_files.h"
+#include "api/shapes/wording.h"
 #include "base/files.h"
 #include "load/http_client.h"
 #include "load/run_clock.h"
@@ -26,7 +27,23 @@ constexpr Micros kUnstoredLife = 60 * kSecond;
 
 enum class Next : uint8_t { kRecord, kAskAgain, kBeginAnotherStream, kStop };
 
-Next next_after(unsigned status, const std::string& body) {
+struct BatchReply {
+  unsigned status = 0;  // 0 if none came
+  std::string body;     // or else what went wrong
+};
+
+// A response that was cut short comes as a 200. It is given the error that a completion would get.
+BatchReply reply_on(ClientConnection& connection, bool answered) {
+  if (!answered) return {0, connection.problem()};
+  const std::optional<Finish> cut = cut_ending_of(nlohmann::json::parse(connection.body(), nullptr, false));
+  if (!cut) return {connection.status(), connection.body()};
+  HttpResponse error = error_of(*cut, {}).to_response();
+  return {static_cast<unsigned>(error.status), std::move(error.body)};
+}
+
+Next next_after(const BatchReply& given) {
+  const auto& [status, body] = given;
+  if (status == 0) return Next::kAskAgain;
   if (status == 200) return Next::kRecord;
   nlohmann::json reply = nlohmann::json::parse(body, nullptr, false);
   const nlohmann::json code =
@@ -38,11 +55,10 @@ Next next_after(unsigned status, const std::string& body) {
   return status == 401 || status == 403 || code.is_null() ? Next::kStop : Next::kRecord;
 }
 
-struct UnstoredStream {
-  Micros written_at = 0;  // its line
-  std::string id;
+struct BatchStream {
   const BatchRequest* request = nullptr;
   uint32_t number = 0;  // among that request's streams
+  std::string ids;      // of its choices, with commas; empty if the cluster has told none
 };
 
 class BatchRun {
@@ -77,80 +93,90 @@ class BatchRun {
 
   // Every attempt at a stream has the same Idempotency-Key, in this run or a later one.
   asio::awaitable<void> ask(const BatchRequest& request, ClientConnection& connection, size_t door) {
-    const uint32_t spent = output_.spent_streams(request);
-    for (uint32_t stream = spent + 1; outcome_; ++door) {
+    uint32_t stream = output_.spent_streams(request) + 1;
+    const uint32_t last_stream = stream + kMostStreamsOfARequest - 1;
+    for (std::string ids; outcome_; ++door) {
       const std::string key = fmt::format("{}-{}", output_.id_of(request), stream);
       const ClientRequest call{loop_.choose_endpoint(door, door),
                                ClientMethod::kPost,
-                               request.url,
+                               request.url + (request.is_unstored ? "?store=true" : ""),
                                request.body,
                                loop_.target().key(),
                                key,
                                run_time() + kLongestSilence};
       const bool answered = co_await connection.fetch(call);
       if (!outcome_) break;
-      const Next next = answered ? next_after(connection.status(), connection.body()) : Next::kAskAgain;
-      if (next == Next::kBeginAnotherStream && stream < spent + kMostStreamsOfARequest) {
-        ++stream;
+      if (answered && !connection.header("X-Stream-Id").empty()) ids = connection.header("X-Stream-Id");
+      const BatchReply reply = reply_on(connection, answered);
+      const Next next = next_after(reply);
+      if (next == Next::kBeginAnotherStream && stream < last_stream) {
+        const BatchStream spent{&request, stream++, std::exchange(ids, {})};
+        co_await retire(spent, connection, door);
       } else if (next == Next::kRecord || next == Next::kBeginAnotherStream) {
-        co_return record(request, stream, connection);
+        co_return record({&request, stream, ids}, reply);
       } else {
-        co_await pause_or_stop(next, call, connection, answered);
+        co_await pause_or_stop(next, call, reply);
       }
     }
   }
 
-  asio::awaitable<void> pause_or_stop(Next next, const ClientRequest& call, ClientConnection& connection,
-                                      bool answered) {
-    problem_ = fmt::format(
-        "{}: {:.200}", loop_.target().endpoints[call.endpoint].url,
-        answered ? fmt::format("{} {}", connection.status(), connection.body()) : connection.problem());
+  asio::awaitable<void> pause_or_stop(Next next, const ClientRequest& call, const BatchReply& reply) {
+    problem_ = fmt::format("{}: {:.200}", loop_.target().endpoints[call.endpoint].url,
+                           reply.status != 0 ? fmt::format("{} {}", reply.status, reply.body) : reply.body);
     if (next == Next::kStop || run_time() - recorded_at_ > options_.patience_s * kSecond)
       co_return stop_unless(fail(problem_ + "\nThe same command goes on from here"));
     co_await loop_.sleep(kRetryPause);
   }
 
-  void record(const BatchRequest& request, uint32_t stream, ClientConnection& connection) {
-    const std::string_view ids = connection.header("X-Stream-Id");
-    stop_unless(output_.add(request, connection.status(), ids, connection.body()));
+  void record(const BatchStream& stream, const BatchReply& reply) {
+    const BatchRequest& request = *stream.request;
+    stop_unless(output_.add(request, reply.status, stream.ids, reply.body));
     if (!outcome_) return;
     // A request that is refused for its body has had no stream.
-    if (connection.status() != 200 && connection.status() != 400)
-      stop_unless(output_.note_spent(request, stream));
-    if (request.is_unstored) {
-      for (const auto id : ids | std::views::split(','))
-        to_erase_.push_back({run_time(), std::string(id.begin(), id.end()), &request, stream});
-    }
+    if (reply.status != 200 && reply.status != 400) stop_unless(output_.note_spent(request, stream.number));
+    if (request.is_unstored && !stream.ids.empty())
+      to_erase_.emplace_back(run_time() + kUnstoredLife, stream);
     count(output_.status_of(request));
     recorded_at_ = run_time();
     problem_.clear();
+  }
+
+  // No later run goes back to its key, which the cluster will forget and would then take for a new request's.
+  asio::awaitable<void> retire(const BatchStream& stream, ClientConnection& connection, size_t& door) {
+    std::vector<std::string> ids;
+    if (stream.request->is_unstored) {
+      for (const auto id : stream.ids | std::views::split(',')) ids.emplace_back(id.begin(), id.end());
+    }
+    while (outcome_ && !ids.empty()) {
+      const ClientRequest call{.endpoint = loop_.choose_endpoint(door, door),
+                               .method = ClientMethod::kDelete,
+                               .path = fmt::format("/v1/streams/{}?follow_ups=keep", ids.back()),
+                               .key = loop_.target().key(),
+                               .deadline = run_time() + kUnstoredLife};
+      const bool answered = co_await connection.fetch(call);
+      const BatchReply reply = reply_on(connection, answered);
+      const Next next = next_after(reply);
+      if (next == Next::kRecord || next == Next::kBeginAnotherStream) {
+        ids.pop_back();
+      } else if (outcome_) {
+        ++door;
+        co_await pause_or_stop(next, call, reply);
+      }
+    }
+    if (outcome_) stop_unless(output_.note_spent(*stream.request, stream.number));
   }
 
   // These were sent as stored ones, or they would expire while a batch is stopped, and be charged again.
   asio::awaitable<void> erase_unstored() {
     ClientConnection connection(loop_);
     for (size_t door = 0; outcome_ && (done_ < requests_.size() || !to_erase_.empty());) {
-      if (to_erase_.empty() ||
-          (done_ < requests_.size() && run_time() < to_erase_.front().written_at + kUnstoredLife)) {
+      if (to_erase_.empty() || (done_ < requests_.size() && run_time() < to_erase_.front().first)) {
         co_await loop_.sleep(kLookPeriod);
         continue;
       }
       stop_unless(output_.sync());
-      if (!outcome_) break;
-      const ClientRequest call{.endpoint = loop_.choose_endpoint(door, door),
-                               .method = ClientMethod::kDelete,
-                               .path = fmt::format("/v1/streams/{}?follow_ups=keep", to_erase_.front().id),
-                               .key = loop_.target().key(),
-                               .deadline = run_time() + kUnstoredLife};
-      const bool answered = co_await connection.fetch(call);
-      const Next next = answered ? next_after(connection.status(), connection.body()) : Next::kAskAgain;
-      if (next == Next::kRecord || next == Next::kBeginAnotherStream) {
-        stop_unless(output_.note_spent(*to_erase_.front().request, to_erase_.front().number));
-        to_erase_.pop_front();
-      } else if (outcome_) {
-        ++door;
-        co_await pause_or_stop(next, call, connection, answered);
-      }
+      co_await retire(to_erase_.front().second, connection, door);
+      to_erase_.pop_front();
     }
   }
 
@@ -189,7 +215,7 @@ class BatchRun {
   size_t next_ = 0;
   size_t done_ = 0;
   size_t refused_ = 0;
-  std::deque<UnstoredStream> to_erase_;
+  std::deque<std::pair<Micros, BatchStream>> to_erase_;  // and from when
   Micros recorded_at_ = run_time();
   std::string problem_;  // since progress was last shown
   Result<> outcome_;

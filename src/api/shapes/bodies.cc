@@ -280,6 +280,9 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   if (!body) return tl::unexpected(bad_request(body.error()));
   const std::string_view key = request.header("idempotency-key");
   const uint64_t schemas_digest = key.empty() ? 0 : digest_of_schemas(*body, request.body);
+  const uint64_t digest = key.empty() ? 0 : digest_of_attempt(owner, key, shape, *body);
+  // After the digest, so that attempts with and without the parameter join.
+  if (request.parameter("store") == "true") body->erase("store");
   const ApiResult<const ServedModel*> chosen = precedent.model_fingerprint
                                                    ? model_that_began(*precedent.model_fingerprint, *models_)
                                                    : model_named_in(*body, *models_);
@@ -300,7 +303,6 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   if (!order) return order;
   const KeyedAttempt& attempt =
       order->attempt.emplace(KeyedAttempt{name.is_null() ? "" : name.get<std::string>(), schemas_digest});
-  const uint64_t digest = digest_of_attempt(owner, key, shape, *body);
   const bool is_named_by_digest = order->cannot_begin || id_needs_digest(*order, *body, recalled);
   for (size_t i = 0; i < order->choices.size(); ++i) {
     Submission& choice = order->choices[i];
