@@ -68,6 +68,9 @@ class LedgerKeyHost final : public KeyHost {
     return owners;
   }
 
+  std::vector<GroupFact> census() const override { return membership_.gossiper().census().facts(); }
+  bool has_read_census() const override { return membership_.gossiper().table().whole_at != 0; }
+
   void alarm_workers(Micros until) override { membership_.raise_key_alarm(until); }
   std::vector<WorkerWord> workers() const override { return membership_.workers_words(); }
 

@@ -67,7 +67,8 @@ struct AskKeyFacts {
   uint64_t version = 0;  // as that coordinator last told
 };
 
-// A group that cannot vouch, and `age` ago had nothing to add to the sender's facts.
+// A group that cannot vouch, and `age` ago had nothing to add to the sender's facts. With kNever, one that
+// the sender still waits for.
 struct ExhaustedGroup {
   GroupId group = 0;
   Micros age = 0;

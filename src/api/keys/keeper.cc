@@ -114,6 +114,7 @@ void KeyKeeper::assess() {
   }
 
   watch_.note_missed_nothing_until(missed_nothing_until());
+  if (known_.complete_at == 0 || in_doubt) watch_.note_census(host_.census(), host_.has_read_census());
 
   if (!state_.ready) {
     memory_ = KeyMemory::kNone;

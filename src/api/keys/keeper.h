@@ -26,6 +26,9 @@ class KeyHost {
   // `done` is told later whether a majority of the group has saved them.
   virtual void save(const std::vector<KeyFact>& facts, std::function<void(bool)> done) = 0;
   virtual std::set<OwnerId> owners_of_streams() const = 0;
+  virtual std::vector<GroupFact> census() const = 0;
+  // From a majority of some group, at any time since the start.
+  virtual bool has_read_census() const = 0;
 
   virtual void alarm_workers(Micros until) = 0;
   virtual std::vector<WorkerWord> workers() const = 0;

@@ -21,18 +21,43 @@ KeyWatch::KeyWatch(KnownFacts& known, const GroupTable& table, const Clock& cloc
 void KeyWatch::reconfigure(const GroupTable& table) {
   home_ = table.home;
   members_.clear();
-  std::map<GroupId, Micros> earlier = std::exchange(exhausted_at_, {});
+  listed_.clear();
   for (const GroupNews& group : table.groups) {
-    exhausted_at_[group.group] = earlier[group.group];
+    listed_.insert(group.group);
     if (table.gateway || group.group != home_) continue;
     for (const CoordinatorLoad& member : group.coordinators) members_.push_back(member.node);
   }
 }
 
+void KeyWatch::note_census(const std::vector<GroupFact>& census, bool is_read) {
+  for (const GroupFact& fact : census) exists_[fact.group] = fact.exists();
+  census_is_read_ = is_read;
+}
+
+// This node's file may be old, and a peer's answer may come before its census does.
+std::set<GroupId> KeyWatch::all_groups() const {
+  std::map<GroupId, bool> exists = exists_;
+  for (const auto& [node, informant] : informants_) {
+    for (const GroupId group : informant.groups) exists.try_emplace(group, true);
+  }
+  std::set<GroupId> groups = listed_;
+  for (const auto& [group, it_exists] : exists) {
+    if (it_exists) groups.insert(group);
+  }
+  return groups;
+}
+
 std::vector<ExhaustedGroup> KeyWatch::exhausted_groups() const {
+  if (known_.complete_at != 0) return {};
   std::vector<ExhaustedGroup> groups;
   for (const auto& [group, as_of] : exhausted_at_) {
-    if (as_of != 0 && known_.complete_at == 0) groups.push_back({group, clock_.now() - as_of});
+    if (as_of != 0) groups.push_back({group, clock_.now() - as_of});
+  }
+  for (const GroupId group : listed_) {
+    if (!exists_.contains(group)) groups.push_back({group, kNever});
+  }
+  for (const auto& [group, it_exists] : exists_) {
+    if (it_exists) groups.push_back({group, kNever});
   }
   return groups;
 }
@@ -66,8 +91,8 @@ void KeyWatch::hear(NodeId from, const KeyFactsTold& told) {
   informants_[from] = {told.version, told.asked_at, told.memory};
   if (told.complete_ago) note_complete(told.asked_at - *told.complete_ago);
   for (const auto& [group, age] : told.exhausted) {
-    if (const auto at = exhausted_at_.find(group); at != exhausted_at_.end())
-      at->second = std::max(at->second, told.asked_at - age);
+    informants_[from].groups.push_back(group);
+    exhausted_at_[group] = std::max(exhausted_at_[group], told.asked_at - age);
   }
   if (members_.empty()) return;
   const size_t majority = members_.size() / 2 + 1;
@@ -77,11 +102,14 @@ void KeyWatch::hear(NodeId from, const KeyFactsTold& told) {
   note_complete(std::max(intact_majority_at_, std::min(any_majority_at, missed_nothing_until_)));
   // A new or restored group cannot vouch, since others may know more. Once none does, there is no more to
   // know.
-  exhausted_at_[home_] = std::max(exhausted_at_[home_], latest_when([&](const Tally& heard) {
-                                    return heard.fresh >= majority || heard.with_all_of_group >= majority;
-                                  }));
-  note_complete(
-      std::ranges::min_element(exhausted_at_, {}, [](const auto& at) { return at.second; })->second);
+  exhausted_at_[home_] =
+      std::max(exhausted_at_[home_], latest_when([&](const Tally& heard) {
+                 return heard.fresh >= majority || (census_is_read_ && heard.with_all_of_group >= majority);
+               }));
+  Micros all_exhausted_at = exhausted_at_[home_];
+  for (const GroupId group : all_groups())
+    all_exhausted_at = std::min(all_exhausted_at, exhausted_at_[group]);
+  note_complete(all_exhausted_at);
 }
 
 Micros KeyWatch::latest_when(const std::function<bool(const Tally&)>& enough) const {

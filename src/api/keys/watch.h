@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "api/keys/awake.h"
@@ -20,6 +21,8 @@ class KeyWatch final : public Actor {
   KeyWatch(KnownFacts& known, const GroupTable& table, const Clock& clock, Transport& transport);
 
   void reconfigure(const GroupTable& table);
+  // `is_read` once it has all that a majority of some group has saved.
+  void note_census(const std::vector<GroupFact>& census, bool is_read);
   // A coordinator takes no vouch that is dated earlier, since that could not end a doubt about its disk.
   Micros started_at() const { return started_at_; }
   // Empty once the facts have been complete.
@@ -39,6 +42,7 @@ class KeyWatch final : public Actor {
     Micros answered_as_of = 0;
     KeyMemory memory = KeyMemory::kNone;
     Micros ask_again_at = 0;
+    std::vector<GroupId> groups;  // that it goes by, while nobody has vouched to it
   };
   // Of the members that have answered.
   struct Tally {
@@ -52,6 +56,7 @@ class KeyWatch final : public Actor {
   void hear(NodeId from, const KeyFactsTold& told);
   // The latest time as of which the members' answers are `enough`, or 0.
   Micros latest_when(const std::function<bool(const Tally&)>& enough) const;
+  std::set<GroupId> all_groups() const;
   void note_complete(Micros as_of);
 
   KnownFacts& known_;
@@ -62,7 +67,10 @@ class KeyWatch final : public Actor {
   GroupId home_ = 0;
   std::vector<NodeId> members_;  // of its own group; none on a gateway
   std::map<NodeId, Informant> informants_;
-  std::map<GroupId, Micros> exhausted_at_;  // every group; 0 unless it has been
+  std::set<GroupId> listed_;
+  std::map<GroupId, bool> exists_;  // by the census
+  bool census_is_read_ = false;
+  std::map<GroupId, Micros> exhausted_at_;
   Micros intact_majority_at_ = 0;
   Micros missed_nothing_until_ = 0;
   Micros next_round_ = 0;

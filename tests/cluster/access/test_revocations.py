@@ -386,9 +386,6 @@ def test_a_restore_brings_back_what_the_backup_and_the_logs_have_taken_away(star
         ]
 
 
-@pytest.mark.xfail(
-    reason="a known issue: journal/bugs/restored-group-vouches-for-keys-by-its-file.md", strict=False
-)
 def test_a_restored_group_waits_for_a_group_that_one_of_its_files_lacks(start_cluster):
     cluster = start_cluster("--keys", groups=2, workers=4, set="key_groups=1")
     restored = [node for node in cluster.coordinators if node.status()["group"] == 0]
@@ -414,6 +411,13 @@ def test_a_restored_group_waits_for_a_group_that_one_of_its_files_lacks(start_cl
     for node in restored:
         node.restart()
     assert [first_status_at(node, key) for node in restored] == [503] * 3
+
+    config.write_text(own.read_text())
+    for node in restored:
+        node.restart()
+    assert first_status_at(first, key) == 503
+    moehub("group", "forget", 1, "--config", config)
+    wait_until(lambda: all(status_at(node, cluster.api_key) == 200 for node in restored), "service")
 
 
 def test_an_outage_longer_than_the_lease_cuts_no_stream(start_cluster):
