@@ -117,7 +117,7 @@ class Clients final : public ApiClient {
     Micros heard_at = 0;  // or last had a cause to wait
     Micros patience = kNever;
     bool stalled = false;
-    bool was_sent_back = false;  // or another request of its lane was, meanwhile
+    bool met_a_detour = false;  // of any request of its lane
     bool must_open_ended = false;
     uint32_t must_open_at = 0;
     bool must_be_refused = false;
@@ -186,6 +186,7 @@ class Clients final : public ApiClient {
   void note_cause_to_wait(Connection& connection, Micros at);
   void on_client_stalled(ReaderId reader, bool stalled) override;
   void note_causes_to_wait(Address to, const Envelope& envelope);
+  void note_detour(Address to, const Envelope& envelope);
   void note_computing();
   Micros line_moved_until() const;
   void note_unseen_progress(const StreamId& id, Micros at);

@@ -1,6 +1,7 @@
 // The rule that a live node never leaves its client waiting without cause. The limits are those of
 // docs/requests.md.
 
+#include "protocol/key_search.h"
 #include "protocol/steps.h"
 #include "protocol/time_limits.h"
 #include "sim/clients.h"
@@ -24,13 +25,12 @@ Micros Clients::longest_silence(const Connection& connection) const {
   const bool by_gateway = node == kGatewayNode || node == kApiGatewayNode;
   const Micros round = (by_gateway ? std::ssize(cluster_.coordinators) + 1 : 1) * (kLongestHoldUp + kSlack);
   if (connection.api == nullptr) return round;
-  // An API lane sends a list's choices again, a background request that has no key, and one that came too
-  // late. Before any round, it may wait for the time and for a key's slots.
+  // An API lane sends a list's choices again, and a background request that has no key. Before any round, it
+  // may wait for the time and for a key's slots.
   const User& user = *connection.task.user;
-  const bool may_be_sent_again =
-      connection.task.verb == Verb::kSubmit &&
-      (connection.list != 0 || (user.background && !user.dated) || connection.was_sent_back);
-  return may_be_sent_again ? 3 * round : round + 2 * kHoldTime;
+  const bool has_rounds =
+      connection.list != 0 || (connection.task.verb == Verb::kSubmit && user.background && !user.dated);
+  return has_rounds || connection.met_a_detour ? 3 * round : round + 2 * kHoldTime;
 }
 
 void Clients::watch(ReaderId reader) {
@@ -68,9 +68,7 @@ void Clients::on_client_stalled(ReaderId reader, bool stalled) {
 }
 
 void Clients::note_causes_to_wait(Address to, const Envelope& envelope) {
-  if (envelope.kind == TooLate::kKind && to.node() == envelope.from.node()) {
-    for (auto& [reader, connection] : connections_) connection.was_sent_back |= connection.lane->self() == to;
-  }
+  note_detour(to, envelope);
   if (envelope.kind == TokensMade::kKind || envelope.kind == RowsComputed::kKind ||
       envelope.kind == BatchDone::kKind)
     note_computing();
@@ -81,6 +79,18 @@ void Clients::note_causes_to_wait(Address to, const Envelope& envelope) {
     for (const StreamId& id : line.ids) note_unseen_progress(id, line_moved_until());
   });
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
+}
+
+// A coordinator sends its own lane's request back if that is late. While it lags, the lane tries its peers.
+void Clients::note_detour(Address to, const Envelope& envelope) {
+  const NodeId from = envelope.from.node();
+  const bool is_sent_back = envelope.kind == TooLate::kKind && to.node() == from;
+  const bool is_passed_on = (envelope.kind == Submit::kKind || envelope.kind == Attach::kKind ||
+                             envelope.kind == FindKeyed::kKind) &&
+                            to.node() != from && from != kApiGatewayNode;
+  if (!is_sent_back && !is_passed_on) return;
+  for (auto& [reader, connection] : connections_)
+    connection.met_a_detour |= connection.lane->self() == (is_sent_back ? to : envelope.from);
 }
 
 // An API lane keeps an unsaved flex request in line while others are computed, until its deadline.
