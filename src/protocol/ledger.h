@@ -54,6 +54,7 @@ struct PullRows {
   uint64_t number = 0;
   uint64_t after = 0;  // a place in the receiver's changes, meaningful for one of its boots
   std::vector<BucketSum> held;
+  uint64_t facts_after = 0;  // like `after`, for the rows that are not of usage
 };
 
 struct RowChanges {
@@ -63,6 +64,9 @@ struct RowChanges {
   uint64_t through = 0;
   bool more = false;
   bool trusted = false;  // the sender has forgotten no row that it saved
+  // With `more`, the rows that are not of usage go ahead of their turn.
+  uint64_t facts_through = 0;
+  bool has_all_facts = false;
 };
 
 // Answered by RowsSaved once they are on disk.

@@ -27,7 +27,7 @@ void climb(LedgerExchange& ledger, const RowKey& key, uint64_t rung, int rungs_l
     if (other != 0) MOEHUB_PROBE("records.verdict_contested");
     climb(ledger, key, other > rung ? other : rung + 2, rungs_left - 1, done);
   };
-  ledger.save({row}, [&ledger, judge](bool saved) { saved ? ledger.read(judge) : judge(0); });
+  ledger.save({row}, [&ledger, judge](bool saved) { saved ? ledger.read_facts(judge) : judge(0); });
 }
 
 }  // namespace

@@ -86,6 +86,14 @@ RowChanges LedgerCopy::changes_after(uint64_t after, std::span<const BucketSum> 
   return changes;
 }
 
+void LedgerCopy::add_facts_after(uint64_t after, RowChanges& changes) const {
+  auto next = facts_by_change_.upper_bound(Change{std::max(after, changes.through)});
+  for (size_t count = 0; next != facts_by_change_.end() && count < kRowsPerPage; ++count, ++next)
+    changes.rows.push_back(packed_.unpack(*next));
+  changes.has_all_facts = next == facts_by_change_.end();
+  changes.facts_through = changes.has_all_facts ? changes_ : packed_.change(*next) - 1;
+}
+
 bool LedgerCopy::is_retired(const RowKey& key) const {
   const std::optional<LedgerRow> whole = key.serial == 0 ? std::nullopt : find({key.kind, key.name});
   return whole && key.serial < whole->version;
@@ -104,7 +112,7 @@ std::optional<LedgerRow> LedgerCopy::take(const LedgerRow& row) {
   const LedgerRow before = packed_.unpack(slot);
   LedgerRow merged = before;
   if (!merge_into(merged, row)) return std::nullopt;
-  by_change_.erase(slot);
+  forget_change(slot);
   packed_.replace(slot, merged);
   note_change(slot);
   tell(&before, &merged, slot);
@@ -112,9 +120,16 @@ std::optional<LedgerRow> LedgerCopy::take(const LedgerRow& row) {
 }
 
 void LedgerCopy::note_change(Slot slot) {
-  last_changes_[static_cast<uint8_t>(std::get<RowKind>(packed_.key(slot)))] = ++changes_;
+  const RowKind kind = std::get<RowKind>(packed_.key(slot));
+  last_changes_[static_cast<uint8_t>(kind)] = ++changes_;
   packed_.set_change(slot, changes_);
   by_change_.insert(by_change_.end(), slot);
+  if (kind != RowKind::kUsage) facts_by_change_.insert(facts_by_change_.end(), slot);
+}
+
+void LedgerCopy::forget_change(Slot slot) {
+  by_change_.erase(slot);
+  facts_by_change_.erase(slot);
 }
 
 void LedgerCopy::retire_parts_of(const LedgerRow& whole) {
@@ -126,7 +141,7 @@ void LedgerCopy::retire_parts_of(const LedgerRow& whole) {
     committer_.add({stored_key_of(part.key)});
     tell(&part, nullptr, slot);
     next = by_key_.erase(next);
-    by_change_.erase(slot);
+    forget_change(slot);
     packed_.remove(slot);
   }
 }

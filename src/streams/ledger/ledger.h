@@ -56,6 +56,8 @@ class LedgerCopy {
   const BucketSums& sums() const { return packed_.sums(); }
   // A page of the rows that changed after that place, and that a peer with those sums may lack.
   RowChanges changes_after(uint64_t after, std::span<const BucketSum> held) const;
+  // Adds a page of the later *facts*, which are all rows but those of usage.
+  void add_facts_after(uint64_t after, RowChanges& changes) const;
 
  private:
   struct ByKey {
@@ -79,6 +81,7 @@ class LedgerCopy {
   bool is_retired(const RowKey& key) const;
   std::optional<LedgerRow> take(const LedgerRow& row);
   void note_change(Slot slot);
+  void forget_change(Slot slot);
   void retire_parts_of(const LedgerRow& whole);
   void tell(const LedgerRow* before, const LedgerRow* after, Slot slot);
 
@@ -86,6 +89,7 @@ class LedgerCopy {
   PackedRows packed_;
   absl::btree_set<Slot, ByKey> by_key_{ByKey{&packed_}};
   absl::btree_set<Slot, ByChange> by_change_{ByChange{&packed_}};
+  absl::btree_set<Slot, ByChange> facts_by_change_{ByChange{&packed_}};
   uint64_t changes_ = 0;
   std::array<uint64_t, 256> last_changes_{};
   std::map<RowKind, Watcher> watchers_;

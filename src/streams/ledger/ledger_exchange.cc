@@ -26,8 +26,8 @@ void LedgerExchange::save(std::vector<LedgerRow> rows, SaveDone done) {
   has_new_work_ = true;
 }
 
-void LedgerExchange::read(ReadDone done) {
-  readings_.push_back({std::move(done), ++numbers_, clock_.now()});
+void LedgerExchange::read(Readings& readings, ReadDone done) {
+  readings.waiting.push_back({std::move(done), ++numbers_, clock_.now()});
   for (Source& source : sources_) source.hurried = numbers_;
   has_new_work_ = true;
 }
@@ -41,13 +41,14 @@ uint64_t LedgerExchange::hurry(Seat peer) {
 // A row is like a keyed record: nothing shows that it is newer than this member's start.
 bool LedgerExchange::is_trusted() const { return group_.trust_for({.keyed = true}) != Trust::kNone; }
 
-Micros LedgerExchange::complete_as_of() const { return as_of(is_trusted(), &Source::last_trusted); }
+Micros LedgerExchange::complete_as_of() const { return as_of(is_trusted(), &Completed::last_trusted); }
 
-Micros LedgerExchange::heard_as_of() const { return as_of(ready_, &Source::last); }
+Micros LedgerExchange::heard_as_of() const { return as_of(ready_, &Completed::last); }
 
-Micros LedgerExchange::as_of(bool counts_self, Pull Source::* pull) const {
+Micros LedgerExchange::as_of(bool counts_self, Pull Completed::* pull) const {
   std::array<Micros, kMaxMembers> times{};
-  for (Seat member = 0; member < group_.size(); ++member) times[member] = (sources_[member].*pull).sent_at;
+  for (Seat member = 0; member < group_.size(); ++member)
+    times[member] = (sources_[member].facts.*pull).sent_at;
   times[group_.self()] = counts_self ? clock_.now() : 0;
   std::ranges::sort(times, std::greater());
   return times[group_.majority() - 1];
@@ -56,6 +57,7 @@ Micros LedgerExchange::as_of(bool counts_self, Pull Source::* pull) const {
 void LedgerExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<PullRows>([&](const PullRows& pull) {
     RowChanges changes = ledger_.changes_after(pull.after, pull.held);
+    ledger_.add_facts_after(pull.facts_after, changes);
     changes.number = pull.number;
     changes.trusted = is_trusted();
     group_.send(only(from), changes);
@@ -76,11 +78,12 @@ void LedgerExchange::on_changes(Seat from, const RowChanges& changes) {
   }
   const Pull pull = std::exchange(source.in_flight, {});
   source.cursor = changes.through;
+  source.facts_cursor = changes.facts_through;
   source.is_far_behind = changes.more;
   source.pull_at = changes.more ? 0 : pull.sent_at + kPullRowsPeriod;
-  if (changes.more) return;
-  source.last = pull;
-  if (changes.trusted) source.last_trusted = pull;
+  const auto complete = [&](Completed& rows) { rows = {pull, changes.trusted ? pull : rows.last_trusted}; };
+  if (!changes.more) complete(source.all);
+  if (!changes.more || changes.has_all_facts) complete(source.facts);
 }
 
 void LedgerExchange::on_save(Seat from, const SaveRows& save) {
@@ -96,7 +99,7 @@ Micros LedgerExchange::poll(bool ready) {
   ready_ = ready;
   has_new_work_ = false;
   answer_saves();
-  Micros next = std::min(advance_savings(ready), advance_readings());
+  Micros next = std::min({advance_savings(ready), advance_readings(of_facts_), advance_readings(of_all_)});
   for (Seat member = 0; member < group_.size(); ++member) next = std::min(next, pull_from(member));
   return has_new_work_ ? clock_.now() : next;
 }
@@ -105,17 +108,18 @@ Micros LedgerExchange::pull_from(Seat peer) {
   if ((group_.live_peers() & only(peer)) == 0) return kNever;
   Source& source = sources_[peer];
   if (std::exchange(source.session, group_.session(peer)) != source.session) {
-    source.cursor = 0;
+    source.cursor = source.facts_cursor = 0;
     source.is_far_behind = true;
     source.in_flight = {};
     source.pull_at = 0;
   }
   const Micros now = clock_.now();
   const bool idle = source.in_flight.number == 0;
-  if (now < source.pull_at && !(idle && source.last.number < source.hurried)) return source.pull_at;
+  if (now < source.pull_at && !(idle && source.all.last.number < source.hurried)) return source.pull_at;
   if (idle) source.in_flight = {++numbers_, now};
   group_.send(only(peer), PullRows{source.in_flight.number, source.cursor,
-                                   source.is_far_behind ? ledger_.sums().list() : std::vector<BucketSum>()});
+                                   source.is_far_behind ? ledger_.sums().list() : std::vector<BucketSum>(),
+                                   source.facts_cursor});
   return source.pull_at = now + kSendRowsAgain;
 }
 
@@ -150,20 +154,23 @@ Micros LedgerExchange::advance_savings(bool ready) {
   return next;
 }
 
-Micros LedgerExchange::advance_readings() {
+Micros LedgerExchange::advance_readings(Readings& readings) {
   const Micros now = clock_.now();
-  while (!readings_.empty()) {
-    const Reading& reading = readings_.front();
+  while (!readings.waiting.empty()) {
+    const Reading& reading = readings.waiting.front();
     const MemberSet read = group_.select([&](Seat member) {
-      return member == group_.self() ? is_trusted() : sources_[member].last_trusted.number > reading.hurried;
+      return member == group_.self()
+                 ? is_trusted()
+                 : (sources_[member].*readings.rows).last_trusted.number > reading.hurried;
     });
-    const MemberSet unheard =
-        group_.live_peers() & group_.select([&](Seat peer) { return !has_pulled(peer, reading.hurried); });
+    const MemberSet unheard = group_.live_peers() & group_.select([&](Seat peer) {
+      return (sources_[peer].*readings.rows).last.number <= reading.hurried;
+    });
     const bool enough = group_.is_majority(read);
     const Micros due_at = reading.began_at + (!enough ? timeout_ : unheard != 0 ? kWaitForLivePeers : 0);
     if (now < due_at) return due_at;
-    const ReadDone done = std::move(readings_.front().done);
-    readings_.pop_front();
+    const ReadDone done = std::move(readings.waiting.front().done);
+    readings.waiting.pop_front();
     done(enough ? read : 0);
   }
   return kNever;
@@ -171,7 +178,9 @@ Micros LedgerExchange::advance_readings() {
 
 void LedgerExchange::fail_all() {
   for (const auto& [number, saving] : std::exchange(savings_, {})) saving.done(false);
-  for (const Reading& reading : std::exchange(readings_, {})) reading.done(0);
+  for (Readings* readings : {&of_facts_, &of_all_}) {
+    for (const Reading& reading : std::exchange(readings->waiting, {})) reading.done(0);
+  }
 }
 
 }  // namespace moehub

@@ -1,4 +1,5 @@
 #include "streams/ledger/ledger_exchange.h"
+#include "streams/ledger/usage_rows.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 
@@ -100,6 +101,34 @@ TEST_F(Ledgers, AWipedOrOldDiskMakesNoMajorityWithAMemberThatMissedARow) {
     ASSERT_TRUE(read(a_));
     EXPECT_TRUE(has(a_, row));
   }
+}
+
+TEST_F(Ledgers, FactsDoNotWaitBehindAFloodOfUsage) {
+  constexpr size_t kFacts = 1200;
+  constexpr size_t kUsageRows = 30'000;
+  network_.set_delay({kMillisecond});
+  for (SimMember* peer : {&b_, &c_}) {
+    std::vector<LedgerRow> rows;
+    rows.reserve(kUsageRows + kFacts);
+    for (size_t owner = 0; owner < kUsageRows; ++owner) rows.push_back({key_of(RowKind::kUsage, owner)});
+    for (size_t number = 0; number < kFacts; ++number) rows.push_back(row_named(std::to_string(number)));
+    (*peer)->ledger().save(std::move(rows), [](bool) {});
+    peer->muted.emplace(a_.node, SaveRows::kKind);
+  }
+  ASSERT_TRUE(network_.run_until([&] { return has(b_, row_named("0")) && has(c_, row_named("0")); }));
+  const Micros flooded_at = network_.now();
+  std::optional<size_t> rows_when_whole;
+  a_->ledger().read([&](MemberSet) { rows_when_whole = a_->ledger().rows().size(); });
+
+  MemberSet members_read = 0;
+  a_->ledger().read_facts([&](MemberSet members) { members_read = members; });
+  ASSERT_TRUE(network_.run_until([&] { return members_read != 0; }));
+  for (size_t number = 0; number < kFacts; ++number) ASSERT_TRUE(has(a_, row_named(std::to_string(number))));
+  EXPECT_GE(a_->ledger().heard_as_of(), flooded_at);
+  EXPECT_GE(a_->ledger().complete_as_of(), flooded_at);
+  EXPECT_LT(a_->ledger().rows().size(), kUsageRows / 4);
+  ASSERT_TRUE(network_.run_until([&] { return rows_when_whole.has_value(); }));
+  EXPECT_GE(rows_when_whole, kUsageRows + kFacts);
 }
 
 TEST_F(Ledgers, AMemberIsCurrentOnlyOnceItHasEveryRow) {
