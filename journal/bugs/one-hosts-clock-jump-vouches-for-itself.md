@@ -1,11 +1,15 @@
-# A host's clock that jumps can vouch for itself, and misdate requests
+# A host's clock that jumped vouched for itself, and misdated requests
 
-Rank 1, open.
+Rank 1, fixed.
 
-**Found by** a tester of the fixes, a model, before the release.
+**Found by** a tester of the fixes, a model, before the release. A gateway that shared a coordinator's host dated streams two days ahead for 0.3 s. A coordinator without a majority, which passed requests on, did so for good.
 
-**Cause.** A coordinator tells its machine's time, with a health that it observed before the jump. A gateway or another group's coordinator on the same host takes that one word as the check of its own clock.
+**Cause.** A coordinator told its machine's time, with a health that it had observed before the jump. A node on the same host took that one word as the check of its own clock.
 
-A fix would tell the time that a majority has confirmed. None has been tried.
+**Fix.** Coordinators tell their group's time, which a majority has agreed on and the monotonic clock carries forward. A coordinator also reads its own clock before it checks it, and not after, so that a jump between the two cannot pass.
 
-**Test.** `test_a_coordinator_does_not_vouch_for_a_jump_of_the_clock_that_it_shares` expects the failure, which depends on the phase of gossip.
+The report also proposed withdrawing a check that later answers contradict. That is not needed: a check was right when it was made, and lapses when the clock is set.
+
+**Cost.** None.
+
+**Tests.** `GatewayTest.NeverTellsTheTimeOfAWrongClockThatItSharesWithACoordinator`, `GossiperTest.AWrongClockIsNotConfirmedByAnotherGroupsCoordinatorThatSharesIt` and `test_a_coordinator_does_not_vouch_for_a_jump_of_the_clock_that_it_shares`.

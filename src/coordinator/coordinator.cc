@@ -78,7 +78,7 @@ void Coordinator::tell_api_lanes(const Message& message) {
 }
 
 // With a wrong or unchecked clock it serves nothing itself, but they still pass requests on to other groups.
-void Coordinator::correct_api_lanes_clocks(const ReplicaHealth& records) {
+void Coordinator::correct_api_lanes_clocks(const ReplicaHealth& records, Micros checked_offset) {
   if (records.time_unknown) {
     const ClockCorrection& by_others = membership_.gossiper().clock_check();
     if (!correction_.holds_for(clock_) && by_others.holds_for(clock_))
@@ -86,9 +86,8 @@ void Coordinator::correct_api_lanes_clocks(const ReplicaHealth& records) {
     return;
   }
   if (correction_.holds_for(clock_) && !correction_.wall_offset && !records.clock_far_off) return;
-  const Micros now = clock_.now();
-  correction_ = {.checked_offset = clock_.wall() - now};
-  if (records.clock_far_off) correction_.wall_offset = streams_.replica().wall() - now;
+  correction_ = {.checked_offset = checked_offset};
+  if (records.clock_far_off) correction_.wall_offset = streams_.replica().wall() - clock_.now();
   tell_api_lanes(correction_);
 }
 
@@ -104,6 +103,8 @@ void Coordinator::assess() {
   covered_ = membership_.missing_coverage().empty();
   draining_ = membership_.draining();
   lags_ = !membership_.lag().empty();
+  // Read first, so that a clock which jumps after the next line does not pass for checked.
+  const Micros checked_offset = clock_.wall() - clock_.now();
   const ReplicaHealth records = streams_.replica().health();
   coverage_ = membership_.coverage();
   GroupTable groups = membership_.groups();
@@ -120,7 +121,8 @@ void Coordinator::assess() {
     condition.health = {false, kClosedInService};
   condition.may_lack_models = streams_.hosts().groups().lacks_a_group();
   streams_.set_condition(condition);
-  correct_api_lanes_clocks(records);
+  membership_.gossiper().set_group_time(streams_.replica().wall());
+  correct_api_lanes_clocks(records, checked_offset);
 
   CoordinatorState state = streams_.state();
   state.caught_up = !records.catching_up && records.store_error.empty();

@@ -35,7 +35,7 @@ class Coordinator final : public Actor {
  private:
   void assess();
   bool relies_on_other_groups(bool peer_has_workers);
-  void correct_api_lanes_clocks(const ReplicaHealth& records);
+  void correct_api_lanes_clocks(const ReplicaHealth& records, Micros checked_offset);
   template <typename Message>
   void tell_api_lanes(const Message& message);
 

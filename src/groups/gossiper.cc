@@ -154,7 +154,7 @@ void Gossiper::on_message(const Envelope& envelope) {
   envelope.handle<AskForNews>([&](const AskForNews& ask) {
     if (envelope.from.node() != transport_.self().node() && ask.key_naming != own_key_naming())
       note_other_placement(0);
-    transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, clock_.wall(),
+    transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, group_time(),
                                                   census_.facts(), age_of(whole_at_)});
   });
   envelope.handle<PastKeyHolders>([&](const PastKeyHolders& noted) {
@@ -180,7 +180,7 @@ void Gossiper::answer(Address asker, Micros asked_at) {
   Gossip answer = gossip(false);
   answer.asked_at = asked_at;
   answer.census_age = age_of(ledger_read_at_);
-  if (own_.health.serving) answer.wall = clock_.wall();
+  if (own_.health.serving) answer.wall = group_time();
   transport_.send(asker, answer);
 }
 

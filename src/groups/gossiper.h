@@ -62,6 +62,8 @@ class Gossiper final : public Actor {
   bool keys_are_moving() const {
     return other_placement_at_ && clock_.now() < *other_placement_at_ + settling_time_;
   }
+  // Others check their clocks by this, since one that shares this machine's would agree with any jump of it.
+  void set_group_time(Micros wall) { group_time_offset_ = wall - clock_.now(); }
   // From when another group last agreed with this machine's clock.
   const ClockCorrection& clock_check() const { return clock_check_; }
 
@@ -89,6 +91,7 @@ class Gossiper final : public Actor {
   void add_own_knowledge_to_census();
   OwnNews observe() const;
   Micros age_of(Micros time) const { return time == 0 ? kNever : clock_.now() - time; }
+  Micros group_time() const { return clock_.now() + group_time_offset_; }
   void merge(Gossip& gossip);
   void answer(Address asker, Micros asked_at);
   void on_answer(const Gossip& answer);
@@ -113,6 +116,7 @@ class Gossiper final : public Actor {
   uint64_t birth_ = 0;
   uint32_t store_format_ = 0;  // sooner than the roll call tells it
   Micros max_clock_skew_ = 0;
+  Micros group_time_offset_ = clock_.wall() - clock_.now();
   ClockCorrection clock_check_;
   std::vector<NodeId> peers_;      // this group's other coordinators
   std::vector<NodeId> strangers_;  // every other group's

@@ -99,7 +99,7 @@ struct Gossip {
   std::vector<GroupFact> census;
   Micros asked_at = 0;         // by the clock of the one who wants the answer
   Micros census_age = kNever;  // in an answer: since the sender's group vouched for its census
-  Micros wall = 0;             // in an answer from one that serves
+  Micros wall = 0;             // its group's, in an answer from one that serves
 };
 
 // From a coordinator's main thread to its control lane: every group that has been given keys, now included.
@@ -185,7 +185,7 @@ struct NewsForGateway {
   Health health;
   GroupTable table;
   Micros asked_at = 0;
-  Micros wall = 0;  // roughly right if it serves
+  Micros wall = 0;  // its group's, if it serves
   std::vector<GroupFact> census;
   Micros census_age = 0;  // since its table was whole, or kNever
 };

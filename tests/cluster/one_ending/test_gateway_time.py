@@ -23,7 +23,6 @@ def test_a_gateway_with_a_wrong_clock_waits_for_a_majority_to_tell_it_the_time(s
     assert abs(Response(asking).read().chunks[0]["created"] - time.time()) < 3600
 
 
-@pytest.mark.xfail(reason="journal/bugs/one-hosts-clock-jump-vouches-for-itself.md")
 def test_a_coordinator_does_not_vouch_for_a_jump_of_the_clock_that_it_shares(start_cluster, tmp_path):
     cluster = start_cluster("--gateway", workers=2)
     library, offset = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), tmp_path / "offset"

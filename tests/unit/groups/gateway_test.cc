@@ -71,6 +71,7 @@ class Control final : public Actor {
     queues = false;
     for (const auto& [from, refused] : std::exchange(queued_, {})) lane_.send(from, refused);
   }
+  void believe_its_clock() { gossiper_.set_group_time(lane_.wall()); }
   Census& census() { return gossiper_.census(); }
 
   Health health{true};
@@ -205,15 +206,30 @@ TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {
 TEST_F(GatewayTest, KeepsARightClockThoughOneCoordinatorServesWithAWrongOne) {
   for (uint32_t i = 0; i < 3; ++i) {
     network_.set_wall_skew(coordinator(i), 86'400 * kSecond);
+    controls_[i].believe_its_clock();
     EXPECT_FALSE(network_.run_until([&] { return time_.wall().value_or(0) != lane_.wall(); }, 2 * kSecond));
     network_.set_wall_skew(coordinator(i), 0);
+    controls_[i].believe_its_clock();
     network_.run_for(kSecond);
+  }
+}
+
+TEST_F(GatewayTest, NeverTellsTheTimeOfAWrongClockThatItSharesWithACoordinator) {
+  const SimLane& right = network_.lane(Address::of(coordinator(1)));
+  const auto is_wrong = [&] {
+    return std::abs(time_.wall().value_or(right.wall()) - right.wall()) > kSecond;
+  };
+  for (const Micros skew : {86'400 * kSecond, Micros{0}, -3600 * kSecond}) {
+    for (const NodeId node : {kGateway, coordinator(0)}) network_.set_wall_skew(node, skew);
+    EXPECT_FALSE(network_.run_until(is_wrong, 2 * kSecond));
+    EXPECT_TRUE(time_.wall());
   }
 }
 
 TEST_F(GatewayTest, CorrectsAWrongClockByTheMajority) {
   network_.set_wall_skew(kGateway, -3600 * kSecond);
   network_.set_wall_skew(coordinator(0), 86'400 * kSecond);
+  controls_[0].believe_its_clock();
   network_.run_for(kSecond);
   EXPECT_LT(std::abs(time_.wall().value_or(0) - network_.lane(Address::of(coordinator(1))).wall()),
             100 * kMillisecond);

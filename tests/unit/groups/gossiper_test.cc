@@ -17,7 +17,7 @@ class GossiperTest : public testing::Test {
     for (size_t i = gossipers_.size(); i < config.nodes.size(); ++i) {
       SimLane& lane = network_.lane(Address::of(coordinator(i)));
       lane.add(gossipers_.emplace_back(config, lane, lane, delays_.emplace_back(lane, lane), i, [this, i] {
-        return Gossiper::OwnNews{serving_group(i / 3, streams_), true};
+        return Gossiper::OwnNews{serving_group(i / 3, streams_), true, false, {true}};
       }));
       lane.add(delays_.back());
     }
@@ -35,6 +35,16 @@ class GossiperTest : public testing::Test {
   std::deque<Gossiper> gossipers_;
   uint32_t streams_ = 1;
 };
+
+TEST_F(GossiperTest, AWrongClockIsNotConfirmedByAnotherGroupsCoordinatorThatSharesIt) {
+  start(2);
+  const auto is_confirmed = [&](uint32_t number) {
+    return gossipers_[number].clock_check().holds_for(network_.lane(Address::of(coordinator(number))));
+  };
+  for (const uint32_t number : {0, 3}) network_.set_wall_skew(coordinator(number), 86'400 * kSecond);
+  EXPECT_FALSE(network_.run_until([&] { return is_confirmed(0); }, 120 * kSecond));
+  EXPECT_TRUE(is_confirmed(1));
+}
 
 TEST_F(GossiperTest, OneGroupSendsNothing) {
   network_.on_send = [](Address, const Envelope&) { FAIL(); };
