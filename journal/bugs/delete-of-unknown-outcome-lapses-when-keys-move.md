@@ -1,6 +1,6 @@
 # A deleted request whose outcome was unknown ran once keys had moved
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a model that checked clients' histories on real processes.
 
@@ -8,10 +8,11 @@ Rank 1, partly fixed.
 
 **Cause.** An erasure of an id with no record had no key mark, searches did not look at such erasures, and a group that held nothing else was not asked.
 
-**Fix.** Members remember the marks of attempts that searched them and never came (`UnsavedAttempts`), and pass those to peers that restart. An erasure of such an id gets the mark, on disk. A search also looks for an erasure of its own id in each group, which needs no memory. Saving every attempt's mark was declined: each refused request would leave a row for two hours.
+**Fix.** A majority saves an attempt's id and mark before the request is sent (`AttemptMarks`). A `DELETE` asks a majority too, and its erasure gets that mark. A search also looks for an erasure of its own id in each group.
 
-**Cost.** Up to 6 MB at a coordinator, and one insertion into a map for each keyed request.
+The first fix kept the marks in memory, for fear of a row for each refused request. A restart of the whole group, or 65,536 other refusals, then undid the 404. The rows have the same bound, for each owner, but a member now saves that it has let some go, and the `DELETE` gets 503.
+Putting the digest into the id would need no rows. It was declined because it changes every keyed id, and so the way in which two releases meet during an upgrade.
 
-**Left.** The retry still runs if the model changed, and between the attempt and its `DELETE` the whole group restarted at once or refused 65,536 other keyed requests. An id does not show its key, so only another way to make ids could close that.
+**Cost.** A new keyed request waits for one more commit, and has a row for 30 s. One that is refused keeps it for a stream's life, up to about 10 MB for an owner.
 
-**Test.** `KeyClaims.ADeletedAttemptThatNeverCameIsFoundUnderAnyId` and `AndByItsIdInAnotherGroupEvenIfItsSearchIsForgotten`. `ADeletedAttemptShouldBeFoundUnderAnotherModelEvenIfItsSearchIsForgotten` expects what is left.
+**Tests.** `KeyClaims.ADeletedAttemptIsFoundUnderAnotherModelWheneverItsWholeGroupStopped`, `ADeleteOfAnAttemptWhoseMarkMadeWayForOthersIsRefusedForAStreamsLife` and `ADeletedAttemptThatNeverCameIsFoundUnderAnyId`.

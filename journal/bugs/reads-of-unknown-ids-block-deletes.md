@@ -6,8 +6,8 @@ Rank 3, fixed.
 
 **Cause.** Every 404 now saved a denial, and those shared one limit with the erasures of unknown ids.
 
-**Fix.** Each kind has its own 10,000, and reads take only half of theirs while every member answers.
+**Fix.** Each kind has its own 10,000.
 
 **Cost.** Up to 2 MB more for an owner.
 
-**Test.** `SavedBars.ReadsOfUnknownIdsLeaveRoomForDeletesAndForAnAbsence`.
+**Test.** `SavedBars.ReadsOfUnknownIdsLeaveRoomForDeletes`.

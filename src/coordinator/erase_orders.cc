@@ -57,7 +57,9 @@ void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transpo
 void save_erasure(const Erase& erase, Address from, Replica& replica, Transport& transport) {
   const Micros created_wall = replica.created_wall_of(erase.id).value_or(0);
   const auto answer = [erase, from, created_wall, &replica, &transport](EraseOutcome outcome) {
-    if (!outcome.saved) {
+    if (outcome.limit) {
+      transport.send(from, Refused{erase.reader, Refusal::kUnavailable, *outcome.limit});
+    } else if (!outcome.saved) {
       transport.send(from, Refused{erase.reader, Refusal::kOutcomeUnknown, kNotConfirmed});
     } else if (erase.all && erase.cut_off_wall == 0) {
       transport.send(from, CutOff{erase.reader, outcome.cut_off_wall});

@@ -73,9 +73,10 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
     if (reader->unsaved || (why == OpenFailure::kNoSuchStream && reader->arrival != Arrival::kFirst)) {
       trying_again.push_back(reader->key);
       leave_stream(*reader);
-    } else if (why == OpenFailure::kNoSuchStream && !replica_.may_be_awaited(stream.id, reader->owner)) {
+    } else if (why == OpenFailure::kNoSuchStream && replica_.is_gone(stream.id, reader->owner)) {
       refuse(*reader, Refusal::kNotFound, kUnknownStream);
     } else if (why == OpenFailure::kNoSuchStream || why == OpenFailure::kNotInReach) {
+      // Even if every member lacks the record, an attempt may be waiting outside the group.
       MOEHUB_PROBE("readers.denial_needed");
       const OwnerId owner = reader->owner;  // the next line removes the reader
       replica_.deny(owner, stream.id, not_found_once_saved(*reader));
@@ -279,7 +280,8 @@ EraseDone StreamReaders::not_found_once_saved(Reader& reader) {
   remove(reader);
   return [this, key](EraseOutcome outcome) {
     transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
-                                            : Refused{key.reader, Refusal::kUnavailable, kTooFewKnow});
+                                            : Refused{key.reader, Refusal::kUnavailable,
+                                                      outcome.limit.value_or(kTooFewKnow)});
   };
 }
 

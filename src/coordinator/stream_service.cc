@@ -99,7 +99,7 @@ void StreamService::on_find_keyed(Address from, FindKeyed& find) {
     if (outcome.answered)
       return transport_.send(from,
                              KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ,
-                                        outcome.has_rival, std::move(outcome.other_groups)});
+                                        outcome.has_rival, std::move(outcome.other_groups), outcome.joined});
     const std::string why =
         condition_.health.serving
             ? "no majority of coordinators can say whether this Idempotency-Key has a stream"

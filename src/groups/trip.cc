@@ -48,6 +48,7 @@ void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
   round_.tried.clear();
   search_.asked = 0;
   search_.may_be_unmarked = search_.has_rival = false;
+  search_.joined.reset();
   stage_.enter(kSearching);
 }
 
@@ -110,15 +111,15 @@ Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answe
   round_.tried.clear();
   search_.may_be_unmarked |= answer.may_be_unmarked;
   search_.has_rival |= answer.has_rival;
+  if (!search_.joined) search_.joined = answer.joined;
   if (!answer.id && ++search_.asked < search_.groups.size()) return Finding::kGoOn;
   search_.asked = 0;
-  id_ = answer.id.value_or(id_);
-  if (answer.id) {
+  if (!answer.id && !table.is_whole_for(round_.progress_at)) return Finding::kGroupsUnknown;
+  if (const std::optional<StreamId> found = answer.id ? answer.id : search_.joined) {
+    id_ = *found;
     search_.began_at = kNever;
-  } else if (!table.is_whole_for(round_.progress_at)) {
-    return Finding::kGroupsUnknown;
   } else if (search_.clues.only_joins) {
-    return Finding::kNothingToJoin;
+    return search_.has_rival ? Finding::kMustWait : Finding::kNothingToJoin;
   } else if (search_.may_be_unmarked) {
     return Finding::kMayBeUnmarked;
   } else if (search_.has_rival || search_.withdraws) {

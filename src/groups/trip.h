@@ -101,8 +101,9 @@ class Trip {
     uint32_t catalogue = 0;
     std::vector<GroupId> groups;
     size_t asked = 0;              // of those, in vain
-    bool may_be_unmarked = false;  // these two are as in KeyedFound
+    bool may_be_unmarked = false;  // these three are as in KeyedFound
     bool has_rival = false;
+    std::optional<StreamId> joined;
     uint64_t claimant = 0;  // these two are as in KeyQuery
     bool withdraws = false;
     Micros began_at = kNever;  // stays so without a key, and once its stream is found

@@ -53,6 +53,8 @@ struct KeyedFound {
   bool epochs_differ = false;
   bool has_rival = false;             // one who places this key otherwise searched first, and may yet save it
   std::vector<GroupId> other_groups;  // in which those who searched here under other epochs were to save
+  // Another body's stream, under whose id this one was sent before. It counts if no group has one of its own.
+  std::optional<StreamId> joined;
 };
 
 // These pass between a group's members, as the messages in protocol/records.h do.
@@ -71,6 +73,7 @@ struct KeyAnswer {
   bool epochs_differ = false;
   bool has_rival = false;
   std::vector<GroupId> other_groups;
+  std::optional<StreamId> joined;
 };
 
 // The right to save a key's stream under this id.
@@ -96,17 +99,11 @@ struct Lapsing {
   Micros time_left = 0;
 };
 
-struct MarkedId {
-  StreamId id;
-  KeyMark mark;
-};
-
 // To a member that has started or returned.
 struct KeyClaimsHeld {
   static constexpr MessageKind kKind = 0x0342;
   std::vector<Lapsing<KeyClaim>> claims;
   std::vector<Lapsing<KeyTarget>> targets;
-  std::vector<MarkedId> unsaved;
 };
 
 }  // namespace moehub

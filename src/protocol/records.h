@@ -337,6 +337,8 @@ struct Erasable {
   Micros last_expiry_wall = 0;  // of any record that a member may have made until now
   Micros latest_date_wall = 0;  // for a denial: that a request with this id may have got, if that was ahead
   Micros created_wall = 0;      // of the one record that was asked for, if it is held
+  KeyMark key;                  // of an attempt that was to be sent under that id
+  bool may_lack_key = false;    // though there was one
 };
 
 // Answered by ErasuresStored once they are on disk, unless `job` is 0.

@@ -175,6 +175,11 @@ std::optional<Micros> Replica::created_wall_of(const StreamId& id) const {
   return entry && holds(id) ? std::optional(entry->created_wall) : std::nullopt;
 }
 
+Micros Replica::expires_wall_of(const StreamId& id) const {
+  const std::optional<EndedEntry> entry = parts_->table.entry_held(id);
+  return entry ? entry->expires_wall : 0;
+}
+
 bool Replica::is_erased(const StreamId& id) const {
   const std::optional<Erasure> erasure = parts_->table.erasure_of(id);
   return erasure && erasure->cause == Erasure::Cause::kErased;
@@ -240,8 +245,7 @@ Result<std::optional<DeleteTicket>> Replica::ticket_for(OwnerId owner, const Str
   const Erasure unseen{id, owner, 0, Erasure::Cause::kErasedUnseen};
   // Anyone may send DELETEs without end, and each ticket leaves rows.
   if (are_follow_ups_erased(owner, id)) return std::nullopt;
-  if (!holds(id) && !is_erased(id) && !table.erasures().has_room_for(unseen))
-    return fail("this key has named too many unknown or expired streams");
+  if (!holds(id) && !is_erased(id) && !table.erasures().has_room_for(unseen)) return fail(kTooManyUnseen);
   const Micros lapses_wall = later_by(parts_->group.last_expiry_wall(), options_.erasure_margin());
   return DeleteTicket{id, owner, parts_->group.random(), home,
                       std::max(lapses_wall, table.bars().forgotten_before())};
@@ -273,11 +277,6 @@ void Replica::find_follow_ups(FollowUpQuery query, FollowUpsDone done) {
 void Replica::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
   MOEHUB_CHECK(!sources.empty());
   parts_->eraser.erase_follow_ups(owner, std::move(sources), std::move(done));
-}
-
-bool Replica::may_be_awaited(const StreamId& id, OwnerId owner) const {
-  return !is_gone(id, owner) &&
-         parts_->table.erasures().has_room_to_spare_for({id, owner, 0, Erasure::Cause::kDenied});
 }
 
 void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done) {

@@ -89,9 +89,10 @@ enum class OpenFailure : uint8_t {
 enum class Erased : uint8_t { kNo, kPerhaps, kOnDisk };
 
 struct EraseOutcome {
-  bool saved = false;       // on a majority; otherwise any of it may or may not last
-  uint64_t streams = 0;     // counting those that were erased before
-  Micros cut_off_wall = 0;  // every record that was acknowledged before the call is older
+  bool saved = false;                // on a majority; otherwise any of it may or may not last
+  uint64_t streams = 0;              // counting those that were erased before
+  Micros cut_off_wall = 0;           // every record that was acknowledged before the call is older
+  std::optional<const char*> limit;  // that kept it from being saved, if one did
 };
 using EraseDone = std::function<void(EraseOutcome)>;
 
@@ -102,6 +103,7 @@ struct FindOutcome {
   bool epochs_differ = false;
   bool has_rival = false;
   std::vector<GroupId> other_groups;
+  std::optional<StreamId> joined;
 };
 using FindDone = std::function<void(FindOutcome)>;
 
@@ -181,6 +183,8 @@ class Replica : public Actor {
   bool holds(const StreamId& id) const;
   // Of that copy. It tells the streams of a key that was used twice apart.
   std::optional<Micros> created_wall_of(const StreamId& id) const;
+  // 0 unless this member has the record.
+  Micros expires_wall_of(const StreamId& id) const;
   // By a user, as far as this member knows. Expiry does not count.
   bool is_erased(const StreamId& id) const;
   // Likewise for a stream that was read earlier, even if it had expired before it was erased.
@@ -233,10 +237,7 @@ class Replica : public Actor {
   // Erases those, and any that is still on its way. There must be a source, and any that is here goes too.
   void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
 
-  // After kNoSuchStream: whether deny() should follow all the same, for an attempt that waits outside the
-  // group. Not if an erasure keeps that out, or the owner has no room for another.
-  bool may_be_awaited(const StreamId& id, OwnerId owner) const;
-  // After kNotInReach: once this is saved, the owner may be told that there is no such stream.
+  // Once this is saved, the owner may be told that there is no such stream.
   void deny(OwnerId owner, const StreamId& id, EraseDone done);
 
   // A view can lag behind what another member has delivered. This asks the peers once about an opened record

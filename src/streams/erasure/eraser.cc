@@ -10,6 +10,8 @@ namespace {
 
 constexpr Micros kAskAgain = 100 * kMillisecond;
 constexpr size_t kErasuresPerPage = ErasureDrafter::kPerPage;
+constexpr const char* kTooManyUnsaved =
+    "too many of this key's requests with an Idempotency-Key were never saved to tell whether this is one";
 
 // The last of a job's erasures covers the rest, except that each source of follow-ups has its own.
 void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
@@ -98,6 +100,8 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   }
   job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
   job.last_expiry_wall = std::max(job.last_expiry_wall, listed.last_expiry_wall);
+  if (listed.key.digest != 0) job.key = listed.key;
+  job.may_lack_key |= listed.may_lack_key;
   // What an untrusted member lists later may come before its last page.
   if (!listed.trusted) return;
   if (job.aim == EraseAim::kDenial && !take_promise(job, listed)) return;
@@ -164,7 +168,11 @@ bool Eraser::add_for_unseen(Job& job) {
   Erasure unseen = drafter_.for_unseen(job.ids.front(), job.owner,
                                        denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen,
                                        job.last_expiry_wall);
-  if (!table_.erasures().has_room_for(unseen)) return false;
+  // Without its mark, a retry under another id would not find it.
+  if (job.may_lack_key && job.key.digest == 0 && job.erasures.empty()) job.outcome.limit = kTooManyUnsaved;
+  if (!table_.erasures().has_room_for(unseen)) job.outcome.limit = kTooManyUnseen;
+  if (job.outcome.limit) return false;
+  unseen.key = job.key;
   unseen.of_unknown_id = !denies;
   if (denies) unseen.before_wall = job.before_wall;
   add(job, unseen);
@@ -217,21 +225,24 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
 }
 
 std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros now) {
-  if (now >= job.fail_at || (job.aim == EraseAim::kDenial && !job.storing && table_.holds(job.ids.front())))
-    return EraseOutcome{};
+  const bool denies = job.aim == EraseAim::kDenial;
+  if (now >= job.fail_at || (denies && !job.storing && table_.holds(job.ids.front()))) return EraseOutcome{};
+  // Before anyone is asked, since each pledge is saved too.
+  if (denies && !job.storing &&
+      !table_.erasures().has_room_for({job.ids.front(), job.owner, 0, Erasure::Cause::kDenied}))
+    return EraseOutcome{.limit = kTooManyUnseen};
   for (Seat member = 0; member < group_.size() && table_.ready(); ++member) {
     if (now < job.shares[member].ask_at) continue;
     job.shares[member].ask_at = now + kAskAgain;
     ask(number, job, member);
   }
   // A member that has started again may have lost its pledge with its disk, and merged before this is stored.
-  const bool denies = job.aim == EraseAim::kDenial;
   for (Seat member = 0; denies && !job.storing && member < group_.size(); ++member)
     job.shares[member].listed &= job.shares[member].session == group_.session(member);
   if (!group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; })))
     return std::nullopt;
   if (!job.storing) {
-    if (!begin_storing(job)) return EraseOutcome{};
+    if (!begin_storing(job)) return EraseOutcome{.limit = job.outcome.limit};
     log_for_a_restore(job.erasures, true);
     job.own_commit = std::max(job.own_commit, commit_that_names_last_line(group_, table_.committer()));
   }

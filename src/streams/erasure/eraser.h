@@ -50,6 +50,8 @@ class Eraser {
     std::set<StreamId> found;
     EraseOutcome outcome{.saved = true};
     Micros last_expiry_wall = 0;  // the latest that a member has listed
+    KeyMark key;                  // these two are as in Erasable
+    bool may_lack_key = false;
     uint64_t own_commit = 0;
     bool storing = false;
     std::array<Share, kMaxMembers> shares;

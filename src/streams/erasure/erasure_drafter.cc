@@ -22,6 +22,8 @@ Erasable ErasureDrafter::list(const AskErasable& ask) {
 }
 
 void ErasureDrafter::list_stream(const AskErasable& ask, Erasable& listed) {
+  listed.key = table_.attempt_marks().mark_of(ask.id, ask.owner);
+  listed.may_lack_key = table_.attempt_marks().may_lack_some_of(ask.owner, table_.time().wall());
   const std::optional<Erasure> erasure = for_record(ask.id);
   // What is left of an earlier attempt says nothing of a later one.
   if (!erasure || !erasure->is_about_every_attempt() ||

@@ -64,10 +64,6 @@ bool HeldErasures::has_room_for(const Erasure& unseen) const {
   return erasures_.unseen_like(unseen) < kMostUnseenOfAnOwner || erasures_.find(unseen) != nullptr;
 }
 
-bool HeldErasures::has_room_to_spare_for(const Erasure& unseen) const {
-  return erasures_.unseen_like(unseen) < kMostUnseenOfAnOwner / 2 || erasures_.find(unseen) != nullptr;
-}
-
 void HeldErasures::load(const Erasure& erasure) {
   if (erasures_.find(erasure) == nullptr) index(erasure, 0);
 }

@@ -10,6 +10,8 @@
 
 namespace moehub {
 
+constexpr const char* kTooManyUnseen = "this key has named too many unknown or expired streams";
+
 // A member's erasures, in memory and on its disk. RecordTable drops the copies that they cover.
 class HeldErasures {
  public:
@@ -29,8 +31,6 @@ class HeldErasures {
   Erased how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const;
   // False if it is new, and its owner has too many of ids that were not found.
   bool has_room_for(const Erasure& unseen) const;
-  // The same, if half is left for those that no 404 can do without.
-  bool has_room_to_spare_for(const Erasure& unseen) const;
 
   const ErasureIndex& stored() const { return erasures_; }
 

@@ -29,6 +29,8 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       options_(options),
       erasures_(committer_, index_, time_),
       pledges_(group, committer_, erasures_, index_, time_, clock, options),
+      attempt_marks_(ledger(), committer_, clock, later_by(options.longest_deadline, options.retention),
+                     std::bind_front(&RecordTable::lasting_digest_of, this)),
       old_retention_(group, committer_, [this](std::optional<Micros> from, Micros to) {
         old_streams_retention_ = to;
         if (!from) return;
@@ -66,6 +68,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   take(std::move(recovered.rows), std::move(recovered.ended));
   bars_.load();
   copy_marks_.load();
+  attempt_marks_.load();
   for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
   for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
   for (const SavedPledge& pledge : recovered.pledges) pledges_.load(pledge);
@@ -90,7 +93,15 @@ Micros RecordTable::poll() {
   if (!knew_time && time_.wall() != 0) pledges_.on_time_known();
   if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time)
     expire_at_ = now + (expire() ? kMillisecond : kExpiryPeriod);
+  attempt_marks_.poll(time_.wall());
   return std::min(expire_at_, committer_.poll());
+}
+
+std::optional<uint64_t> RecordTable::lasting_digest_of(const StreamId& id) {
+  if (const std::optional<Erasure> erasure = erasure_of(id)) return erasure->key.digest;
+  if (const Record* record = find(id); record != nullptr && record->may_be_stray()) return std::nullopt;
+  const std::optional<EndedEntry> held = entry_held(id);
+  return held ? std::optional(held->key.digest) : std::nullopt;
 }
 
 void RecordTable::absorb(RecordCopy copy) {

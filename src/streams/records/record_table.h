@@ -7,6 +7,7 @@
 #include "streams/erasure/copy_marks.h"
 #include "streams/erasure/held_erasures.h"
 #include "streams/erasure/pledges.h"
+#include "streams/records/attempt_marks.h"
 #include "streams/records/held_records.h"
 #include "streams/store/recovery.h"
 #include "streams/upgrade/old_retention.h"
@@ -45,6 +46,7 @@ class RecordTable final : public HeldRecords {
   Pledges& pledges() { return pledges_; }
   Bars& bars() { return bars_; }
   CopyMarks& copy_marks() { return copy_marks_; }
+  AttemptMarks& attempt_marks() { return attempt_marks_; }
   // What is left of a record that has been erased or has expired.
   std::optional<Erasure> erasure_of(const StreamId& id) const;
   bool has_saved_erasure_of(const StreamId& id) const { return erasures_.is_on_disk({id}) && erasure_of(id); }
@@ -68,6 +70,7 @@ class RecordTable final : public HeldRecords {
   void read_disk();
   void on_recovered(Recovered recovered);
 
+  std::optional<uint64_t> lasting_digest_of(const StreamId& id);
   bool make_way_for(const RecordCopy& copy);
   std::optional<Erasure> erasure_over(const StreamId& id, const EndedEntry& copy) const;
   Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause) const;
@@ -87,6 +90,7 @@ class RecordTable final : public HeldRecords {
   Pledges pledges_;
   Bars bars_{ledger(), clock_};
   CopyMarks copy_marks_{ledger(), options_.max_clock_skew};
+  AttemptMarks attempt_marks_;
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   bool ready_ = false;

@@ -17,6 +17,7 @@ constexpr Micros kAskForKeyAgain = 40 * kMillisecond;
 void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   answered |= only(from);
   if (answer.id && (!found || *answer.id == query.id)) found = answer.id;
+  joined = std::max(joined, answer.joined);
   may_be_unmarked |= answer.may_be_unmarked;
   epochs_differ |= answer.epochs_differ;
   if (!answer.has_rival) without_rival |= only(from);
@@ -31,8 +32,7 @@ KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, Eraser& eraser, co
       eraser_(eraser),
       searches_(clock, kAskForKeyAgain, options.open_timeout),
       claims_(clock, options),
-      targets_(table.ledger()),
-      unsaved_(table, clock, claims_.claim_life()) {}
+      targets_(table.ledger()) {}
 
 void KeyFinder::find(KeyQuery query, FindDone done) {
   searches_.begin({std::move(query)}, [done = std::move(done)](const std::optional<FindOutcome>& outcome) {
@@ -65,6 +65,11 @@ bool KeyFinder::has_lapsed(const StreamId& id, const RecordOrigin& origin,
   return origin.request.created_wall < group_.wall() - life &&
          std::ranges::any_of(
              targets(), [&](const auto& target) { return target.fact.epoch != origin.key.epoch; });
+}
+
+bool KeyFinder::has_lapsed(const StreamId& id) const {
+  const Record* record = table_.find(id);
+  return record != nullptr && has_lapsed(id, record->origin, record->progress);
 }
 
 // A denial fails if the attempt did reach a majority, and the vote then chooses it.
@@ -112,10 +117,18 @@ std::optional<StreamId> KeyFinder::erased_unseen(const KeyQuery& query) const {
            table_.erasures().find({id, query.owner, 0, Erasure::Cause::kErasedUnseen}) != nullptr;
   };
   std::vector<StreamId> ids = table_.index().keys().ids_with(query.digest);
+  std::ranges::copy(table_.attempt_marks().ids_with(query.digest), std::back_inserter(ids));
   ids.push_back(query.id);
   ids.insert(ids.end(), query.unmarked.ids.begin(), query.unmarked.ids.end());
   const auto erased = std::ranges::find_if(ids, is_erased);
   return erased != ids.end() ? std::optional(*erased) : std::nullopt;
+}
+
+std::optional<StreamId> KeyFinder::joined_before(const KeyQuery& query) const {
+  for (const StreamId& id : table_.attempt_marks().ids_with(query.digest)) {
+    if (mark_of(id, query.owner) && !has_lapsed(id)) return id;
+  }
+  return std::nullopt;
 }
 
 // A member that starts answers only once it has caught up, and by then this has reached it.
@@ -125,13 +138,13 @@ void KeyFinder::pass_claims_on() {
     if (std::exchange(told_in_session_[peer], session) == session || session == 0) continue;
     KeyClaimsHeld held = claims_.held();
     held.targets = key_targets_in(table_.ledger(), group_.wall());
-    held.unsaved = unsaved_.all();
     if (!held.claims.empty() || !held.targets.empty()) group_.send(only(peer), held);
   }
 }
 
-std::optional<KeyAnswer> KeyFinder::answer(uint64_t search, const KeyQuery& query) {
-  if (!remembers_every_key()) return std::nullopt;
+void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
+  const auto owed = owed_.find({from, search});
+  if (!remembers_every_key() || (owed != owed_.end() && owed->second.session == group_.session(from))) return;
   if (const uint32_t last = std::exchange(last_epoch_, query.epoch); last != 0 && last != query.epoch)
     epochs_differ_until_ = clock_.now() + kNewsLife;
   KeyAnswer answer{search, look_up(query),
@@ -139,36 +152,45 @@ std::optional<KeyAnswer> KeyFinder::answer(uint64_t search, const KeyQuery& quer
                        query.owner, query.unmarked.key_seconds, query.unmarked.model_fingerprint),
                    clock_.now() < epochs_differ_until_, !claims_.note(query)};
   // It is about to be denied, or else chosen.
-  if (const Record* found = answer.id ? table_.find(*answer.id) : nullptr;
-      found != nullptr && has_lapsed(found->id, found->origin, found->progress)) {
+  if (answer.id && has_lapsed(*answer.id)) {
     answer.id.reset();
     answer.has_rival = true;
   }
+  if (!answer.id) answer.joined = joined_before(query);
+  std::optional<uint64_t> commit = 0;
   if (!answer.id && !query.withdraws) {
-    const bool is_kept = targets_.keep(query, later_by(group_.last_expiry_wall(), claims_.claim_life()));
-    if (query.target() == query.id.group()) {
-      unsaved_.note(query.id, {query.digest, query.epoch});
-    } else if (!is_kept) {
-      return std::nullopt;
+    const Micros until_wall = later_by(group_.last_expiry_wall(), claims_.claim_life());
+    const bool is_kept = targets_.keep(query, until_wall);
+    if (query.target() != query.id.group()) {
+      if (!is_kept) return;
+    } else if (!answer.has_rival && !answer.joined) {
+      // A member that cannot write would pile these up.
+      if (!table_.error().empty()) return;
+      commit = table_.attempt_marks().keep({query.id, query.owner, {query.digest, query.epoch}}, until_wall);
+      if (!commit) return;
     }
   }
   for (const auto& [target, time_left] : targets()) {
     if (target.epoch != query.epoch && target.group != query.id.group())
       answer.other_groups.push_back(target.group);
   }
-  return answer;
+  if (table_.ledger().is_committed(*commit)) return give(from, answer);
+  owed_[{from, search}] = {group_.session(from), *commit, std::move(answer)};
+}
+
+void KeyFinder::give(Seat to, const KeyAnswer& answer) {
+  to == group_.self() ? on_answer(to, answer) : group_.send(only(to), answer);
+}
+
+void KeyFinder::on_answer(Seat from, const KeyAnswer& answer) {
+  if (Search* search = searches_.find(answer.search)) search->note(from, answer);
 }
 
 void KeyFinder::on_message(Seat from, const Envelope& envelope) {
-  envelope.handle<AskForKey>([&](const AskForKey& ask) {
-    if (const auto given = answer(ask.search, ask.query)) group_.send(only(from), *given);
-  });
-  envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) {
-    if (Search* search = searches_.find(answer.search)) search->note(from, answer);
-  });
+  envelope.handle<AskForKey>([&](const AskForKey& ask) { on_asked(from, ask.search, ask.query); });
+  envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) { on_answer(from, answer); });
   envelope.handle<KeyClaimsHeld>([this](const KeyClaimsHeld& held) {
     claims_.adopt(held);
-    for (const auto& [id, mark] : held.unsaved) unsaved_.note(id, mark);
     // 0.12.0 has these only in memory, and reads none from its ledger.
     for (const auto& [target, time_left] : held.targets) {
       const LedgerRow row = row_of(target, later_by(group_.wall(), std::max<Micros>(time_left, 0)));
@@ -179,15 +201,19 @@ void KeyFinder::on_message(Seat from, const Envelope& envelope) {
 
 Micros KeyFinder::poll() {
   pass_claims_on();
-  unsaved_.poll();
+  std::erase_if(owed_, [this](const auto& entry) {
+    const auto& [asked, owed] = entry;
+    if (!table_.ledger().is_committed(owed.commit)) return false;
+    if (group_.session(asked.first) == owed.session) give(asked.first, owed.answer);
+    return true;
+  });
   const auto ask = [this](uint64_t number, Search& search) {
-    if (const auto own = answer(number, search.query)) search.note(group_.self(), *own);
+    on_asked(group_.self(), number, search.query);
     group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
   };
   return searches_.poll(ask, [this](const Search& search) -> std::optional<FindOutcome> {
     const bool has_rival = !group_.is_majority(search.without_rival);
-    const bool may_yet_win =
-        group_.is_majority(search.without_rival | (group_.live_peers() & ~search.answered));
+    const bool may_yet_win = group_.is_majority(search.without_rival | (group_.alive() & ~search.answered));
     if (!group_.is_majority(search.answered) || (has_rival && may_yet_win && !search.found))
       return std::nullopt;
     return FindOutcome{true,
@@ -195,7 +221,8 @@ Micros KeyFinder::poll() {
                        search.may_be_unmarked,
                        search.epochs_differ,
                        has_rival,
-                       {search.other_groups.begin(), search.other_groups.end()}};
+                       {search.other_groups.begin(), search.other_groups.end()},
+                       search.joined};
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -10,7 +11,6 @@
 #include "streams/replication/key_claim_book.h"
 #include "streams/replication/key_targets.h"
 #include "streams/replication/searches.h"
-#include "streams/replication/unsaved_attempts.h"
 
 namespace moehub {
 
@@ -39,12 +39,19 @@ class KeyFinder {
     KeyQuery query;
     MemberSet answered = 0;
     std::optional<StreamId> found;
+    std::optional<StreamId> joined;
     bool may_be_unmarked = false;
     bool epochs_differ = false;
     MemberSet without_rival = 0;
     std::set<GroupId> other_groups;
 
     void note(Seat from, const KeyAnswer& answer);
+  };
+
+  struct OwedAnswer {
+    uint64_t session = 0;
+    uint64_t commit = 0;
+    KeyAnswer answer;
   };
 
   bool remembers_every_key() const;
@@ -54,9 +61,13 @@ class KeyFinder {
   void pass_claims_on();
   std::optional<StreamId> erased_unseen(const KeyQuery& query) const;
   std::vector<Lapsing<KeyTarget>> targets() const;
-  // Empty until its disk has the query's target.
-  std::optional<KeyAnswer> answer(uint64_t search, const KeyQuery& query);
+  std::optional<StreamId> joined_before(const KeyQuery& query) const;
+  // One that finds nothing is answered only once this disk has the attempt's mark, or else its target.
+  void on_asked(Seat from, uint64_t search, const KeyQuery& query);
+  void give(Seat to, const KeyAnswer& answer);
+  void on_answer(Seat from, const KeyAnswer& answer);
   bool has_lapsed(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) const;
+  bool has_lapsed(const StreamId& id) const;
 
   const Clock& clock_;
   ReplicaGroup& group_;
@@ -68,8 +79,8 @@ class KeyFinder {
   KeyClaimBook claims_;
   KeyTargets targets_;
   std::set<StreamId> denying_;
-  UnsavedAttempts unsaved_;
-  std::array<uint64_t, kMaxMembers> told_in_session_{};  // 0 for a peer that is away
+  std::map<std::pair<Seat, uint64_t>, OwedAnswer> owed_;  // by asker and search
+  std::array<uint64_t, kMaxMembers> told_in_session_{};   // 0 for a peer that is away
 };
 
 }  // namespace moehub

@@ -161,7 +161,6 @@ def test_all_choices_of_a_retried_list_are_by_the_model_that_began_it(two_models
     assert [choice["token_ids"] for choice in choices] == [one["token_ids"] for one in expected]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/body-that-joined-by-its-id-is-lost-at-a-switch.md")
 def test_a_body_that_joined_anothers_stream_still_does_after_a_switch(two_models):
     node, body = two_models.coordinators[0], completion(1, max_tokens=4)
     begun = id_of(node, COMPLETIONS, body, "key")

@@ -93,6 +93,25 @@ TEST_F(GoneStreams, AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOne
   EXPECT_EQ(at(3).mail.count<Opened>(), 1);
 }
 
+TEST_F(GoneStreams, HoweverManyIdsAKeyHasNamedA404IsFinal) {
+  constexpr uint64_t kMostIds = 10'000;
+  for (uint64_t number = 1; number <= kMostIds + 1; ++number) {
+    at(2).ask(Attach{number, {3, number}, kOwner});
+    if (number % 100 == 0) network.run_for(50 * kMillisecond);
+  }
+  network.run_for(20 * kSecond);
+  EXPECT_EQ(std::ranges::count(at(2).refusals(), Refusal::kNotFound), kMostIds);
+  EXPECT_THAT(at(2).mail.all<Refused>().back().message, testing::HasSubstr("too many unknown"));
+  at(3).ask(Submit{.reader = 1,
+                   .id = {3, kMostIds},
+                   .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                   .idempotent = true,
+                   .sent_wall = at(3).service.replica().wall(),
+                   .age = 21 * kSecond});
+  network.run_for(4 * kSecond);
+  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
 TEST_F(GoneStreams, AFollowUpThatHasWaitedSinceBeforeItsOwnerWasErasedIsNotSaved) {
   Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner};
   request.sources = {kStream};

@@ -260,6 +260,27 @@ TEST_F(RelayTest, ARequestThatOnlyJoinsIsNeverSaved) {
   EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
 }
 
+TEST_F(RelayTest, ARequestThatOnlyJoinsWaitsForAnAttemptThatIsAboutToBeSaved) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  only_joins_ = true;
+  submit_keyed();
+  answer_and_await({.has_rival = true});
+  answer(KeyedFound{.id = kAtHome});
+  expect_asked(Attach::kKind, kAtHome);
+}
+
+TEST_F(RelayTest, ABodyJoinsTheStreamThatItJoinedBeforeUnlessAnyGroupHasItsOwn) {
+  constexpr StreamId kJoined = StreamId{7, 7}.in_group(1);
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  for (const std::optional<StreamId> own : {std::optional(kAway.in_group(2)), {}}) {
+    submit_keyed();
+    answer(KeyedFound{.joined = kJoined});
+    answer(KeyedFound{.id = own});
+    expect_asked(Attach::kKind, own.value_or(kJoined));
+    relay_.detach(trip_);
+  }
+}
+
 TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasBeenRemoved) {
   share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
   for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));

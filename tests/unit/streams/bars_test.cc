@@ -99,17 +99,16 @@ TEST_F(SavedBars, AMissingMarkProvesNothingOnceAMajorityOfDisksHasGoneBack) {
   EXPECT_FALSE(b_->copy_marks()->may_have_gone_elsewhere({kId, b_->wall() + 61 * kSecond, {0}}));
 }
 
-TEST_F(SavedBars, ReadsOfUnknownIdsLeaveRoomForDeletesAndForAnAbsence) {
-  for (uint64_t n = 0; a_->may_be_awaited({3, n}, 0); ++n) {
+TEST_F(SavedBars, ReadsOfUnknownIdsLeaveRoomForDeletes) {
+  for (uint64_t n = 0; n < 10'050; ++n) {
     a_->deny(0, {3, n}, [](EraseOutcome) {});
     if (n % 100 == 0) wait(20 * kMillisecond);
   }
   wait();
-  int saved = 0;
-  a_->deny(0, kId, [&](EraseOutcome outcome) { saved += outcome.saved; });
-  a_->erase(0, kSource, [&](EraseOutcome outcome) { saved += outcome.saved; });
+  bool saved = false;
+  a_->erase(0, kSource, [&](EraseOutcome outcome) { saved = outcome.saved; });
   wait();
-  EXPECT_EQ(saved, 2);
+  EXPECT_TRUE(saved);
 }
 
 TEST_F(SavedBars, UnknownIdsCountThoughTheirFollowUpsAreErasedToo) {

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_claim_book.h"
 #include "unit/streams/group_fixture.h"
 
@@ -27,6 +26,19 @@ class KeyClaims : public GroupFixture {
       ASSERT_TRUE(outcome.answered);
       if (!outcome.has_rival) free_to_save_.push_back(query.epoch);
     });
+  }
+  EraseOutcome erased(OwnerId owner, const StreamId& id) {
+    std::optional<EraseOutcome> outcome;
+    b_->erase(owner, id, [&](EraseOutcome given) { outcome = given; });
+    EXPECT_TRUE(network_.run_until([&] { return outcome.has_value(); }));
+    return outcome.value_or(EraseOutcome{});
+  }
+  void begin_stream_with_digest(uint64_t digest) {
+    outcome_of({.id = kId, .digest = digest, .epoch = 2});
+    a_->create(kId, make_request(a_->wall(), kMaxTokens), true, {.digest = digest, .epoch = 2});
+    ASSERT_TRUE(network_.run_until([&] { return a_.replica().view(kId).has_value(); }));
+    a_->claim(kId, 0);
+    wait();
   }
   void restart_all() {
     for (const auto& member : members_) restart(*member);
@@ -175,14 +187,60 @@ TEST_F(KeyClaims, AnErasureWithNoMarkIsFoundByTheIdThatAnEarlierReleaseGave) {
   EXPECT_EQ(outcome_of({.owner = owner, .id = {2, 2}, .digest = 7, .unmarked = {.ids = {kId}}}).id, kId);
 }
 
-// This is open: journal/bugs/delete-of-unknown-outcome-lapses-when-keys-move.md.
-TEST_F(KeyClaims, ADeletedAttemptShouldBeFoundUnderAnotherModelEvenIfItsSearchIsForgotten) {
+TEST_F(KeyClaims, ADeletedAttemptIsFoundUnderAnotherModelWheneverItsWholeGroupStopped) {
+  uint64_t digest = 0;
+  for (const Micros before : {Micros{0}, kSecond, 2 * kClaimLife}) {
+    for (const Micros after : {Micros{0}, 3 * kClaimLife / 2}) {
+      const StreamId id{++digest, 1};
+      outcome_of({.id = id, .digest = digest, .epoch = 2});
+      wait(before);
+      restart_all();
+      wait(after);
+      ASSERT_TRUE(erased(0, id).saved);
+      restart_all();
+      EXPECT_EQ(outcome_of({.id = {digest, 2}, .digest = digest, .epoch = 3}).id, id);
+    }
+  }
+}
+
+TEST_F(KeyClaims, ADeleteOfAnAttemptWhoseMarkMadeWayForOthersIsRefusedForAStreamsLife) {
   outcome_of({.id = kId, .digest = 7, .epoch = 2});
-  restart_all();
-  b_->erase(0, kId, [](EraseOutcome outcome) { EXPECT_TRUE(outcome.saved); });
-  wait();
-  const std::optional<StreamId> found = outcome_of({.id = {2, 2}, .digest = 7, .epoch = 3}).id;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, kId), "found");
+  for (uint64_t digest = 8; digest < 66'000; ++digest) {
+    search(a_, digest, 2);
+    if (digest % 500 == 0) wait(10 * kMillisecond);
+  }
+  wait(2 * kClaimLife);
+  EXPECT_TRUE(erased(0, kId).limit);
+  EXPECT_TRUE(erased(1, kId).saved);
+  wait(2 * kStreamLife);
+  EXPECT_TRUE(erased(0, kId).saved);
+}
+
+TEST_F(KeyClaims, ABodyThatWasSentUnderAnothersIdFindsThatStreamUnderAnyOther) {
+  outcome_of({.id = kId, .digest = 8, .epoch = 2});
+  begin_stream_with_digest(7);
+  outcome_of({.id = kId, .digest = 9, .epoch = 2});
+  for (const Micros later : {Micros{0}, 3 * kClaimLife / 2}) {
+    wait(later);
+    restart_all();
+    for (const uint64_t digest : {8, 9})
+      EXPECT_EQ(outcome_of({.id = {2, 2}, .digest = digest, .epoch = 3}).joined, kId);
+    EXPECT_EQ(outcome_of({.id = {2, 2}, .digest = 10, .epoch = 3}).joined, std::nullopt);
+  }
+}
+
+TEST_F(KeyClaims, AnAttemptsRowGoesSoonIfItsStreamHasItsMarkAndOtherwiseInTheEnd) {
+  const auto rows = [this] {
+    return std::ranges::count_if(b_->ledger().rows().rows_of(RowKind::kAttempt),
+                                 [](const LedgerRow& row) { return row.key.serial != 0; });
+  };
+  begin_stream_with_digest(7);
+  outcome_of({.id = kId, .digest = 8, .epoch = 2});
+  outcome_of({.id = {2, 2}, .digest = 9, .epoch = 2});
+  wait(2 * kClaimLife);
+  EXPECT_EQ(rows(), 2);
+  wait(10 * kStreamLife);
+  EXPECT_EQ(rows(), 0);
 }
 
 TEST_F(KeyClaims, AClaimHoldsUpOnlyItsKeyUnderOtherEpochsAndLapses) {
