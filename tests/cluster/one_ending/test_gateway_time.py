@@ -3,7 +3,6 @@
 import time
 from pathlib import Path
 
-import pytest
 from harness import Response, completion, wait_until
 from saved_streams.test_old_disks import restart_with_a_fast_clock
 
