@@ -39,6 +39,10 @@ class ThreadedNetwork final : public Network {
     for_each_lane([](LaneLoop& lane) { lane.start(); });
   }
 
+  void post_to_every_lane(const std::function<void()>& task) override {
+    for_each_lane([&](LaneLoop& lane) { lane.post(task); });
+  }
+
   void stop() override {
     if (door_) door_->stop();
     for_each_lane([](LaneLoop& lane) { lane.stop(); });

@@ -62,6 +62,7 @@ class Network {
 
   // These are thread-safe.
   virtual void set_directory(Directory directory) = 0;
+  virtual void post_to_every_lane(const std::function<void()>& task) = 0;
   virtual uint16_t port() const = 0;
   virtual Traffic traffic() const = 0;
 };

@@ -18,6 +18,7 @@
 #include "node/model_shelf.h"
 #include "node/process.h"
 #include "node/stand_in.h"
+#include "node/watchdog.h"
 
 namespace moehub {
 namespace {
@@ -91,6 +92,7 @@ class Gateway {
   void serve(const Signals& signals, pid_t stand_in) {
     network_->set_directory(directory_of(config_));
     network_->start();
+    const auto watched = watchdog_.watch(*network_);
     file_.in_service = config_.groups_in_service();
     tell_of_file();
     const Micros began = clock_.now();
@@ -108,7 +110,10 @@ class Gateway {
     }
     if (signal != SIGINT) {
       api_->close_port();
-      if (signal == kHandOver && stand_in != 0) release_stand_in(stand_in);
+      if (signal == kHandOver && stand_in != 0) {
+        watchdog_.stop();
+        release_stand_in(stand_in);
+      }
       drain(signals);
     }
     spdlog::info("stopping");
@@ -192,6 +197,7 @@ class Gateway {
   const GatewayOptions& options_;
   FileVersion file_version_ = file_version(options_.cluster_file);
   GatewayFile file_{fmt::format("{}:{}", boost::asio::ip::host_name(), options_.listen.port)};
+  Watchdog watchdog_;
   SystemClock clock_;
   ClusterConfig config_;
   std::optional<ModelShelf> shelf_;

@@ -23,6 +23,7 @@
 #include "node/process.h"
 #include "node/roles.h"
 #include "node/takeovers.h"
+#include "node/watchdog.h"
 #include "plan/planner.h"
 #include "plan/pools.h"
 
@@ -67,7 +68,7 @@ class Node {
   }
 
   // True if it must start again.
-  bool serve(const Signals& signals) {
+  bool serve(const Signals& signals, Watchdog& watchdog) {
     network_->set_directory(directory_of(spec_.config));
     if (has_lane_core())
       network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
@@ -76,6 +77,7 @@ class Node {
     tell_control_lane(config_watch_.facts(spec_));
     tell_key_holders(spec_.config);
     network_->start();
+    const auto watched = watchdog.watch(*network_);
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
     int signal = 0;
@@ -256,9 +258,10 @@ Result<> run_node(const std::string& cluster_file, const std::string& name, std:
   const BackgroundLog log(name);
   umask(0077);
   raise_descriptor_limit();
+  Watchdog watchdog;
   while (true) {
     Node node(cluster_file, name, cores);
-    if (Result<> opened = node.open(); !opened || !node.serve(signals)) return opened;
+    if (Result<> opened = node.open(); !opened || !node.serve(signals, watchdog)) return opened;
   }
 }
 

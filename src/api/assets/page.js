@@ -3,6 +3,9 @@
 // Whatever comes from the server is set as text, never as markup.
 
 const POLL_MS = 1000;
+// Longer than the 10 s between keep-alive comments, so that only a dead or frozen node reaches it.
+const SILENCE_MS = 15000;
+const TRIES_IN_A_ROW = 20;
 const HISTORY_POINTS = 60;
 const WARNINGS_SHOWN = 4;
 // At the API's default temperature of 1, a small trained model often talks nonsense.
@@ -19,13 +22,16 @@ function element(tag, content, className = "") {
   return made;
 }
 
+const failure = (error) => Object.assign(new Error(error.message), { resumable: error.resumable });
+const isUnanswered = (error) => error instanceof TypeError || error instanceof DOMException;
+
 async function request(path, options = {}) {
   const key = sessionStorage.getItem("key");
   const headers = { "Content-Type": "application/json", ...(key && { Authorization: `Bearer ${key}` }) };
-  const response = await fetch(path, { ...options, headers });
+  const response = await fetch(path, { signal: AbortSignal.timeout(SILENCE_MS), ...options, headers });
   byId("sign-in").hidden = response.status !== 401;
   if (response.status === 401) throw new Error("an API key is needed");
-  if (!response.ok) throw new Error((await response.json()).error.message);
+  if (!response.ok) throw failure((await response.json()).error);
   return response;
 }
 
@@ -169,18 +175,57 @@ async function refresh() {
     showCluster(status);
     showPace(status, await (await request("metrics")).text());
   } catch (error) {
-    showHealth(error instanceof TypeError ? "no answer from this coordinator" : error.message, "bad");
+    showHealth(isUnanswered(error) ? "no answer from this coordinator" : error.message, "bad");
   }
   setTimeout(refresh, POLL_MS);
 }
 
-async function* eventsOf(response) {
+async function* eventsOf(response, onBytes) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let unread = "";
   for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+    onBytes();
     const lines = (unread + piece.value).split("\n");
     unread = lines.pop();
-    for (const line of lines) if (line.startsWith("data: {")) yield JSON.parse(line.slice(6));
+    for (const line of lines) {
+      if (line === "data: [DONE]") return;
+      if (line.startsWith("data: {")) yield JSON.parse(line.slice(6));
+    }
+  }
+  throw new TypeError("the connection broke");
+}
+
+// Yields each event once, and resumes the stream if its connection breaks or falls silent.
+async function* answerTo(body, stop) {
+  let id = null;
+  let tokens = 0;
+  for (let tries = 1; ; tries++) {
+    const silence = new AbortController();
+    const signal = AbortSignal.any([stop, silence.signal]);
+    let timer;
+    const expectBytes = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => silence.abort(new TypeError("the node has fallen silent")), SILENCE_MS * (id ? 1 : 4));
+    };
+    try {
+      expectBytes();
+      const response = await (id
+        ? request(`v1/streams/${id}?from=${tokens}`, { signal })
+        : request("v1/chat/completions", { method: "POST", body, signal }));
+      id = response.headers.get("X-Stream-Id");
+      expectBytes();
+      for await (const event of eventsOf(response, expectBytes)) {
+        if (event.error) throw failure(event.error);
+        if ("token_index" in event) [tokens, tries] = [event.token_index + 1, 0];
+        yield event;
+      }
+      return;
+    } catch (error) {
+      if (!id || stop.aborted || tries >= TRIES_IN_A_ROW || !(error.resumable || isUnanswered(error))) throw error;
+    } finally {
+      clearTimeout(timer);
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
   }
 }
 
@@ -188,8 +233,7 @@ async function showAnswer(prompt, signal) {
   const asked = performance.now();
   const body = JSON.stringify({ messages: [{ role: "user", content: prompt }], ...ANSWER_SETTINGS, stream: true });
   let first = 0;
-  for await (const event of eventsOf(await request("v1/chat/completions", { method: "POST", body, signal }))) {
-    if (event.error) throw new Error(event.error.message);
+  for await (const event of answerTo(body, signal)) {
     const now = performance.now();
     first ||= now;
     const [{ delta, finish_reason: finish }] = event.choices;

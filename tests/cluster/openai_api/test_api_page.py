@@ -53,6 +53,23 @@ def test_the_page_signs_in_follows_the_cluster_and_answers(start_cluster, page):
     assert all(url.startswith(node.url) for url in fetched)
 
 
+def test_the_page_gives_up_on_a_frozen_node_and_resumes_its_answer(start_cluster, page):
+    node = start_cluster(rtt_ms=20).coordinators[0]
+    page.goto(node.url)
+    page.evaluate("Object.assign(ANSWER_SETTINGS, {ignore_eos: true, max_tokens: 300})")
+    with page.expect_response("**/v1/chat/completions") as begun:
+        page.get_by_role("button", name="Send").click()
+    expect(page.locator("#outcome")).to_contain_text("tokens")
+    with page.expect_request("**/v1/streams/*", timeout=1000 * PATIENCE):
+        node.freeze()
+    expect(page.locator("#health")).to_contain_text("no answer")
+    node.restart()
+    expect(page.locator("#outcome")).to_contain_text("finished")
+    chunks = node.resume(begun.value.headers["x-stream-id"]).read().chunks
+    whole = "".join(chunk["choices"][0]["delta"].get("content") or "" for chunk in chunks)
+    assert page.locator("#answer").text_content() == whole
+
+
 def test_an_answer_is_shown_as_text(shared_cluster, page):
     markup = "<img src=x>"
     event = f'data: {{"token_index": 0, "choices": [{{"delta": {{"content": "{markup}"}}}}]}}\n\n'

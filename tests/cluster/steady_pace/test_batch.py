@@ -50,6 +50,23 @@ def test_2000_requests_are_each_answered_and_charged_once_through_restarts(start
     assert (total["requests"], total["completion_tokens"]) == (2000, 2000 * 30)
 
 
+def test_a_batch_leaves_a_frozen_coordinator(start_cluster, tmp_path):
+    cluster = start_cluster(rtt_ms=2)
+    bodies = [completion(seed, max_tokens=30) for seed in range(200)]
+    given, out = tmp_path / "in.jsonl", tmp_path / "out.jsonl"
+    given.write_text("\n".join(line(str(seed), body) for seed, body in enumerate(bodies)))
+    cluster.wait_calm()
+    argv = [str(it) for it in (MOEHUB, "batch", given, "--out", out, "--dir", cluster.dir, "--streams", 9)]
+    batch = cluster.spawn(argv, "batch")
+    wait_until(lambda: out.exists() and b"\n" in out.read_bytes(), interval=0.01)
+    cluster.coordinators[0].freeze()
+    assert batch.poll() is None
+    assert batch.wait(120) == 0
+    responses = responses_in(out)
+    answers = [responses[str(seed)]["body"]["choices"][0]["text"] for seed in range(len(bodies))]
+    assert answers == [answer["text"] for answer in cluster.reference(bodies)]
+
+
 def test_a_refused_request_gets_its_line_and_stops_no_other(shared_cluster, tmp_path):
     lines = [
         line(
