@@ -1,6 +1,6 @@
 # A coordinator with slow links to one part's holders failed a gateway's requests
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** a model that checked clients' histories on real processes.
 
@@ -8,10 +8,9 @@ Rank 2, partly fixed.
 
 **Cause.** A coordinator measures itself by its nearer workers, though each step needs a holder of every part. The gateway tried no other after so late a refusal.
 
-**Fix.** The gateway [now tries the others](gateway-gives-429-while-other-coordinators-are-idle.md).
+**Fix.** The gateway [tries the others](gateway-gives-429-while-other-coordinators-are-idle.md). A coordinator also tells its delay to its farthest part, and lags if for a second that is far more than
+that of a peer which does not lag. It is a second figure, since the larger of the two would hide a coordinator on a site of its own whenever no site has every part.
 
-**Cost.** None more.
+**Cost.** One appended field.
 
-**Left.** The coordinator still does not say that it lags, so those requests wait for `queue_timeout_s`, and without a gateway get 429. Judging by the slowest part was not tried: it changes the verdicts on several sites, and needs measuring.
-
-**Test.** `Liveness.ACoordinatorThatIsFarFromOnePartsHoldersShouldLag` expects what is left.
+**Test.** `Liveness.ACoordinatorThatIsFarFromOnePartsHoldersLags`.

@@ -11,6 +11,15 @@
 namespace moehub {
 namespace {
 
+constexpr Micros kHoldUpMemory = 30 * kSecond;
+constexpr Micros kLongestWaitForBusyWorker = 10 * kSecond;
+
+void note_hold_up(Member& member, Micros now) {
+  const bool repeats = member.held_up_at && now - *member.held_up_at < kHoldUpMemory;
+  member.longest_hold_up = repeats ? std::max(member.longest_hold_up, now - member.last_answer) : 0;
+  member.held_up_at = now;
+}
+
 // The fields that the roster and the plan depend on.
 auto standing(const NodeReport& report) {
   return std::tie(report.boot, report.draining, report.can_propose, report.worker.plan,
@@ -122,6 +131,9 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
       member->echoes.clear();
       member->live = changed_ = true;
     }
+    // So late an answer shows that the link held. A process that starts answers only new calls.
+    const Micros timeout = config_.settings.silence_timeout;
+    if (now - member->last_answer > timeout && now - report.answers > timeout / 2) note_hold_up(*member, now);
     member->last_answer = now;
     member->word.answered_call_of = report.answers;
     member->echoes.push_back(Member::Echo::of(now - report.answers, report.wall, wall));
@@ -137,12 +149,25 @@ void GroupView::lose(Member& member, const char* why) {
   changed_ = true;
 }
 
+// To take a part's last holder for dead fails every request, so one whose host is busy gets more time.
+bool GroupView::is_waited_for(const Member& member, Micros now) const {
+  if (!member.held_up_at || now - *member.held_up_at >= kHoldUpMemory ||
+      now - member.last_answer > std::min(3 * member.longest_hold_up, kLongestWaitForBusyWorker))
+    return false;
+  return std::ranges::any_of(member.report.worker.loaded, [&](PartId part) {
+    return std::ranges::none_of(members_, [&](const Member& other) {
+      return other.live && &other != &member && holds(other.report.worker.loaded, part);
+    });
+  });
+}
+
 void GroupView::tick(Micros now, Micros overslept) {
   for (Member& member : members_) {
     member.last_answer = std::min(now, member.last_answer + overslept);
     member.last_available = std::min(now, member.last_available + overslept);
     member.last_progress = std::min(now, member.last_progress + overslept);
-    if (member.live && member.id != self_ && now - member.last_answer > config_.settings.silence_timeout) {
+    if (member.live && member.id != self_ && now - member.last_answer > config_.settings.silence_timeout &&
+        !is_waited_for(member, now)) {
       MOEHUB_PROBE("membership.silent");
       lose(member, "it has fallen silent");
     }

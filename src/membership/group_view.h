@@ -45,6 +45,9 @@ struct Member {
   Micros last_progress = 0;    // in loading; while it has nothing to load, that is its last report
   uint32_t failed_starts = 0;  // since it last had nothing to load
   std::deque<Echo> echoes;     // the last few
+  // It has come back from a silence that was taken for its death, though it was only held up.
+  std::optional<Micros> held_up_at;
+  Micros longest_hold_up = 0;  // of those that soon followed another
 
   bool is_worker() const { return config.role == Role::kWorker; }
   // It can be counted on to go on serving.
@@ -102,6 +105,7 @@ class GroupView {
  private:
   Member& add(const NodeConfig& node, Micros now);
   void index_members();
+  bool is_waited_for(const Member& member, Micros now) const;
   Holder holder_of(const Member& member) const;
   uint32_t majority() const;
   std::string why_coordinator_is_needed(const Member& member,

@@ -142,7 +142,8 @@ class Membership::Impl {
                       .workers_reached = view.workers_reached(),
                       .unplaced = view.unplaced_workers(),
                       .cut_from = view.coordinators_unheard_since(clock.now() - kCutPatience),
-                      .seeks_spare = proposer_.seeks_spare()};
+                      .seeks_spare = proposer_.seeks_spare(),
+                      .farthest_part_us = own_lag.farthest_part()};
     for (const auto& [lane, totals] : lane_reports_) add_hub_report(totals, report.hubs);
     return report;
   }

@@ -8,8 +8,8 @@
 namespace moehub {
 
 // Whether this coordinator's links hold its streams back far more than a serving peer's would. Each
-// coordinator measures its own delay and tells the others, so a delay that all share marks none, and the
-// quickest never lags.
+// coordinator measures its own delay and tells the others, so a delay that all share marks none, and one
+// that serves is always left.
 class OwnLag {
  public:
   OwnLag(const GroupView& view, LinkDelays& delays) : view_(view), delays_(delays) {}
@@ -23,16 +23,22 @@ class OwnLag {
   void note_called() { next_call_ = kNever; }
 
   const std::optional<CoordinatorDelay>& delay() const { return delay_; }
+  std::optional<Micros> farthest_part() const { return farthest_part_; }
   bool lags() const { return !reason_.empty(); }
   const std::string& reason() const { return reason_; }
 
  private:
   std::optional<Micros> own_delay(LinkDelays::Measure measure) const;
   const Member* quicker_peer(Micros now);
+  std::optional<Micros> delay_to_farthest_part(LinkDelays::Measure measure) const;
+  const Member* peer_near_every_part() const;
 
   const GroupView& view_;
   LinkDelays& delays_;
   std::optional<CoordinatorDelay> delay_;
+  std::optional<Micros> farthest_part_;  // at worst
+  Micros farthest_part_at_best_ = 0;
+  Micros far_from_a_part_since_ = kNever;
   std::string reason_;
   Micros unfelt_us_ = 0;
   std::optional<uint32_t> judged_version_;

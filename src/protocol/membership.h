@@ -133,10 +133,11 @@ struct NodeReport {
   bool lags = false;
   bool can_propose = false;
   uint32_t workers_reached = 0;
-  std::vector<NodeId> unplaced;  // those of them that have had no assignment since they started
-  std::vector<NodeId> cut_from;  // coordinators that it has not heard for a while
-  bool seeks_spare = false;      // it proposes, and has asked every spare in vain
-  HubReport hubs;                // summed over its lanes
+  std::vector<NodeId> unplaced;            // those of them that have had no assignment since they started
+  std::vector<NodeId> cut_from;            // coordinators that it has not heard for a while
+  bool seeks_spare = false;                // it proposes, and has asked every spare in vain
+  HubReport hubs;                          // summed over its lanes
+  std::optional<Micros> farthest_part_us;  // to its nearest holder, at worst
 };
 
 // A worker refuses numbers below the highest that it has seen. One number always means the same `parts`.

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/membership/simulated_group.h"
 
@@ -113,13 +112,37 @@ TEST_F(Liveness, CoverageLacksBeforeSilentHoldersAreTakenForDead) {
   EXPECT_TRUE(network.run_until(is(Coverage::kLeaving), 30 * kMillisecond));
 }
 
-// This is open: journal/bugs/gateway-waits-on-coordinator-that-is-slow-to-one-part.md.
-TEST_F(Liveness, ACoordinatorThatIsFarFromOnePartsHoldersShouldLag) {
+TEST_F(Liveness, ACoordinatorThatIsFarFromOnePartsHoldersLags) {
   for (const char* name : {"c0", "c1", "c2"}) membership(name).set_health({true, ""});
   for (const std::string& holder : holders_of(0))
     network.set_delay(node_id_of("c1"), node_id_of(holder), {300 * kMillisecond});
   network.run_for(10 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(membership("c1").lag(), ""), "lag");
+  EXPECT_NE(membership("c1").lag(), "");
+  const auto lags = [&] { return membership("c0").lag() + membership("c1").lag() + membership("c2").lag(); };
+  EXPECT_EQ(lags(), membership("c1").lag());
+  for (const Micros shared : {300 * kMillisecond, Micros{0}, 300 * kMillisecond}) {
+    for (const std::string& holder : holders_of(0)) {
+      for (const char* name : {"c0", "c1", "c2"})
+        network.set_delay(node_id_of(name), node_id_of(holder), {shared});
+    }
+    EXPECT_TRUE(network.run_until([&] { return lags().empty(); }, 10 * kSecond));
+    EXPECT_FALSE(network.run_until([&] { return !lags().empty(); }, 10 * kSecond)) << shared;
+  }
+}
+
+TEST_F(Liveness, APartsLastHolderIsWaitedForWhileItsHostIsBusy) {
+  const auto is_lost_in_a_pause_of = [&](Micros length) {
+    for (const NodeConfig* worker : config.workers(0)) network.pause(worker->id());
+    const bool lost = network.run_until([&] { return !membership().missing_coverage().empty(); }, length);
+    if (lost) network.run_for(kSecond);
+    for (const NodeConfig* worker : config.workers(0)) network.resume(worker->id());
+    network.run_for(kSecond / 10);
+    return lost;
+  };
+  for (int turn = 0; turn < 30; ++turn) EXPECT_EQ(is_lost_in_a_pause_of(3 * kSecond), turn < 2) << turn;
+  EXPECT_TRUE(is_lost_in_a_pause_of(11 * kSecond));
+  network.run_for(31 * kSecond);
+  EXPECT_TRUE(is_lost_in_a_pause_of(3 * kSecond / 2));
 }
 
 TEST_F(Liveness, ACoordinatorLagsOnlyWhileAPeerThatServesIsFarQuicker) {
