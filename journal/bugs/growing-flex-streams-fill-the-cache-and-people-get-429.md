@@ -10,8 +10,8 @@ the only person was refused.
 **Fix.** To a person's request, what flex streams lease or are promised counts as free. Its stream then displaces them, youngest first.
 Holding flex streams' growth to half of the room was the other choice, but one that needs more could then never end.
 
-**What remains.** Blocks that several flex streams share are not counted as free.
+At first each stream's room was counted alone, which left out the blocks that only flex streams share. The offer of younger streams' room had the same mistake.
 
 **Cost.** That stream begins about 0.1 s later, and has no mirror until there is room for one.
 
-**Test.** `CacheMemory.APersonsRequestGetsTheRoomThatFlexStreamsHaveFilled`.
+**Test.** `CacheMemory.APersonsRequestGetsTheRoomThatFlexStreamsHaveFilled` and `SoItDoesIfTheyShareTheirBlocks`.

@@ -11,7 +11,7 @@ which keeps a vector's capacity.
 **Fix.** `StreamCache::drop_outputs` frees them wherever they become useless. A prompt that stands still for `stall_timeout_s`, as a paused
 flex one does, loses them too.
 
-**What remains.** The outputs of prompts that are being computed count among a worker's buffers, and in no lease.
+Beside the prompts that it is computing, a runner keeps the outputs of only the latest 16. So they are a buffer that does not grow with the load.
 
 **Cost.** Such a prompt goes back to a checkpoint if a piece of it is then lost.
 

@@ -8,9 +8,9 @@ A model that tested the cluster under load found it. A prompt of priority -1 got
 
 **Fix.** `PromptBegun` has the priority, and nobody waits for a less urgent prompt that has not begun.
 
-**What remains.** Between two keys of a team, [a prompt can still wait](overtaken-request-waits-until-its-deadline.md) for one of the same
-priority that its own key keeps passing.
+A tester then saw that this compared the priorities of a team's different keys, and that one key's prompt could wait for another's that its own key keeps passing.
+Between keys, a prompt now waits 5 s at most for one that has not begun.
 
-**Cost.** One appended field. The less urgent prompt may compute the shared start again.
+**Cost.** Two appended fields. The earlier prompt may compute the shared start again.
 
-**Test.** `FairWaits.AnUrgentPromptDoesNotWaitForALaterOnesSharedStart`.
+**Test.** `FairWaits.AnUrgentPromptDoesNotWaitForALaterOnesSharedStart` and `APromptDoesNotWaitLongForATeammatesThatIsAlwaysPassed`.

@@ -46,7 +46,8 @@ struct PromptBegun {
   StreamId id;
   bool may_be_put_off = false;  // so only its like wait for it
   std::vector<BlockName> names;
-  int32_t priority = 0;
+  int32_t priority = 0;  // among that owner's prompts
+  OwnerId owner = 0;
 };
 
 // Whenever it gets further, and in any case several times a second.
@@ -87,7 +88,8 @@ struct FoundKept {
   uint64_t serial = 0;
   GroupId group = 0;
   Address runner;
-  std::vector<uint8_t> is_kept;  // for each of those
+  std::vector<uint8_t> is_kept;      // for each of those
+  std::vector<Micros> expires_wall;  // likewise, but none from 0.12.0
 };
 
 }  // namespace moehub

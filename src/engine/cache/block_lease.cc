@@ -1,5 +1,7 @@
 #include "engine/cache/block_lease.h"
 
+#include <map>
+
 #include <algorithm>
 
 namespace moehub {
@@ -36,13 +38,32 @@ uint32_t BlockLease::shared_blocks(const BlockStore& store, PartId span, std::sp
       span, names, [&](const Block& block) { return best_rank(block) <= static_cast<size_t>(rank); });
 }
 
-uint64_t BlockLease::unshared_bytes() const {
-  const auto is_shared = [this](const Block* block) {
-    const auto rank = static_cast<size_t>(rank_);
-    return block->leases[rank] > 1 || best_rank(*block) < rank;
+uint64_t BlockLease::bytes_freed_by(std::span<const BlockLease* const> leases, std::span<const Rank> ranks,
+                                    PartId span, std::span<const BlockName> wanted) {
+  const auto users_of = [&](const Block* block) {
+    uint32_t users =
+        block->span == span && block->number < wanted.size() && wanted[block->number] == block->name;
+    for (const Rank rank : ranks) users += block->leases[static_cast<size_t>(rank)];
+    return users;
   };
-  const size_t unshared = blocks_.end() - std::ranges::partition_point(blocks_, is_shared);
-  return own_bytes_ + unshared * store_.shape(span_).block_bytes(kFullLayers);
+  uint64_t bytes = 0;
+  // Each is counted at its last shared block, and from there towards the first, so a trunk is walked once.
+  std::map<std::pair<uint32_t, const Block*>, uint32_t, std::greater<>> leaving;
+  for (const BlockLease* lease : leases) {
+    const std::vector<Block*>& blocks = lease->blocks_;
+    const auto own =
+        std::ranges::partition_point(blocks, [&](const Block* block) { return users_of(block) > 1; });
+    bytes +=
+        lease->own_bytes_ + (blocks.end() - own) * lease->store_.shape(lease->span_).block_bytes(kFullLayers);
+    if (own != blocks.begin()) ++leaving[{own[-1]->number, own[-1]}];
+  }
+  while (!leaving.empty()) {
+    const auto last = leaving.extract(leaving.begin());
+    const Block* block = last.key().second;
+    if (last.mapped() == users_of(block)) bytes += block->store->shape(block->span).block_bytes(kFullLayers);
+    if (block->parent != nullptr) leaving[{block->parent->number, block->parent}] += last.mapped();
+  }
+  return bytes;
 }
 
 bool BlockLease::can_start_after(uint32_t block_count, bool may_read_disk) const {

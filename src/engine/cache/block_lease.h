@@ -25,14 +25,17 @@ class BlockLease {
   static uint32_t shared_blocks(const BlockStore& store, PartId span, std::span<const BlockName> names,
                                 Rank rank);
 
+  // What `ranks` would lease less without all of `leases`, which are among them. The blocks of `span` that
+  // are `wanted` stay.
+  static uint64_t bytes_freed_by(std::span<const BlockLease* const> leases, std::span<const Rank> ranks,
+                                 PartId span, std::span<const BlockName> wanted);
+
   BlockStore& store() const { return store_; }
   Rank rank() const { return rank_; }
   uint32_t capacity() const { return capacity_; }
   std::span<Block* const> blocks() const { return blocks_; }
   // Its room, less that of the full layers of blocks().
   uint64_t own_bytes() const { return own_bytes_; }
-  // What its rank would have less without it.
-  uint64_t unshared_bytes() const;
   bool can_start_after(uint32_t block_count, bool may_read_disk) const;
 
   void set_rank(Rank rank);

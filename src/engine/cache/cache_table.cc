@@ -8,6 +8,8 @@
 namespace moehub {
 namespace {
 
+// Prompts' outputs are in no lease, so they must not grow with the number of prompts.
+constexpr size_t kMostWithOutputs = 16;
 constexpr Micros kSweepPeriod = 500 * kMillisecond;
 // The spans of a prefix may end a little apart, so a request holds the windows of its last few blocks.
 constexpr uint32_t kHeldStarts = 3;
@@ -101,14 +103,15 @@ uint64_t CacheTable::excess(const Wish& wish, Rank rank, uint64_t room) const {
 
 // To a person's request the room of flex streams is free, since its stream will displace them.
 bool CacheTable::has_room_for_request(const Wish& wish, uint64_t room, bool may_displace_mirrors) const {
-  uint64_t lacking = may_displace_mirrors
-                         ? excess(wish, Rank::kPromise, room + store_.leased_at(Rank::kMirror))
-                         : excess(wish, Rank::kWaitingMirror, room);
+  const uint64_t lacking = may_displace_mirrors
+                               ? excess(wish, Rank::kPromise, room + store_.leased_at(Rank::kMirror))
+                               : excess(wish, Rank::kWaitingMirror, room);
   if (lacking == 0 || wish.flex) return lacking == 0;
+  std::vector ranks{Rank::kPrimary, Rank::kPromise, Rank::kMirror, Rank::kWaitingMirror};
+  if (may_displace_mirrors) ranks.resize(2);
+  std::vector<const BlockLease*> flex;
   const auto count_as_free = [&](const BlockLease& lease) {
-    const bool is_a_mirror = lease.rank() == Rank::kMirror || lease.rank() == Rank::kWaitingMirror;
-    if (lease.rank() != Rank::kSpare && !(is_a_mirror && may_displace_mirrors))
-      lacking -= std::min(lacking, lease.unshared_bytes());
+    if (std::ranges::count(ranks, lease.rank()) > 0) flex.push_back(&lease);
   };
   for (const auto& [name, stream] : streams_) {
     for (const CachePtr& cache : stream.caches) {
@@ -118,7 +121,7 @@ bool CacheTable::has_room_for_request(const Wish& wish, uint64_t room, bool may_
   for (const auto& [key, promised] : promises_) {
     if (promised.flex) count_as_free(promised.lease);
   }
-  return lacking == 0;
+  return lacking <= BlockLease::bytes_freed_by(flex, ranks, wish.span, wish.names);
 }
 
 // Only a stream that grows or has waited displaces others. Any other may find free room elsewhere.
@@ -152,11 +155,13 @@ RoomOffer CacheTable::room_for(const Wish& wish, Juniority juniority) {
   short_of_room_ = true;
   if (store_.shape(wish.span).bytes_for(wish.capacity) > holdings_.cache_capacity_bytes)
     return RoomOffer::kNever;
-  uint64_t lacking = excess(wish, Rank::kPrimary);
+  const uint64_t lacking = excess(wish, Rank::kPrimary);
   if (lacking == 0) return RoomOffer::kOfMirrors;
-  for (const CachePtr& younger : caches_at(Rank::kPrimary, juniority))
-    lacking -= std::min(lacking, younger->lease().unshared_bytes());
-  return lacking == 0 ? RoomOffer::kOfYoungerStreams : RoomOffer::kLater;
+  std::vector<const BlockLease*> younger;
+  for (const CachePtr& cache : caches_at(Rank::kPrimary, juniority)) younger.push_back(&cache->lease());
+  const uint64_t freed =
+      BlockLease::bytes_freed_by(younger, std::array{Rank::kPrimary}, wish.span, wish.names);
+  return lacking <= freed ? RoomOffer::kOfYoungerStreams : RoomOffer::kLater;
 }
 
 std::vector<CachePtr> CacheTable::caches_at(Rank rank, std::optional<Juniority> above) const {
@@ -361,16 +366,21 @@ void CacheTable::sweep(Micros now) {
   const bool pressed = std::exchange(short_of_room_, false) || holdings_.draining;
   const Micros idle_limit = pressed ? waits::kCacheIdleWhenPressed : waits::kCacheIdle;
   std::vector<CachePtr> abandoned;
+  std::vector<StreamCache*> with_outputs;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     const Stream& stream = entry->second;
     for (const CachePtr& cache : stream.caches) {
       cache->age_outputs(now, context_.settings.stall_timeout);
+      if (!cache->is_busy() && cache->output_bytes() > 0) with_outputs.push_back(cache.get());
       if (!holdings_.holds(cache->span()) || now - cache->last_used() >= idle_limit)
         abandoned.push_back(cache);
     }
     const bool forget = stream.caches.empty() && now - stream.released_at > waits::kReleaseMemory;
     if (const auto current = entry++; forget) streams_.erase(current);
   }
+  std::ranges::stable_sort(with_outputs, std::greater(), &StreamCache::last_used);
+  for (; with_outputs.size() > kMostWithOutputs; with_outputs.pop_back())
+    with_outputs.back()->age_outputs(now, /*limit=*/0);
   for (const CachePtr& cache : abandoned) {
     MOEHUB_PROBE("engine.cache_abandoned");
     retire(cache);

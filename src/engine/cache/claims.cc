@@ -13,10 +13,14 @@ constexpr size_t kMostReviewsInARound = 60;
 constexpr size_t kLeastClaimsInAReview = 512;
 constexpr Micros kRestBetweenRounds = 4 * kSecond;
 constexpr Micros kAskAgain = 200 * kMillisecond;
-// Any number of short questions may follow one system prompt. The latest are enough to keep it.
+// Any number of short questions may follow one system prompt. Those that last longest are enough to keep it.
 constexpr ptrdiff_t kMostClaimsOnABlock = 8;
 // One coordinator may not have heard of the stream yet.
 constexpr uint32_t kDenialsToDrop = 2;
+
+constexpr auto kExpiry = [](const auto& entry) {
+  return std::pair(entry.second.expires_wall, std::get<Claimant>(entry.first));
+};
 
 bool can_start_after(const Block& block) {
   return block.halves[kFullLayers].exists() &&
@@ -31,6 +35,11 @@ Claims::Claims(const EngineContext& context)
   if (self.lane() != kControlLane) coordinators_[self.node()] = kNever;
 }
 
+auto Claims::claims_on(PartId span, const BlockName& name) {
+  return std::ranges::subrange(claims_.lower_bound({span, name, {INT64_MIN}}),
+                               claims_.upper_bound({span, name, {INT64_MAX}}));
+}
+
 void Claims::add(const BlockPtr& last, const Claimant& claimant, Micros kept_at) {
   insert(claimant, {last, kept_at});
 }
@@ -43,9 +52,10 @@ void Claims::insert(const Claimant& claimant, Claim claim) {
   const BlockName name = claim.last->name;
   Claim& kept = claims_.try_emplace({span, name, claimant}, claim).first->second;
   kept.kept_at = std::max(kept.kept_at, claim.kept_at);
-  const auto oldest = claims_.lower_bound({span, name, {INT64_MIN}});
-  if (std::distance(oldest, claims_.upper_bound({span, name, {INT64_MAX}})) > kMostClaimsOnABlock)
-    claims_.erase(oldest);
+  const auto rivals = claims_on(span, name);
+  const auto worth = [](const auto& entry) { return std::pair(entry.second.is_on_label, kExpiry(entry)); };
+  if (std::ranges::distance(rivals) > kMostClaimsOnABlock)
+    claims_.erase(std::ranges::min_element(rivals, {}, worth));
 }
 
 void Claims::on_message(const Envelope& envelope) {
@@ -64,7 +74,8 @@ void Claims::on_answer(const FoundKept& answer) {
     if (answer.is_kept[index]) {
       claim.kept_at = std::max(claim.kept_at, asked_at_);
       claim.denials = 0;
-      if (!claim.is_on_label && claim.last->halves[kFullLayers].slot) label_if_latest(found->first);
+      if (index < answer.expires_wall.size()) claim.expires_wall = answer.expires_wall[index];
+      if (!claim.is_on_label && claim.last->halves[kFullLayers].slot) label_if_it_lasts_longest(found->first);
       if (!claim.last->is_vouched_for) MOEHUB_PROBE("engine.disk_vouched_for");
       for (Block* block = claim.last.get(); block && !block->is_vouched_for; block = block->parent)
         block->is_vouched_for = true;
@@ -77,12 +88,11 @@ void Claims::on_answer(const FoundKept& answer) {
   if (is_hurried_ && asked_.empty() && reviewed_to_) review_at_ = 0;
 }
 
-void Claims::label_if_latest(const Key& key) {
+void Claims::label_if_it_lasts_longest(const Key& key) {
   const auto& [span, name, claimant] = key;
-  const auto end = claims_.upper_bound({span, name, {INT64_MAX}});
-  if (std::prev(end)->first != key) return;
-  for (auto claim = claims_.lower_bound({span, name, {INT64_MIN}}); claim != end; ++claim)
-    claim->second.is_on_label = claim->first == key;
+  const auto rivals = claims_on(span, name);
+  if (std::ranges::max_element(rivals, {}, kExpiry)->first != key) return;
+  for (auto& [rival, claim] : rivals) claim.is_on_label = rival == key;
   new_labels_[{span, name}] = claimant;
 }
 

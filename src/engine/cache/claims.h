@@ -33,13 +33,16 @@ class Claims {
     Micros kept_at = 0;
     uint32_t denials = 0;  // in a row
     bool is_on_label = false;
+    Micros expires_wall = kNever;  // until a coordinator has told it
   };
 
+  // Oldest first.
+  auto claims_on(PartId span, const BlockName& name);
   void insert(const Claimant& claimant, Claim claim);
   void review_next_claims(Micros now);
   void ask(Micros now);
   void on_answer(const FoundKept& answer);
-  void label_if_latest(const Key& key);
+  void label_if_it_lasts_longest(const Key& key);
 
   EngineContext context_;
   std::map<Key, Claim> claims_;

@@ -8,6 +8,8 @@ namespace {
 // Nobody waits for a prompt that is so silent, though it keeps its place for kUsherPatience. That is judged
 // as of the waiter's last word but one, since it may be this lane that has stood still.
 constexpr Micros kLongestSilence = kUsherWordPeriod * 3 / 2;
+// To compute the first block of its prompt.
+constexpr Micros kWaitForAnotherKey = 5 * kSecond;
 
 // A name stands for all before it too, so two lists never agree again once they differ.
 uint32_t common_blocks(const std::vector<BlockName>& names, const std::vector<BlockName>& others) {
@@ -47,8 +49,15 @@ void Usher::on_begun(Address from, PromptBegun& begun) {
   Line& line = lines_[begun.names.front()];
   const bool is_new = first_blocks_.emplace(begun.id, begun.names.front()).second;
   Prompt& prompt = is_new ? line.emplace_back() : *std::ranges::find(line, begun.id, &Prompt::id);
-  prompt = {begun.id,     from,           begun.may_be_put_off, begun.priority, std::move(begun.names),
-            clock_.now(), prompt.heard_at};
+  prompt = {begun.id,
+            from,
+            begun.may_be_put_off,
+            begun.priority,
+            begun.owner,
+            is_new ? clock_.now() : prompt.came_at,
+            std::move(begun.names),
+            clock_.now(),
+            prompt.heard_at};
   tell(line, prompt);
 }
 
@@ -75,8 +84,12 @@ void Usher::tell(const Line& line, Prompt& prompt) {
     if (prompt.heard_before - earlier.heard_at > kLongestSilence) continue;
     // Short and urgent prompts go first, so a much longer or a less urgent one may not get its turn for a
     // good while.
-    const bool is_soon = earlier.is_under_way || (earlier.names.size() <= 2 * prompt.names.size() &&
-                                                  earlier.priority <= prompt.priority);
+    // Another key's priorities say nothing, and its own requests may keep passing it.
+    const bool goes_first = earlier.owner == prompt.owner
+                                ? earlier.priority <= prompt.priority
+                                : clock_.now() - prompt.came_at < kWaitForAnotherKey;
+    const bool is_soon =
+        earlier.is_under_way || (earlier.names.size() <= 2 * prompt.names.size() && goes_first);
     const uint32_t common = common_blocks(earlier.names, prompt.names);
     if (earlier.may_be_put_off <= prompt.may_be_put_off && is_soon &&
         common > std::max({earlier.done_blocks, prompt.done_blocks, answer.blocks}))

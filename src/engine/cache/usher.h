@@ -24,6 +24,8 @@ class Usher {
     Address hub;
     bool may_be_put_off = false;
     int32_t priority = 0;
+    OwnerId owner = 0;
+    Micros came_at = 0;
     std::vector<BlockName> names;
     Micros heard_at = 0;
     Micros heard_before = 0;

@@ -120,7 +120,7 @@ void Recovery::ask_everyone(HubStream& stream, Micros now) {
   stream.block_names.extend(stream.tokens);
   if ((!stream.decoding || stream.search.has_waited) && !stream.is_scoring())
     prompts_.begin({stream.id, stream.precedence.flex || !stream.has_reader, stream.block_names.all(),
-                    stream.precedence.priority});
+                    stream.precedence.priority, stream.owner});
   ask_unanswered(stream, now);
 }
 

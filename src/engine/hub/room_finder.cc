@@ -40,6 +40,7 @@ void RoomFinder::find(const FindRoom& request, Micros now) {
                     .final_capacity = growth.final_capacity(),
                     .names = reusable_blocks(context_.model_fingerprint, scope, request.generation)};
   search.priority = request.priority;
+  search.owner = request.owner;
   search.track = routes_.join();
   set_due(search, now);
 }
@@ -82,7 +83,7 @@ void RoomFinder::advance(Search& search, Micros now) {
     search.unanswered = routes_.runners();
     search.usher = prompts_.usher_of(search.request.names.front());
   }
-  prompts_.begin({id, search.request.flex, search.request.names, search.priority});
+  prompts_.begin({id, search.request.flex, search.request.names, search.priority, search.owner});
   ask_for_prefixes(search, now);
   settle_prefix(search, now);
 }

@@ -49,6 +49,7 @@ class RoomFinder {
 
     Reserve request;  // what all of its questions share
     int32_t priority = 0;
+    OwnerId owner = 0;
     uint32_t track = 0;
     Phase phase = Phase::kWaiting;
     Micros since = 0;

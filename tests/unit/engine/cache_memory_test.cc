@@ -1,5 +1,7 @@
 // What a runner keeps when its memory and its disk run short.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/engine/desk_rig.h"
 
 namespace moehub {
@@ -103,6 +105,14 @@ TEST_F(CacheMemory, APromptsOutputsAreFreedOnceItDecodesEndsOrStandsStill) {
   EXPECT_GE(paused->output_bytes(), 100);
   run_for(2 * kSecond);
   EXPECT_EQ(paused->output_bytes(), 0);
+
+  std::array<CachePtr, 40> crowd;
+  for (CachePtr& cache : crowd) {
+    cache = desk_->open(first_step("a"), 0);
+    take_step(*cache, 100, 100);
+  }
+  run_for(2 * kSecond);
+  EXPECT_EQ(std::ranges::count_if(crowd, [](const CachePtr& it) { return it->output_bytes() > 0; }), 16);
 }
 
 TEST_F(CacheMemory, APersonsRequestGetsTheRoomThatFlexStreamsHaveFilled) {
@@ -126,6 +136,51 @@ TEST_F(CacheMemory, APersonsRequestGetsTheRoomThatFlexStreamsHaveFilled) {
   deliver(Locate{person.name(), person.stamp, person.capacity, names_of("ef"), true});
   EXPECT_NE(desk_->open(person, 0), nullptr);
   EXPECT_TRUE(running->is_retired());
+}
+
+TEST_F(CacheMemory, SoItDoesIfTheyShareTheirBlocks) {
+  std::vector<CachePtr> running;
+  for (const char* end : {"a", "b", "c"}) {
+    const std::string text = std::string(100, 'd') + end;
+    Step flex = first_step(text);
+    flex.outline = Outline{.flex = true, .names = names_of(text)};
+    running.push_back(desk_->open(flex, 0));
+  }
+  holdings_.cache_capacity_bytes = holdings_.cache_leased_bytes;
+  const std::string text(100, 'e');
+  const Step person = first_step(text);
+  Reserved answer;
+  network_.on_send = [&](Address, const Envelope& envelope) { std::ignore = envelope.read(answer); };
+  deliver(Reserve{.name = person.name(), .capacity = person.capacity});
+  EXPECT_EQ(answer.room, Room::kReserved);
+  deliver(Locate{person.name(), person.stamp, person.capacity, names_of(text), true});
+  EXPECT_NE(desk_->open(person, 0), nullptr);
+  for (const CachePtr& cache : running) EXPECT_TRUE(cache->is_retired());
+  network_.on_send = [](Address, const Envelope&) {};
+}
+
+TEST_F(CacheMemory, LaterStreamsThatAreNotStoredDoNotCostAStoredOneItsPrefix) {
+  finish("aaaa");
+  for (int later = 0; later < 10; ++later) {
+    run_for(5 * kSecond);
+    unstored_.insert(finish("aaaa"));
+  }
+  run_for(10 * kSecond);
+  erased_ = unstored_;
+  restart();
+  run_for(20 * kSecond);
+  EXPECT_EQ(blocks_offered("aaaa"), 4);
+}
+
+TEST_F(CacheMemory, APrefixShouldOutlastTheErasureOfItsLatestStreamAfterARestart) {
+  finish("aaaa");
+  run_for(5 * kSecond);
+  const StreamId latest = finish("aaaa");
+  run_for(10 * kSecond);
+  restart();
+  erased_.insert(latest);
+  run_for(20 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocks_offered("aaaa"), 4), "blocks_offered");
 }
 
 TEST_F(CacheMemory, APrefixOutlastsARestartWhicheverOfItsStreamsAreErased) {

@@ -71,8 +71,11 @@ class DeskRig : public testing::Test {
       deliver(RollCall{});
       for (const AskWhichKept& question : std::exchange(questions_, {})) {
         FoundKept answer{question.serial};
-        for (const Claimant& stream : question.streams)
+        for (const Claimant& stream : question.streams) {
           answer.is_kept.push_back(!erased_.contains(stream.id));
+          answer.expires_wall.push_back(stream.created_wall +
+                                        (unstored_.contains(stream.id) ? 60 : 3600) * kSecond);
+        }
         if (!is_cut_off_) deliver(answer);
       }
       desk_->poll(lane_.now());
@@ -165,6 +168,7 @@ class DeskRig : public testing::Test {
   std::optional<CacheDesk> desk_;
   std::optional<SimExecutor> disk_thread_;
   std::set<StreamId> erased_;
+  std::set<StreamId> unstored_;
   bool is_cut_off_ = false;
 
  private:

@@ -42,7 +42,8 @@ class Rig : public EngineCluster {
                          .owner = owner,
                          .generation = generation,
                          .fresh = true,
-                         .precedence = precedence});
+                         .precedence = precedence,
+                         .team = team});
     return id;
   }
   bool has_token(const StreamId& id) { return !control().made[id].empty(); }
@@ -61,6 +62,7 @@ class Rig : public EngineCluster {
   }
 
   size_t locates = 0;
+  std::string team;
 
  private:
   uint64_t count_ = 0;
@@ -86,6 +88,19 @@ TEST(FairWaits, AnUrgentPromptDoesNotWaitForALaterOnesSharedStart) {
   const StreamId urgent = rig.begin(shared, kAna, {.priority = -1});
   rig.keep_busy_for(8);
   EXPECT_TRUE(rig.has_token(urgent));
+}
+
+TEST(FairWaits, APromptDoesNotWaitLongForATeammatesThatIsAlwaysPassed) {
+  Rig rig;
+  rig.team = "both";
+  rig.keep_busy_for(16);
+  const Generation shared = rig.random_generation(140, 1);
+  rig.begin(shared, kAna, {.priority = 1});
+  const StreamId others = rig.begin(shared, kBob, {.priority = 1});
+  for (const Micros began = rig.network.now();
+       rig.network.now() < began + 20 * kSecond && !rig.has_token(others);)
+    rig.keep_busy_for(1);
+  EXPECT_TRUE(rig.has_token(others));
 }
 
 TEST(FairWaits, TheFollowersOfAPromptThatTheBudgetHoldsAreKeptAlive) {
