@@ -8,4 +8,4 @@ Rank 2, fixed.
 
 **Fix.** A keyed request is refused after as many slow failures as its group has coordinators. It costs nothing.
 
-**Test.** That seed, which passes with only this change. There is no directed test yet.
+**Test.** That seed, and `GatewayTest.RefusesAKeyedRequestThatEveryCoordinatorIsSlowToFail`.

@@ -37,7 +37,12 @@ class Control final : public Actor {
       readers[request.reader] = {envelope.from, 0};
       lane_.send(envelope.from, Opened{request.reader});
     };
-    envelope.handle<Submit>(open);
+    envelope.handle<FindKeyed>(
+        [&](const FindKeyed& find) { lane_.send(envelope.from, KeyedFound{find.reader}); });
+    envelope.handle<Submit>([&](const Submit& submit) {
+      if (submit.key.digest == 0 || submit.sent_wall > lane_.wall() - kSecond) return open(submit);
+      lane_.send(envelope.from, TooLate{submit.reader, lane_.wall()});
+    });
     envelope.handle<Attach>([&](const Attach& attach) {
       told_failed = attach.failed;
       open(attach);
@@ -72,6 +77,10 @@ class Control final : public Actor {
     for (const auto& [from, refused] : std::exchange(queued_, {})) lane_.send(from, refused);
   }
   void believe_its_clock() { gossiper_.set_group_time(lane_.wall()); }
+  void fail_the_queued() {
+    for (const auto& [from, refused] : std::exchange(queued_, {}))
+      lane_.send(from, Refused{refused.reader, Refusal::kOutcomeUnknown});
+  }
   Census& census() { return gossiper_.census(); }
 
   Health health{true};
@@ -192,6 +201,18 @@ TEST_F(GatewayTest, TriesTheOthersAfterALongWaitForRoom) {
   network_.run_for(kSecond);
   EXPECT_TRUE(refusals_.empty());
   EXPECT_TRUE(token_at_.contains(1));
+}
+
+TEST_F(GatewayTest, RefusesAKeyedRequestThatEveryCoordinatorIsSlowToFail) {
+  for (Control& control : controls_) control.queues = true;
+  relay_.begin_round(trips_.emplace_back(Submit{.reader = 1, .id = {1, 1}, .idempotent = true, .key = {9}}));
+  for (int turn = 0; turn < 3; ++turn) {
+    network_.run_for(kSearchLife + 2 * kSecond);
+    ASSERT_TRUE(refusals_.empty());
+    for (Control& control : controls_) control.fail_the_queued();
+  }
+  network_.run_for(kSecond);
+  EXPECT_EQ(refusals_, std::vector{Refusal::kOutcomeUnknown});
 }
 
 TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {
