@@ -6,10 +6,8 @@ A model that tested clients' histories found it. Behind links that were 2 s slow
 
 **Cause.** The whole connection was paused, although it held no text.
 
-**Fix.** If the kernel has taken everything, only the wording stops, so comments pass.
+**Fix.** Only the wording stops, so comments pass. For a reader that is behind, that holds once a comment is due: the few events that are already worded would go out even after an erasure.
 
-**What remains.** A client that was behind when its pause began gets no comments until the pause ends. Its connection may stand inside an
-event, and the rest of that must not be sent.
+**What remains.** A connection that stands inside an event of over 64 KiB, or inside the answer's last events, is still paused whole, for `stall_timeout_s` at most. No comment can go there.
 
-**Test.** `GatewayLane.AReaderThatAwaitsAMajoritysWordGetsKeepAlivesAndNoTokens`. Expected to fail:
-`GatewayLane.SoShouldOneThatWasBehindWhenItsPauseBegan`.
+**Test.** `GatewayLane.AReaderThatAwaitsAMajoritysWordGetsKeepAlivesAndNoTokens` and `SoDoesOneThatWasBehindWhenItsPauseBegan`.

@@ -89,10 +89,10 @@ void append_role_apart(json& chunk, std::string& out) {
 class Merger {
  public:
   Merger(std::shared_ptr<HttpExchange> client, size_t choices, size_t choices_per_prompt,
-         std::shared_ptr<const std::string> saved_ids)
+         std::shared_ptr<const ListCharge> charge)
       : client_(std::move(client)),
         choices_per_prompt_(choices_per_prompt),
-        saved_ids_(std::move(saved_ids)),
+        charge_(std::move(charge)),
         parts_(choices),
         speaking_(choices > choices_per_prompt ? choices : 0),
         cached_tokens_(choices / choices_per_prompt) {}
@@ -172,12 +172,13 @@ class Merger {
   // again.
   void refuse_all(HttpResponse refusal) {
     std::erase_if(refusal.headers, [](const auto& header) { return header.first == "X-Stream-Id"; });
-    if (!saved_ids_->empty()) {
-      refusal.headers.emplace_back("X-Stream-Id", *saved_ids_);
+    if (!charge_->ids.empty()) {
+      refusal.headers.emplace_back("X-Stream-Id", charge_->ids);
     } else {
       json body = json::parse(refusal.body);
       body["error"]["resumable"] = false;
-      if (body["error"]["code"] == "outcome_unknown") body["error"]["code"] = "unavailable";
+      if (json& code = body["error"]["code"]; code == "outcome_unknown" || code == "unavailable")
+        code = charge_->may_be_saved ? "outcome_unknown" : "unavailable";
       refusal.body = body.dump();
     }
     client_->respond(refusal);
@@ -273,7 +274,7 @@ class Merger {
 
   const std::shared_ptr<HttpExchange> client_;
   const size_t choices_per_prompt_;
-  const std::shared_ptr<const std::string> saved_ids_;
+  const std::shared_ptr<const ListCharge> charge_;
   std::vector<Part> parts_;
   // The parts before this one have sent a chunk. Those of several prompts take no turns, since one prompt can
   // take far longer.
@@ -319,10 +320,10 @@ class ChoiceExchange final : public HttpExchange {
 
 std::vector<std::shared_ptr<HttpExchange>> merge_choices(std::shared_ptr<HttpExchange> client, size_t choices,
                                                          size_t choices_per_prompt,
-                                                         std::shared_ptr<const std::string> saved_ids) {
+                                                         std::shared_ptr<const ListCharge> charge) {
   HttpExchange& watched = *client;
   const auto merger =
-      std::make_shared<Merger>(std::move(client), choices, choices_per_prompt, std::move(saved_ids));
+      std::make_shared<Merger>(std::move(client), choices, choices_per_prompt, std::move(charge));
   watched.watch([weak = std::weak_ptr(merger)] {
     if (const auto alive = weak.lock()) alive->wake_parts();
   });

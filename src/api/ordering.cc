@@ -244,13 +244,14 @@ ApiResult<> ApiServer::Ordering::take_limits_and_submit(Order order) {
   std::vector<StreamId> ids;
   ids.reserve(order.choices.size());
   for (const Submission& choice : order.choices) ids.push_back(readers.place(choice));
+  SlotLines::FindStreams find = readers.search_for(order, reading);
   const auto then = [self = shared_from_this(),
                      order = std::make_shared<Order>(std::move(order))](std::vector<KeyLimits::Slot> given) {
     self->slots = std::move(given);
     if (!self->names_have_moved()) return self->submit(std::move(*order));
     self->server.parse_and_submit(self);
   };
-  server.within_limits(reading, ids, ids.size(), then, precedence);
+  server.within_limits(reading, ids, ids.size(), then, precedence, std::move(find));
   return {};
 }
 

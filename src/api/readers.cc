@@ -31,6 +31,14 @@ class NoClient final : public HttpExchange {
   std::function<void(bool)> done_;
 };
 
+Reading errand_for(const Reading& clients, const std::function<void(bool)>& done) {
+  return {.form = Form::kEnding,
+          .exchange = std::make_shared<NoClient>(done),
+          .caller = clients.caller,
+          .key = clients.key,
+          .take_erasure = [done](const ApiResult<EraseAnswer>& answer) { done(answer.has_value()); }};
+}
+
 }  // namespace
 
 Readers::Readers(Front& front, const Clock& clock, Transport& transport, Offload offload)
@@ -87,7 +95,8 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
                   .request = std::move(choice.request),
                   .idempotent = choice.idempotent,
                   .up_to_date = reading.form == Form::kSnapshot,
-                  .key = {choice.digest, choice.catalogue}};
+                  .key = {choice.digest, choice.catalogue},
+                  .last_token = reading.ends_with_its_list ? LastToken::kHeldBack : LastToken::kAtOnce};
     submit.age = submit.request.queued_for + reading.exchange->waited();
     OpenRequest& request = add(std::move(reading), std::move(submit),
                                {std::move(choice.unmarked), choice.key_hash, choice.only_joins});
@@ -114,12 +123,37 @@ void Readers::erase(Reading reading, Erase order) {
 }
 
 void Readers::run_errand(const Reading& clients, StreamOrder order, const std::function<void(bool)>& done) {
-  begin({.form = Form::kEnding,
-         .exchange = std::make_shared<NoClient>(done),
-         .caller = clients.caller,
-         .key = clients.key,
-         .take_erasure = [done](const ApiResult<EraseAnswer>& answer) { done(answer.has_value()); }},
-        std::move(order));
+  begin(errand_for(clients, done), std::move(order));
+}
+
+SlotLines::FindStreams Readers::search_for(const Order& order, const Reading& clients) {
+  if (order.choices[0].digest == 0 || clients.caller->holder().max_streams == 0) return {};
+  std::vector<std::pair<Submit, KeyClues>> searches;
+  searches.reserve(order.choices.size());
+  for (const Submission& choice : order.choices) {
+    searches.emplace_back(
+        Submit{.id = place(choice),
+               .request = {.owner = choice.request.owner},
+               .idempotent = true,
+               .key = {choice.digest, choice.catalogue}},
+        KeyClues{choice.unmarked, choice.key_hash, /*only_joins=*/true, /*only_looks=*/true});
+  }
+  return [this, clients, searches = std::move(searches)](const auto& found) {
+    const auto ids = std::make_shared<std::vector<StreamId>>();
+    for (const auto& [submit, clues] : searches) {
+      look_up(clients, submit, clues, [ids, found, count = searches.size()](const StreamId& id) {
+        ids->push_back(id);
+        if (ids->size() == count) found(std::move(*ids));
+      });
+    }
+  };
+}
+
+void Readers::look_up(const Reading& clients, const Submit& submit, const KeyClues& clues,
+                      const std::function<void(StreamId)>& then) {
+  OpenRequest& errand = add(errand_for(clients, [](bool) {}), submit, clues);
+  errand.reading().take_erasure = [&trip = errand.trip(), then](const auto& /*refusal*/) { then(trip.id()); };
+  errand.send();
 }
 
 void Readers::respond(Reading reading, const HttpResponse& response, Micros created_wall) {

@@ -32,6 +32,8 @@ class Readers final : public Actor, private RelayListener {
   const std::vector<GroupId>& key_holders() const { return relay_.table().key_holders; }
   // There is a reading for each of the order's choices, all with the client's exchange.
   void submit(Shape shape, std::vector<Reading> readings, Order order);
+  // Empty unless the order has an Idempotency-Key.
+  SlotLines::FindStreams search_for(const Order& order, const Reading& clients);
   void attach(Reading reading);
   // Cancels, then reads the stream unless the form is kEnding.
   void cancel(Reading reading);
@@ -66,6 +68,8 @@ class Readers final : public Actor, private RelayListener {
   OpenRequest& add(Reading reading, std::optional<StreamOrder> order, KeyClues clues = {});
   OpenRequest& begin(Reading reading, StreamOrder order);
   void run_errand(const Reading& clients, StreamOrder order, const std::function<void(bool)>& done);
+  void look_up(const Reading& clients, const Submit& submit, const KeyClues& clues,
+               const std::function<void(StreamId)>& then);
   OpenRequest* find(ReaderId id) const;
   // The same, and has it advanced in the next poll.
   OpenRequest* wake(ReaderId id) const;

@@ -29,15 +29,18 @@ void ApiServer::shut_down() {
 }
 
 void ApiServer::within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,
-                              std::function<void(std::vector<KeyLimits::Slot>)> then, Precedence precedence) {
+                              std::function<void(std::vector<KeyLimits::Slot>)> then, Precedence precedence,
+                              SlotLines::FindStreams find) {
   const bool names_stream = reading.id != StreamId{};
-  readers_.slot_lines().take(reading, precedence, std::move(streams), prompts,
-                             [this, names_stream, exchange = reading.exchange,
-                              then = std::move(then)](ApiResult<std::vector<KeyLimits::Slot>> slots) {
-                               if (slots) return then(std::move(*slots));
-                               slots.error().resumable = names_stream;
-                               front_->send_error(*exchange, slots.error());
-                             });
+  readers_.slot_lines().take(
+      reading, precedence, std::move(streams), prompts,
+      [this, names_stream, exchange = reading.exchange,
+       then = std::move(then)](ApiResult<std::vector<KeyLimits::Slot>> slots) {
+        if (slots) return then(std::move(*slots));
+        slots.error().resumable = names_stream;
+        front_->send_error(*exchange, slots.error());
+      },
+      std::move(find));
 }
 
 Micros ApiServer::poll() {

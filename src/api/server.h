@@ -92,7 +92,7 @@ class ApiServer final : public Actor, public HttpHandler {
   // default it goes ahead of those that wait.
   void within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,
                      std::function<void(std::vector<KeyLimits::Slot>)> then,
-                     Precedence precedence = {.priority = INT32_MIN});
+                     Precedence precedence = {.priority = INT32_MIN}, SlotLines::FindStreams find = {});
 
   ApiResult<> resume_stream(Call& call);
   ApiResult<> get_response(Call& call);

@@ -30,6 +30,13 @@ uint32_t recent_losses(const Stream& stream, Micros now) {
   return now - stream.lost_at < kLossMemory ? stream.losses : 0;
 }
 
+void note_wishes_of_readers(Stream& stream) {
+  if (stream.reading == 0) return;
+  stream.holds_back_last_token = std::ranges::all_of(stream.readers, [](const Reader* reader) {
+    return !reader->keeps_stream_computing() || reader->last_token == LastToken::kHeldBack;
+  });
+}
+
 // Earlier releases saved whatever a gateway sent, and a broken machine may have made any token.
 Result<> check_record(const RecordView& record, const TokenLimits& limits) {
   const Generation& generation = record.request.generation;
@@ -62,6 +69,7 @@ Micros Driving::review(Stream& stream) {
     stop(stream);
     return kNever;
   }
+  note_wishes_of_readers(stream);
   const bool background = record->runs_unread();
   if (stream.drive.number != 0 && record->driver_number > stream.drive.number) {
     lose(stream, record->driver_number);
@@ -220,20 +228,35 @@ void Driving::stop_hub(Stream& stream) {
   if (std::exchange(stream.drive.is_computing, false)) hosts_.stop(stream.id);
 }
 
-void Driving::on_token(Stream& stream, const TokenMade& made) {
+Micros Driving::wait_for_last_token(Stream& stream) const {
+  note_wishes_of_readers(stream);
+  const std::optional<RecordView> record =
+      stream.holds_back_last_token ? replica_.view(stream.id) : std::nullopt;
+  if (!record || record->runs_unread()) return 0;
+  const Micros time_to_compute_again = 2 * options_.settings.stall_timeout;
+  return std::max<Micros>(record->request.deadline_wall - replica_.wall() - time_to_compute_again, 0);
+}
+
+Micros Driving::on_token(Stream& stream, const TokenMade& made) {
   Drive& drive = stream.drive;
   // A start that has been replaced may even be that of another stream with the same key.
-  if (!drive.is_computing || made.driver != drive.started_as || made.index != drive.next_index) return;
+  if (!drive.is_computing || made.driver != drive.started_as || made.index != drive.next_index) return 0;
   ++drive.next_index;
   if (made.finish != Finish::kNone) {
     drive.is_computing = false;
     hosts_.note_finished(stream.id);
+    if (const Micros wait = wait_for_last_token(stream); wait > 0) {
+      MOEHUB_PROBE("driving.last_token_held_back");
+      stop(stream);
+      return wait;
+    }
   }
   if (drive.timed_at == kNever && made.index >= stream.saved) {
     drive.timed_index = made.index;
     drive.timed_at = clock_.now();
   }
   replica_.append(stream.id, made.index, made.token, made.finish);
+  return 0;
 }
 
 void Driving::on_saved(Stream& stream) {

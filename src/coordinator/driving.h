@@ -28,7 +28,9 @@ class Driving {
   void start_again(Stream& stream);
   void on_lack_of_room(const Stream& stream);
 
-  void on_token(Stream& stream, const TokenMade& made);
+  // Returns 0, unless it is a last token that is dropped as LastToken says. Then the stream has stopped, and
+  // can wait for that long.
+  Micros on_token(Stream& stream, const TokenMade& made);
   // After stream.saved has grown.
   void on_saved(Stream& stream);
   void on_ended(const Stream& stream, const RecordView& record);
@@ -57,6 +59,7 @@ class Driving {
   void start(Stream& stream);
   void lose(Stream& stream, uint64_t number);
   void stop_hub(Stream& stream);
+  Micros wait_for_last_token(Stream& stream) const;
 
   const StreamOptions& options_;
   const Condition& condition_;

@@ -77,7 +77,8 @@ void Intake::on_submit(Address from, Submit& submit) {
                                  .owner = submit.request.owner,
                                  .purpose = Purpose::kSubmit,
                                  .up_to_date = submit.up_to_date && submit.idempotent,
-                                 .precedence = submit.request.precedence});
+                                 .precedence = submit.request.precedence,
+                                 .last_token = submit.last_token});
   // A hub knows its own streams and its guests by their ids alone.
   if (submit.id.group() != hosts_.groups().home)
     return readers_.refuse(reader, Refusal::kUnavailable, "the request was meant for another group");
@@ -114,8 +115,10 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
   const Purpose purpose = cancels ? Purpose::kCancel : attach.passive ? Purpose::kPoll : Purpose::kRead;
   Reader& reader = readers_.add(
       {{from, attach.reader}, attach.id, attach.owner, purpose, attach.up_to_date, attach.failed});
+  reader.last_token = attach.last_token;
   // A poll computes nothing and is over at once. A cancelled response is shown by one.
-  if (condition_.broken || closure_.is_stopped() || (condition_.draining && purpose == Purpose::kRead))
+  const bool takes_long = purpose == Purpose::kRead && attach.last_token != LastToken::kReleased;
+  if (condition_.broken || closure_.is_stopped() || (condition_.draining && takes_long))
     return turn_away(reader);
   readers_.join(reader);
 }

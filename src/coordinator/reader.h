@@ -55,6 +55,7 @@ struct Reader {
   NodeId failed = 0;
   Micros came_at = 0;
   Precedence precedence;  // of the request that it submits
+  LastToken last_token = LastToken::kAtOnce;
 
   CheckedStage stage{RequestStage::kArrived};
   Micros progress_at = 0;

@@ -73,6 +73,7 @@ struct Stream {
   std::vector<Reader*> readers;
   uint32_t reading = 0;  // of those, the ones that are keeping it computing
   Micros last_read_at = 0;
+  bool holds_back_last_token = false;  // all of those want that, or the last of them did
   uint32_t saved = 0;
   Micros progress_at = 0;
   // These three are for the log.

@@ -164,7 +164,7 @@ void StreamService::on_hub_message(const Envelope& envelope) {
     replica_.expect(made_.tokens);
     for (const TokenMade& made : made_.tokens) {
       if (Stream* stream = streams_.find_opened(made.id)) {
-        driving_.on_token(*stream, made);
+        if (const Micros wait = driving_.on_token(*stream, made); wait > 0) on_held_back(*stream, wait);
       } else if (guests_.on_token(made)) {
         intake_.note_room();
       }
@@ -218,6 +218,17 @@ void StreamService::on_driving_message(const Envelope& envelope) {
   });
   envelope.handle<FitToDrive>([&](const FitToDrive& fitness) { driving_.on_fitness(from.node(), fitness); });
   envelope.handle<HubReport>([&](const HubReport& report) { intake_.on_hub_report(from.lane(), report); });
+}
+
+void StreamService::on_held_back(Stream& stream, Micros wait) {
+  for (const Reader* reader : std::vector(stream.readers)) {
+    if (!reader->keeps_stream_computing() || !reader->delivery.sent) continue;
+    transport_.send(
+        reader->key.lane,
+        Refused{.reader = reader->key.reader, .why = Refusal::kStalled, .last_token_can_wait = wait});
+    readers_.detach(reader->key, /*with_grace=*/false);
+  }
+  streams_.review_soon(stream);
 }
 
 void StreamService::note_computing(Stream& stream) {

@@ -54,6 +54,7 @@ class StreamService final : public Actor, private RecordListener {
   void on_visit_message(const Envelope& envelope);
   // From this coordinator's hubs, or passed on by a host.
   void on_hub_message(const Envelope& envelope);
+  void on_held_back(Stream& stream, Micros wait);
   void note_computing(Stream& stream);
   void on_opened(const StreamId& id) override;
   void on_open_failed(const StreamId& id, OpenFailure why) override;

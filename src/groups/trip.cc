@@ -20,11 +20,20 @@ void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
   submit.may_displace_mirrors = may_displace_mirrors;
 }
 
+void Trip::read_again(OwnerId owner) {
+  const Attach* before = std::get_if<Attach>(&order_);
+  order_ = Attach{.reader = reader_,
+                  .id = id_,
+                  .owner = owner,
+                  .last_token = before ? before->last_token : LastToken::kAtOnce};
+}
+
 void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
   wait_in_line();
   ++rounds_;
   aged_at_ = std::min(aged_at_, now);
-  round_ = {.progress_at = now};
+  const bool goes_on = has<Attach>() && std::get<Attach>(order_).last_token == LastToken::kReleased;
+  round_ = {.delivered = goes_on ? round_.delivered : 0, .progress_at = now};
   Submit* submit = std::get_if<Submit>(&order_);
   if (submit == nullptr) return stage_.enter(kSent);
   // A key's stream is looked for afresh, since another's id must not be saved.
@@ -65,8 +74,8 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   }
   if (stage_ == kHeld) stage_.enter(kSent);
   if (submit != nullptr && !saves())
-    return transport.send(address,
-                          Attach{wire_id(), id_, submit->request.owner, submit->up_to_date, to.failed});
+    return transport.send(address, Attach{wire_id(), id_, submit->request.owner, submit->up_to_date,
+                                          to.failed, /*passive=*/false, submit->last_token});
   if (submit != nullptr) {
     submit->age += now - std::exchange(aged_at_, now);
     // A coordinator that wakes from a freeze may act on this after another has.
@@ -117,6 +126,7 @@ Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answe
   if (!answer.id && !table.is_whole_for(round_.progress_at)) return Finding::kGroupsUnknown;
   if (const std::optional<StreamId> found = answer.id ? answer.id : search_.joined) {
     id_ = *found;
+    if (search_.clues.only_looks) return Finding::kNothingToJoin;
     search_.began_at = kNever;
   } else if (search_.clues.only_joins) {
     return search_.has_rival ? Finding::kMustWait : Finding::kNothingToJoin;
@@ -162,7 +172,7 @@ void Trip::on_refused(Refused& refused) {
   refused.reader = reader_;
   may_be_saved_ |= refused.why == Refusal::kOutcomeUnknown;
   const bool is_final = refused.why == Refusal::kNotFound || refused.why == Refusal::kWrongModel;
-  stage_.enter(may_be_saved_ && !is_final && !would_run_unread() ? kInterrupted : kOver);
+  stage_.enter(may_be_saved_ && !is_final ? kInterrupted : kOver);
   if (has<Submit>()) note_wait(0, false);
 }
 
@@ -173,7 +183,11 @@ void Trip::leave(RequestStage stage) {
 
 void Trip::drop_request() {
   if (const Submit* submit = unopened())
-    order_ = Attach{reader_, id_, submit->request.owner, submit->up_to_date && !saves()};
+    order_ = Attach{.reader = reader_,
+                    .id = id_,
+                    .owner = submit->request.owner,
+                    .up_to_date = submit->up_to_date && !saves(),
+                    .last_token = submit->last_token};
 }
 
 }  // namespace moehub

@@ -18,6 +18,7 @@ struct KeyClues {
   UnmarkedClues unmarked;
   uint64_t key_hash = 0;    // chooses its group
   bool only_joins = false;  // it has no request to save, so it claims nothing, and may get kNotFound
+  bool only_looks = false;  // with that: it always gets kNotFound, and then has the id of any stream found
 };
 
 // One request's way from its API lane to its stream: its stage, what a coordinator is to be sent, and whether
@@ -60,7 +61,9 @@ class Trip {
   // These prepare the next round.
   void wait_in_line() { stage_.enter(RequestStage::kInLine); }
   void note_wait(Micros waited, bool may_displace_mirrors);
-  void read_again(OwnerId owner) { order_ = Attach{reader_, id_, owner}; }
+  void read_again(OwnerId owner);
+  // It goes on from the tokens that it has had.
+  void release_last_token() { std::get<Attach>(order_).last_token = LastToken::kReleased; }
 
   // Each attempt has its own number in messages, so that late answers to another are ignored.
   static ReaderId reader_of(ReaderId wire_id) { return wire_id >> kAttemptBits; }

@@ -17,6 +17,14 @@ namespace moehub {
 
 using ReaderId = uint64_t;
 
+// A stream's retention runs from its last token, so a choice must not save that long before its list can be
+// answered.
+enum class LastToken : uint8_t {
+  kAtOnce,
+  kHeldBack,  // the stream stops before it, and the reader gets Refused with `last_token_can_wait`
+  kReleased,  // the reader has come back for it
+};
+
 // Saves a validated request, or joins the stream with that id, and reads it. The coordinator sets its times.
 // Until then `created_wall` is that of the oldest stream that it has read for its text, or 0.
 struct Submit {
@@ -36,6 +44,7 @@ struct Submit {
   // Room for one copy of its cache will do, even a mirror's. For a choice whose siblings are all that runs.
   bool may_displace_mirrors = false;
   Micros age = 0;  // from its arrival at the cluster until `sent_wall`
+  LastToken last_token = LastToken::kAtOnce;
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
@@ -50,6 +59,7 @@ struct Attach {
   // asked.
   NodeId failed = 0;
   bool passive = false;  // a poll, which does not keep the stream computing
+  LastToken last_token = LastToken::kAtOnce;
 };
 
 // The reader has gone. Not needed after Ended or Refused.
@@ -182,7 +192,8 @@ struct Refused {
   Refusal why = Refusal::kUnavailable;
   std::string message;
   uint32_t retry_after_s = 1;
-  bool never_fits = false;  // with kOverloaded: not even into empty caches
+  bool never_fits = false;         // with kOverloaded: not even into empty caches
+  Micros last_token_can_wait = 0;  // with kStalled, if nothing else is left to compute
 };
 
 // From an API lane to its own control lane, on each change. A drain waits for these answers, which may come

@@ -15,15 +15,16 @@ auto revocation() { return refuse(401, "invalid_api_key", "the API key has been 
 
 // Each asks once as it comes, since a stream that counts already needs no slot.
 void SlotLines::take(const Reading& reading, Precedence precedence, std::vector<StreamId> streams,
-                     uint32_t prompts, KeyLimits::Then then) {
+                     uint32_t prompts, KeyLimits::Then then, FindStreams find) {
   const Place place{
       reading.caller->owner(), {precedence.flex, precedence.priority, clock_.wall()}, ++last_number_};
   ask(place, waiters_[place] = {reading.exchange, reading.caller, reading.key, std::move(streams), prompts,
-                                std::move(then), clock_.now()});
+                                std::move(then), clock_.now(), std::move(find)});
 }
 
 void SlotLines::ask(const Place& place, Waiter& waiter) {
   waiter.is_asking = true;
+  waiter.has_new_streams = false;
   limits_.take(waiter.caller, waiter.key, waiter.streams, waiter.prompts,
                std::bind_front(&SlotLines::on_answer, this, place), std::get<SlotTurn>(place),
                /*waits=*/waiter.place != nullptr);
@@ -50,12 +51,24 @@ void SlotLines::on_answer(const Place& place, ApiResult<std::vector<KeyLimits::S
   if (is_full && waiter.place) {
     MOEHUB_PROBE("api.waited_for_a_slot");
     waiter.refusal = slots.error();
+    if (const FindStreams find = std::exchange(waiter.find, {}))
+      find(std::bind_front(&SlotLines::on_found, this, place));
+    if (waiter.has_new_streams) ask(place, waiter);
   } else {
     const Waiter done = std::move(waiters_.extract(found).mapped());
     if (is_full) log_refused_key(done.caller->holder().name, slots.error().code);
     if (!done.place || !done.exchange->closed()) done.then(std::move(slots));
   }
   let_first_ask(owner);
+}
+
+void SlotLines::on_found(const Place& place, std::vector<StreamId> streams) {
+  const auto found = waiters_.find(place);
+  if (found == waiters_.end() || found->second.streams == streams) return;
+  Waiter& waiter = found->second;
+  waiter.streams = std::move(streams);
+  waiter.has_new_streams = true;
+  if (!waiter.is_asking) ask(place, waiter);
 }
 
 void SlotLines::let_first_ask(OwnerId owner) {

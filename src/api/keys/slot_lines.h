@@ -11,13 +11,16 @@ namespace moehub {
 // counter, which holds the order between lanes.
 class SlotLines {
  public:
+  // Looks for the streams that a retry would join, which may have other ids than its own.
+  using FindStreams = std::function<void(std::function<void(std::vector<StreamId>)> found)>;
+
   SlotLines(const Front& front, const Clock& clock, KeyLimits& limits)
       : front_(front), clock_(clock), limits_(limits) {}
 
   // As KeyLimits::take(), but it waits for slots while the key's line moves. If the client leaves meanwhile,
-  // `then` may not be called.
+  // `then` may not be called. Any `find` is called once, if it has to wait.
   void take(const Reading& reading, Precedence precedence, std::vector<StreamId> streams, uint32_t prompts,
-            KeyLimits::Then then);
+            KeyLimits::Then then, FindStreams find = {});
   void refuse_all(const ApiError& error);
   Micros poll();
 
@@ -31,13 +34,16 @@ class SlotLines {
     uint32_t prompts = 0;
     KeyLimits::Then then;
     Micros came_at = 0;
+    FindStreams find;
     QueuePlaces::Place place;  // once it has been refused
     ApiError refusal;
     bool is_asking = false;
+    bool has_new_streams = false;  // for which it has not asked
   };
 
   void ask(const Place& place, Waiter& waiter);
   void on_answer(const Place& place, ApiResult<std::vector<KeyLimits::Slot>> slots);
+  void on_found(const Place& place, std::vector<StreamId> streams);
   void let_first_ask(OwnerId owner);
   bool has_waited_enough(const Place& place, const Waiter& waiter) const;
 

@@ -22,7 +22,7 @@ ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order&
       keyed_(order.choices[0].idempotent),
       line_(readings.size()) {
   const auto exchanges =
-      merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt, saved_ids_);
+      merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt, charge_);
   const auto whole = streamed_ ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
   // Unless it is flex, a streamed list begins or is refused within one stall timeout and the last attempt's
   // waits. The choices of any other may run one after another, each until its deadline.
@@ -31,7 +31,11 @@ ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order&
   const Micros refusable_for =
       is_hurried ? 2 * limits.stall_timeout + kLongestHoldUp
                  : std::ssize(readings) * (limits.deadline + limits.queue_timeout + kLongestHoldUp);
+  // A retry needs every choice.
+  const bool may_outlast_a_choice =
+      std::min(order.choices[0].request.retention, limits.retention) < limits.deadline;
   for (size_t i = 0; i < readings.size(); ++i) {
+    readings[i].ends_with_its_list = keyed_ && !streamed_ && may_outlast_a_choice;
     readings[i].exchange = exchanges[i];
     readings[i].whole_choices = whole;
     readings[i].is_one_of_several = true;
@@ -80,6 +84,7 @@ void ChoiceList::on_opened(OpenRequest& choice) {
   if (opened_.size() < choices_.size()) return;
   if (keyed_) return on_charged();
   uncharged_ = opened_.size();
+  charge_->may_be_saved = true;
   for (const auto& [index, id] : opened_) charge(id, kTriesToCharge);
 }
 
@@ -95,7 +100,7 @@ void ChoiceList::charge(const StreamId& id, uint32_t tries_left) {
 }
 
 void ChoiceList::on_charged() {
-  for (const auto& [index, id] : opened_) *saved_ids_ += (index == 0 ? "" : ",") + id.to_string();
+  for (const auto& [index, id] : opened_) charge_->ids += (index == 0 ? "" : ",") + id.to_string();
   wake_all();
 }
 
@@ -110,12 +115,36 @@ void ChoiceList::end_uncharged() {
 
 void ChoiceList::on_ended(OpenRequest& choice, Finish finish) {
   if (is_complete(finish)) {
-    ask_again(line_.on_ended());
+    on_computed(index_of(choice));
   } else {
     refuse(error_of(finish, choice.reading().id));
   }
   const std::shared_ptr<WholeChoices>& whole = choice.reading().whole_choices;
   if (whole && whole->unfinished == 1) wake_all();
+}
+
+void ChoiceList::on_held_back(OpenRequest& choice, Micros wait) {
+  choice.trip().wait_in_line();
+  choice.reading().slot.reset();
+  held_back_until_[index_of(choice)] = lane_.clock.now() + wait;
+  on_computed(index_of(choice));
+}
+
+void ChoiceList::on_computed(size_t index) {
+  if (computed_.insert(index).second) ask_again(line_.on_ended());
+  if (computed_.size() < choices_.size()) return;
+  for (OpenRequest* choice : wake_all()) release_if_due(*choice);
+}
+
+void ChoiceList::release_if_due(OpenRequest& choice) {
+  if (held_back_until_.empty() || choice.trip().stage() != RequestStage::kInLine || choice.reply().answered())
+    return;
+  const auto held = held_back_until_.find(index_of(choice));
+  if (held == held_back_until_.end()) return;
+  if (computed_.size() < choices_.size() && lane_.clock.now() < held->second) return;
+  held_back_until_.erase(held);
+  choice.trip().release_last_token();
+  choice.send();
 }
 
 bool ChoiceList::on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error) {

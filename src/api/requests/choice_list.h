@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
+#include "api/merged_choices.h"
 #include "api/requests/choice_line.h"
 #include "api/requests/open_request.h"
 
@@ -20,6 +22,10 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
 
   void on_opened(OpenRequest& choice);
   void on_ended(OpenRequest& choice, Finish finish);
+  // It waits for the others to get as far, for that long at most.
+  void on_held_back(OpenRequest& choice, Micros wait);
+  // Call in each sweep.
+  void release_if_due(OpenRequest& choice);
   // True if the choice now waits in line, or the whole list is refused with `error`.
   bool on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error);
   bool refuse(const ApiError& error);
@@ -42,6 +48,7 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   void ask_again(std::optional<size_t> index);
   void charge(const StreamId& id, uint32_t tries_left);
   void on_charged();
+  void on_computed(size_t index);
   void end_uncharged();
   bool waits_in_line(OpenRequest& choice, const Refused& refused);
   ApiError explain_lack_of_room(ApiError error) const;
@@ -53,7 +60,9 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   std::vector<OpenRequest*> choices_;  // null for one that has gone
   std::map<size_t, StreamId> opened_;  // by index
   size_t uncharged_ = 0;
-  const std::shared_ptr<std::string> saved_ids_ = std::make_shared<std::string>();  // as in merge_choices()
+  std::set<size_t> computed_;  // but perhaps for their last tokens
+  std::map<size_t, Micros> held_back_until_;
+  const std::shared_ptr<ListCharge> charge_ = std::make_shared<ListCharge>();
 };
 
 }  // namespace moehub

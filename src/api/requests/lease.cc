@@ -63,7 +63,12 @@ void Lease::pause_unless_held(Micros now) {
   if (reply_.is_cut_off() || holds(now)) return resume();
   if (pause_) {
     if (trip_.stage() == kInterrupted || now - paused_at_ >= lane_.http_limits().stall_timeout)
-      end_for_lack_of_word();
+      return end_for_lack_of_word();
+    // No erasure would stop a few events that are worded already, so they make way for keep-alives.
+    const bool may_go = reply_.reading().form == Reading::Form::kEvents && !reply_.answered() &&
+                        !reply_.has_large_piece_unsent();
+    if (may_go && now - paused_at_ >= lane_.http_limits().keep_alive_period - kTerm)
+      pause_ = reply_.reading().exchange;
     return;
   }
   // A client that has had every token is waiting only for an error.

@@ -103,9 +103,13 @@ void OpenRequest::on_ended(const Ended& ended, Micros as_of) {
 }
 
 void OpenRequest::on_refused(const Refused& refused) {
+  if (list_ && refused.last_token_can_wait > 0 && trip_.has<Attach>())
+    return list_->on_held_back(*this, refused.last_token_can_wait);
   // A client's retry would make a second stream, and leave the first running unread.
   if (refused.why == Refusal::kOutcomeUnknown && trip_.would_run_unread() &&
-      trip_.rounds() < kMostRoundsInDoubt) {
+      trip_.rounds() < kMostRoundsInDoubt && !reading().exchange->closed() &&
+      lane_.clock.now() - reading().submitted_at <
+          std::max(lane_.http_limits().stall_timeout, kLongestHoldUp + kHoldTime)) {
     MOEHUB_PROBE("api.asked_again");
     return send();
   }
@@ -150,6 +154,7 @@ std::optional<HeldStream> OpenRequest::look(Micros now, Micros quiet_since) {
   // Only the last reader of an exchange hears when that has been sent.
   if (reply_.answered()) item_.wake();
   slot_.look();
+  if (list_) list_->release_if_due(*this);
   const std::optional<HeldStream> held = lease_.look(now);
   if (reading().caller->revoked()) {
     lease_.end({.status = 401,
@@ -162,7 +167,8 @@ std::optional<HeldStream> OpenRequest::look(Micros now, Micros quiet_since) {
 
 bool OpenRequest::advance(Micros now, std::string& scratch, const Offload& offload) {
   using Progress = Reply::Progress;
-  if (is_withdrawn_) return false;
+  // A choice whose client has left may have asked for a grace before a sibling withdrew it.
+  if (is_withdrawn_) return reply_.answered() && slot_.outlasts_answer(now);
   const bool has_words_to_come = reply_.opened() && !reply_.answered() && !reading().exchange->closed();
   if (has_words_to_come && lease_.awaits_word()) return true;
   if (has_words_to_come && list_ && list_->awaits_charges() && !reply_.is_cut_off()) return true;

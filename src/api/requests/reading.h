@@ -42,8 +42,9 @@ struct Reading {
   std::shared_ptr<Origin> origin;        // likewise
   std::shared_ptr<WholeChoices> whole_choices;
   bool is_one_of_several = false;
-  Micros submitted_at = 0;        // 0 unless this request made the stream
-  bool retry_runs_twice = false;  // it has no key, and its stream goes on unread
+  bool ends_with_its_list = false;  // see LastToken
+  Micros submitted_at = 0;          // 0 unless this request made the stream
+  bool retry_runs_twice = false;    // it has no key, and its stream goes on unread
   // If set, the snapshot or the refusal goes here, not to the client.
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
   // Likewise for the answer to an erasure.

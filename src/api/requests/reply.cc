@@ -159,8 +159,8 @@ void Reply::fail(ApiError error) {
 void Reply::cut_off(ApiError error) {
   if (error.resumable) error.stream = reading_.id;
   // What is left of the last events does no harm, but a revoked key must not keep the connection.
-  const bool must_not_go = unsent_bytes_ > kLargePieceBytes ||
-                           (answered() && (phase_ != Phase::kAnsweredInEvents || error.status == 401));
+  const bool must_not_go =
+      has_large_piece_unsent() || (answered() && (phase_ != Phase::kAnsweredInEvents || error.status == 401));
   const bool aborts = must_not_go && reading_.exchange->backed_up();
   if (aborts || !answered()) MOEHUB_PROBE("api.reader_cut_off");
   cut_by_ = std::move(error);

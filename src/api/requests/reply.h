@@ -52,6 +52,8 @@ class Reply {
   bool opened() const { return phase_ != Phase::kUnopened && phase_ != Phase::kAnsweredUnopened; }
   bool answered() const { return phase_ >= Phase::kAnsweredUnopened; }
   bool is_cut_off() const { return cut_by_.has_value(); }
+  // Less than that is sent even to a client that is cut off.
+  bool has_large_piece_unsent() const { return unsent_bytes_ > kLargePieceBytes; }
   // It was unfinished, and is computed only while somebody reads it.
   bool needs_a_reader() const { return needs_a_reader_; }
 

@@ -169,7 +169,6 @@ def test_a_body_that_joined_anothers_stream_still_does_after_a_switch(two_models
     assert id_of(node, COMPLETIONS, body | {"n": 1}, "key") == begun
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/retry-after-a-switch-waits-for-its-own-streams-slot.md")
 def test_a_retry_after_a_switch_needs_no_second_slot(start_cluster):
     settings = ["queue_timeout_s=1"]
     cluster = start_cluster("--keys", preset=["tiny", "fernhollow"], coordinators=1, rtt_ms=5, set=settings)
@@ -202,17 +201,3 @@ def test_a_key_that_was_saved_without_its_models_name_is_joined_by_that_name_alo
             for name in ("tiny", "other")
         )
         assert by_old_name == saved["id"] != by_new_name
-
-
-@pytest.mark.xfail(
-    strict=True, reason="journal/bugs/keyed-list-retry-gets-404-once-its-shortest-choice-expires.md"
-)
-def test_a_running_list_can_be_retried_after_its_shortest_choices_retention(start_cluster):
-    cluster = start_cluster(workers=2, coordinators=1, rtt_ms=5, set="retention_s=1")
-    node, key = cluster.coordinators[0], {"Idempotency-Key": "list"}
-    first_words = cluster.reference([completion(1, max_tokens=4)])[0]["text"]
-    body = completion(1, max_tokens=30_000, n=2, stop=first_words)
-    running = node.stream(body, headers=key)
-    shortest = running.stream_id.split(",")[0]
-    wait_until(lambda: node.get(f"/v1/responses/{shortest}").status == 404, "its expiry", timeout=20)
-    assert node.stream(body, headers=key).status == 200

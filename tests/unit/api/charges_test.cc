@@ -27,6 +27,7 @@ TEST_F(ApiCharges, AListsClientGetsNothingUntilEveryChoiceIsCharged) {
     }
     EXPECT_EQ(client->response.status, is_saved ? 200 : 503);
     EXPECT_EQ(client->header("X-Stream-Id").empty(), !is_saved);
+    EXPECT_TRUE(is_saved || client->json()["error"]["code"] == "outcome_unknown");
   }
 }
 

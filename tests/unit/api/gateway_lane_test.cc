@@ -1,7 +1,5 @@
 // A gateway's API lane and control lane, across a link to three coordinators that the test plays.
 
-#include <gtest/gtest-spi.h>
-
 #include "groups/gossiper.h"
 #include "groups/lookout.h"
 #include "protocol/gateway.h"
@@ -226,7 +224,7 @@ TEST_F(GatewayLane, AReaderThatAwaitsAMajoritysWordGetsKeepAlivesAndNoTokens) {
   EXPECT_EQ(client->events().size(), events);
 }
 
-TEST_F(GatewayLane, SoShouldOneThatWasBehindWhenItsPauseBegan) {
+TEST_F(GatewayLane, SoDoesOneThatWasBehindWhenItsPauseBegan) {
   const ClientPtr client = ask();
   client->can_pause = true;
   network_.run_for(kTokens * kTokenGap - 7 * kSecond);
@@ -234,9 +232,13 @@ TEST_F(GatewayLane, SoShouldOneThatWasBehindWhenItsPauseBegan) {
   slow_down_the_way_back();
   network_.run_for(8 * kSecond);
   client->stalled = false;
+  const size_t bytes = client->response.body.size();
+  const size_t events = client->events().size();
   network_.run_for(11 * kSecond);
   ASSERT_FALSE(client->complete);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client->paused.expired()), "paused");
+  EXPECT_TRUE(client->paused.expired());
+  EXPECT_GT(client->response.body.size(), bytes);
+  EXPECT_EQ(client->events().size(), events);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/temp_dir.h"
 #include "unit/api/server_fixture.h"
 
 namespace moehub {
@@ -211,6 +212,28 @@ TEST_F(StreamingTest, AsksAgainForABackgroundStreamSoThatTheClientDoesNotMakeASe
     EXPECT_EQ(client->header("X-Should-Retry"), "false");
     EXPECT_EQ(client->header("X-Stream-Id"), last<Submit>().id.to_string());
   }
+}
+
+TEST_F(StreamingTest, AsksForABackgroundStreamNoLongerThanAStallTakes) {
+  const ClientPtr client = ask("responses", {{"background", true}});
+  network_.run_for(Settings().stall_timeout);
+  reply(Refused{last<Submit>().reader, Refusal::kOutcomeUnknown, "no majority"});
+  EXPECT_EQ(control_.count<Submit>(), 1);
+  EXPECT_EQ(client->header("X-Stream-Id"), last<Submit>().id.to_string());
+}
+
+TEST_F(StreamingTest, DoesNotAskAgainForABackgroundStreamWhoseClientHasLeft) {
+  const TempDir folder;
+  const std::string key = add_key(folder.path() / "keys.toml", {.name = "ann", .max_streams = 1}).value();
+  start(folder.path() / "keys.toml");
+  const ClientPtr client = call("POST", "/v1/responses", json{{"input", "hello"}, {"background", true}},
+                                {{"authorization", "Bearer " + key}});
+  client->abort();
+  client->on_change();
+  reply(Refused{last<Submit>().reader, Refusal::kOutcomeUnknown, "no majority"});
+  network_.run_for(kSecond);
+  EXPECT_EQ(control_.count<Submit>(), 1);
+  EXPECT_EQ(control_.count<Attach>(), 1) << "it keeps its key's slot if it was saved";
 }
 
 TEST_F(StreamingTest, TellsAnSdkNotToRepeatABackgroundChatWhoseStreamGoesOn) {

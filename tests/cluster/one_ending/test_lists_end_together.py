@@ -1,0 +1,62 @@
+"""The choices of an unstreamed list with an Idempotency-Key are kept until it can be answered."""
+
+import os
+import re
+import signal
+import time
+
+import pytest
+from harness import Response, completion, wait_until
+
+KEY = {"Idempotency-Key": "list"}
+
+
+def uneven_list(cluster, **fields):
+    """The first choice ends at once. Returns the body and each choice's reference."""
+    body = completion(1, stop=cluster.reference([completion(1, max_tokens=6)])[0]["text"], **fields)
+    return body | {"n": 2, "stream": False}, cluster.reference([body, body | {"seed": 2}])
+
+
+def assert_whole(response, expected):
+    assert response.status == 200, response.text()
+    assert [it["token_ids"] for it in response.json()["choices"]] == [it["token_ids"] for it in expected]
+
+
+@pytest.mark.parametrize("by_gateway", [False, True])
+def test_a_running_list_can_be_retried_after_its_shortest_choices_retention(start_cluster, by_gateway):
+    cluster = start_cluster("--gateway", workers=2, rtt_ms=10, set=["retention_s=3", "reader_grace_s=1"])
+    cluster.wait_calm()
+    door, other = cluster.gateway if by_gateway else cluster.coordinators[0], cluster.coordinators[1]
+    wait_until(door.healthy)
+    body, expected = uneven_list(cluster, max_tokens=1000)
+    first = door.send_only(body, headers=KEY)
+    time.sleep(6)  # The long choice takes ten seconds on the wire alone.
+    door.kill()
+    first.close()
+    retry = Response(other.send_only(body, headers=KEY))
+    assert_whole(retry, expected)
+    for choice in retry.stream_id.split(","):
+        wait_until(lambda choice=choice: other.get(f"/v1/responses/{choice}").status == 404, "its expiry")
+
+
+@pytest.mark.parametrize("fields", [{"max_tokens": 1}, {"max_tokens": 30, "logprobs": 2, "echo": True}])
+def test_choices_that_wait_for_their_last_tokens_leave_room_for_the_rest(start_cluster, fields):
+    cluster = start_cluster(workers=2, coordinators=1, set=["max_running_streams=2", "max_queued_streams=2"])
+    node, body = cluster.coordinators[0], completion(1, n=12, stream=False, **fields)
+    stored, unstored = (Response(node.send_only(body | {"store": it}, headers=KEY)) for it in (True, False))
+    assert unstored.status == 200, unstored.text()
+    assert [it | {"stream_id": ""} for it in unstored.json()["choices"]] == [
+        it | {"stream_id": ""} for it in stored.json()["choices"]
+    ]
+
+
+def test_a_drain_lets_such_a_list_finish(start_cluster):
+    cluster = start_cluster(workers=2, rtt_ms=10)
+    cluster.wait_calm()
+    node = cluster.coordinators[0]
+    body, expected = uneven_list(cluster, max_tokens=500)
+    asked = node.send_only(body | {"store": False}, headers=KEY)
+    wait_until(lambda: re.search(r"num_requests_running\S* 2", node.get("/metrics").text()), "both choices")
+    node.expected_alive = False
+    os.kill(node.pid, signal.SIGTERM)
+    assert_whole(Response(asked), expected)
