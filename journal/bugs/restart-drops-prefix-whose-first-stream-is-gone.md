@@ -16,4 +16,4 @@ More names need a new layout of the labels, which would drop every cached prefix
 **Cost.** One write of 76 bytes for each span of a finished stream.
 
 **Test.** `CacheMemory.APrefixOutlastsARestartWhicheverOfItsStreamsAreErased` and `LaterStreamsThatAreNotStoredDoNotCostAStoredOneItsPrefix`. Expected to fail:
-`APrefixShouldOutlastTheErasureOfItsLatestStreamAfterARestart`.
+`APrefixShouldOutlastTheErasureOfItsFirstAndLastStreamsAfterARestart`.

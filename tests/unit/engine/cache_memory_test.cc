@@ -160,6 +160,8 @@ TEST_F(CacheMemory, SoItDoesIfTheyShareTheirBlocks) {
 }
 
 TEST_F(CacheMemory, LaterStreamsThatAreNotStoredDoNotCostAStoredOneItsPrefix) {
+  unstored_.insert(finish("aaaa"));
+  run_for(5 * kSecond);
   finish("aaaa");
   for (int later = 0; later < 10; ++later) {
     run_for(5 * kSecond);
@@ -172,13 +174,15 @@ TEST_F(CacheMemory, LaterStreamsThatAreNotStoredDoNotCostAStoredOneItsPrefix) {
   EXPECT_EQ(blocks_offered("aaaa"), 4);
 }
 
-TEST_F(CacheMemory, APrefixShouldOutlastTheErasureOfItsLatestStreamAfterARestart) {
+TEST_F(CacheMemory, APrefixShouldOutlastTheErasureOfItsFirstAndLastStreamsAfterARestart) {
+  const StreamId first = finish("aaaa");
+  run_for(5 * kSecond);
   finish("aaaa");
   run_for(5 * kSecond);
   const StreamId latest = finish("aaaa");
   run_for(10 * kSecond);
   restart();
-  erased_.insert(latest);
+  erased_ = {first, latest};
   run_for(20 * kSecond);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocks_offered("aaaa"), 4), "blocks_offered");
 }

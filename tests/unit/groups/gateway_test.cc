@@ -81,6 +81,7 @@ class Control final : public Actor {
     for (const auto& [from, refused] : std::exchange(queued_, {}))
       lane_.send(from, Refused{refused.reader, Refusal::kOutcomeUnknown});
   }
+  void read_ledger() { gossiper_.on_ledger_read(lane_.now(), 0, 0); }
   Census& census() { return gossiper_.census(); }
 
   Health health{true};
@@ -204,7 +205,11 @@ TEST_F(GatewayTest, TriesTheOthersAfterALongWaitForRoom) {
 }
 
 TEST_F(GatewayTest, RefusesAKeyedRequestThatEveryCoordinatorIsSlowToFail) {
-  for (Control& control : controls_) control.queues = true;
+  for (Control& control : controls_) {
+    control.queues = true;
+    control.read_ledger();
+  }
+  ASSERT_TRUE(network_.run_until([&] { return relay_.table().is_whole_for(lane_.now()); }));
   relay_.begin_round(trips_.emplace_back(Submit{.reader = 1, .id = {1, 1}, .idempotent = true, .key = {9}}));
   for (int turn = 0; turn < 3; ++turn) {
     network_.run_for(kSearchLife + 2 * kSecond);
