@@ -29,8 +29,9 @@ ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order&
   const HttpLimits& limits = lane.http_limits();
   const bool is_hurried = streamed_ && !order.choices[0].request.precedence.flex;
   const Micros refusable_for =
-      is_hurried ? 2 * limits.stall_timeout + kLongestHoldUp
-                 : std::ssize(readings) * (limits.deadline + limits.queue_timeout + kLongestHoldUp);
+      is_hurried
+          ? limits.stall_timeout + std::max(limits.stall_timeout, limits.queue_timeout) + kLongestHoldUp
+          : std::ssize(readings) * (limits.deadline + limits.queue_timeout + kLongestHoldUp);
   // A retry needs every choice.
   const bool may_outlast_a_choice =
       std::min(order.choices[0].request.retention, limits.retention) < limits.deadline;
