@@ -27,8 +27,10 @@ void vouch_for_kept_streams(const Envelope& envelope, const Replica& replica, co
     if (!health.has_majority || health.catching_up || health.disk_suspect || !health.store_error.empty())
       return;
     FoundKept answer{question.serial, question.group, question.runner};
-    for (const auto& [created_wall, id] : question.streams)
+    for (const auto& [created_wall, id] : question.streams) {
       answer.is_kept.push_back(replica.created_wall_of(id).value_or(kNever) <= created_wall);
+      answer.expires_wall.push_back(replica.expires_wall_of(id));
+    }
     transport.send(envelope.from, answer);
   });
   envelope.handle<FoundKept>([&](const FoundKept& answer) {

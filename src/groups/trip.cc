@@ -129,7 +129,7 @@ Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answe
     if (search_.clues.only_looks) return Finding::kNothingToJoin;
     search_.began_at = kNever;
   } else if (search_.clues.only_joins) {
-    return search_.has_rival ? Finding::kMustWait : Finding::kNothingToJoin;
+    return search_.has_rival && !search_.clues.only_looks ? Finding::kMustWait : Finding::kNothingToJoin;
   } else if (search_.may_be_unmarked) {
     return Finding::kMayBeUnmarked;
   } else if (search_.has_rival || search_.withdraws) {
