@@ -8,6 +8,10 @@ Rank 1, fixed.
 
 **Fix.** The time is a deadline and a wait in the queue for each choice.
 
-**Cost.** If such a list's node fails, its `refused_tokens` show that much later.
+That was called done without a rerun of the tester's script, which still failed: a charge was folded at its expiry, as refused, however long it could yet wait.
+Folding now stops at such a charge. A streamed list's time allows for a long `queue_timeout_s`. And whatever else delays a verdict, a coordinator refuses to call a choice served
+in the last 3 s of its time or later, so the client gets `outcome_unknown` and no answer.
 
-**Test.** `ItsFirstChoiceAwaitsTheVerdictForAsLongAsAllCanRunInTurn`.
+**Cost.** If such a list's node fails, its `refused_tokens` show that much later, and its key's later charges wait as long to be folded.
+
+**Test.** `ItsFirstChoiceAwaitsTheVerdictForAsLongAsAllCanRunInTurn`, `Usages.AChoiceAwaitsItsVerdictLongAfterItHasExpired` and `AChoiceThatMayHaveBeenReadAsRefusedIsNotServed`.

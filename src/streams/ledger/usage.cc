@@ -199,6 +199,13 @@ std::string Usage::name_of(OwnerId owner) const {
 
 // This member may lack the record, so the verdict is a row of its own, which outlasts the stream's.
 void Usage::settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done) {
+  const Record* record = table_.find(id);
+  const std::optional<Charge> running =
+      record == nullptr ? std::nullopt : charge_for(id, record->origin, record->progress, record->length());
+  // A reading may have shown it as refused by the time that this is saved.
+  if (verdict == ListVerdict::kServed &&
+      group_.wall() + timeout_ >= table_.tally().counts_as_refused_from({owner, id}, running))
+    return done(false);
   const Account account{owner, table_.tally().era(group_)};
   const Micros last_expiry = std::max(group_.last_expiry_wall(), table_.tally().folded_before(account));
   ledger_.save(

@@ -38,6 +38,7 @@ class Usage {
   // Some of its prompt has been computed, so it counts even if it never gets a token.
   void note_begun(const StreamId& id);
   // Ends the wait of a stream whose request is `refusable_for` some time. It does nothing to any other.
+  // If it is too late to serve it, `done` is told so at once.
   void settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done);
   void name(OwnerId owner, const std::string& name);
   // However often and wherever this is done, they count once.

@@ -146,6 +146,15 @@ std::vector<LedgerRow> UsageTally::rows_awaiting_notes(MemberSet members) const 
   return rows;
 }
 
+Micros UsageTally::counts_as_refused_from(const OwnedId& stream, const std::optional<Charge>& running) const {
+  std::vector<Charge> charges = charges_of(stream);
+  if (running) charges.push_back(*running);
+  for (const Charge& one : streams_among(std::move(charges))) {
+    if (one.awaits_verdict() && one.needs_verdict) return one.refusable_until;
+  }
+  return kNever;
+}
+
 void UsageTally::charge_beginning(const Record& record) {
   std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, 0);
   if (!charge) return;
@@ -294,6 +303,11 @@ UsageTally::Folding UsageTally::fold(const Account& account, const FoldingTimes&
     ++seen;
     reach = std::max(reach, charge.fold_wall);
     const std::optional<Charge> stream = stream_of(charge, charges_of({account.owner, charge.id}));
+    // A list's first choices can expire before its last one begins.
+    if (stream && stream->awaits_verdict() && stream->refusable_until >= wall) {
+      reach = kNever;
+      break;
+    }
     if (stream && stream->account != account) {
       left_behind.push_back(row_of(moved_to(*stream, charge)));
     } else if (stream && charge.created_wall != 0) {

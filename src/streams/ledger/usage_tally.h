@@ -52,6 +52,8 @@ class UsageTally {
   std::vector<LedgerRow> rows_awaiting_notes(MemberSet members) const;
 
   UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
+  // For lack of a verdict on its list. kNever if it needs none.
+  Micros counts_as_refused_from(const OwnedId& stream, const std::optional<Charge>& running) const;
   // Of the streams that it has seen; kNever and empty if there were none.
   Micros first_created_wall() const { return first_created_wall_; }
   std::optional<GroupId> group() const { return group_; }

@@ -123,6 +123,33 @@ TEST_F(Usages, AChoiceWhoseListNeverBeganCountsAsRefused) {
   }
 }
 
+TEST_F(Usages, AChoiceAwaitsItsVerdictLongAfterItHasExpired) {
+  Request choice = request_at(a_);
+  choice.refusable_for = 2 * kLongAfter;
+  choice.needs_verdict = true;
+  for (uint64_t number = 1; number <= 2; ++number) begin(a_, choice, number * 10, {2, number});
+  wait(kLongAfter);
+  b_->usage().settle(0, {2, 1}, ListVerdict::kServed, [](bool saved) { EXPECT_TRUE(saved); });
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+  wait(2 * kLongAfter);
+  EXPECT_EQ(usage_rows(c_), 1);
+  EXPECT_EQ(read(c_), (UsageCounts{1, kPrompt, 10, kPrompt + 20}));
+}
+
+TEST_F(Usages, AChoiceThatMayHaveBeenReadAsRefusedIsNotServed) {
+  Request choice = request_at(a_);
+  choice.refusable_for = 5 * kSecond;
+  choice.needs_verdict = true;
+  begin(a_, choice, 10, {2, 1});
+  begin(a_, choice, kMaxTokens, {2, 2});
+  wait(choice.refusable_for + kSecond);
+  const UsageCounts refused = read(c_);
+  for (uint64_t number = 1; number <= 2; ++number)
+    b_->usage().settle(0, {2, number}, ListVerdict::kServed, [](bool saved) { EXPECT_FALSE(saved); });
+  wait();
+  EXPECT_EQ(read(c_), refused);
+}
+
 TEST_F(Usages, NoReadingIsGivenWithoutAMajority) {
   begin(a_, kMaxTokens);
   b_.crash();
