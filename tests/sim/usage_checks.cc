@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "sim/clients.h"
+#include "sim/faults.h"
 #include "streams/ledger/usage.h"
 
 namespace moehub {
@@ -23,6 +24,13 @@ void check_bounds(auto& cluster, OwnerId owner, const UsageCounts& read, const U
   }
 }
 
+// A disk whose damage went unnoticed speaks for the streams from before this, until it has caught up.
+Micros may_forget_until(const SimCluster& cluster) {
+  Micros until = 0;
+  for (const SimNode* node : cluster.coordinators) until = std::max(until, node->damaged_unseen_at);
+  return until;
+}
+
 }  // namespace
 
 void Clients::read_usage(std::function<void()> then) {
@@ -30,14 +38,15 @@ void Clients::read_usage(std::function<void()> then) {
   if (!node.process || node.paused) return;
   std::map<StreamId, UsageCounts> served;
   for (const auto& [id, user] : users_) served[id] = least_and_most_usage_of(user).first;
-  const auto on_read = [this, served, before = usage_,
+  const auto on_read = [this, served, before = usage_, forgot_until = may_forget_until(cluster_),
                         then = std::move(then)](std::optional<UsageReading> reading) {
     if (!reading) return;
     MOEHUB_PROBE("sim.usage_read");
+    const Micros excused_until = std::max(forgot_until, may_forget_until(cluster_));
     Usages read;
     for (const OwnersUsage& one : reading->owners) read[one.owner] = one.counts;
     for (const auto& [owner, counts] : before) {
-      if (!std::ranges::equal(counts, read[owner], std::less_equal()) && !cluster_.may_have_lost_data)
+      if (!std::ranges::equal(counts, read[owner], std::less_equal()) && excused_until == 0)
         cluster_.violation(fmt::format("usage: that of owner {} fell", owner));
     }
     std::map<OwnerId, std::pair<UsageCounts, UsageCounts>> bounds;
@@ -46,7 +55,8 @@ void Clients::read_usage(std::function<void()> then) {
       const auto [least, most] = least_and_most_usage_of(user);
       cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, least, most, id.to_string());
       // Its fate may have become uncertain meanwhile.
-      if (served.contains(id)) add(bounds[user.owner].first, std::min(least, served.at(id)));
+      if (served.contains(id) && user.began >= excused_until)
+        add(bounds[user.owner].first, std::min(least, served.at(id)));
       add(bounds[user.owner].second, most);
     }
     for (const auto& [owner, range] : bounds)
@@ -63,8 +73,13 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   const Generation& generation = cluster_.workload.samples()[user.sample].generation;
   const auto found = told_.find(user.id);
   const Told told = found == told_.end() ? Told{} : found->second;
-  const bool is_certain = !user.miscomputed && !user.may_end_twice && !cluster_.may_have_lost_data;
-  const uint64_t lives = user.idempotent && cluster_.scenario.short_retention ? 10 : user.submitted;
+  const bool is_certain = !user.miscomputed && !user.may_end_twice;
+  // A key runs again only after its stream's deadline and retention.
+  uint64_t lives = user.submitted;
+  if (user.submitted && user.idempotent && cluster_.scenario.short_retention) {
+    lives += (cluster_.network.now() - user.began + time_error(cluster_)) /
+             (cluster_.scenario.config.settings.deadline + kShortRetention);
+  }
   const bool has_length = is_certain && lives == 1 && told.ending != Finish::kNone;
   const UsageCounts most{
       lives, lives * generation.prompt.size(),
@@ -72,7 +87,9 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   // A stream that no coordinator has begun to compute costs nothing.
   const bool is_charged =
       told.tokens > 0 && (!user.erased_if_refused || user.list_began || user.list_charged);
-  return {is_charged && is_certain ? UsageCounts{1, generation.prompt.size(), told.tokens} : UsageCounts{},
+  return {is_charged && is_certain && !user.may_be_forgotten
+              ? UsageCounts{1, generation.prompt.size(), told.tokens}
+              : UsageCounts{},
           most};
 }
 
