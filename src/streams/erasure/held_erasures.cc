@@ -38,14 +38,29 @@ const Erasure* HeldErasures::find_over(const StreamId& id, OwnerId owner, Micros
                                        std::span<const StreamId> sources) const {
   for (const Erasure& like : {Erasure{id}, Erasure{id, owner, 0, Cause::kErasedUnseen},
                               Erasure{{}, owner, 0, Cause::kOwnerErased}}) {
-    const Erasure* erasure = find(like);
+    const Erasure* erasure = find_stored(like);
     if (erasure != nullptr && covers(*erasure, created_wall, ended)) return erasure;
   }
   for (const StreamId& source : sources) {
-    const Erasure* erasure = find({source, owner, 0, Cause::kErasedUnseen});
-    if (erasure != nullptr && erasure->with_follow_ups) return erasure;
+    const Erasure* erasure = find_stored({source, owner, 0, Cause::kErasedUnseen});
+    if (erasure != nullptr && erasure->with_follow_ups && erasure->is_about(created_wall)) return erasure;
   }
   return nullptr;
+}
+
+Micros HeldErasures::lapsed_at(const StreamId& id, OwnerId owner) const {
+  Micros wall = 0;
+  for (const Erasure& like : {Erasure{id}, Erasure{id, owner, 0, Cause::kErasedUnseen}}) {
+    const Erasure* erasure = find_stored(like);
+    if (erasure != nullptr && time_.has_passed(erasure->lapses_wall))
+      wall = std::max(wall, erasure->lapses_wall);
+  }
+  return wall;
+}
+
+bool HeldErasures::is_spent(const Erasure& erasure) const {
+  const bool has_random_id = erasure.is_of_a_record() && erasure.key.digest == 0;
+  return time_.has_passed(later_by(erasure.lapses_wall, has_random_id ? 0 : kept_after_lapse_));
 }
 
 Erased HeldErasures::how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const {
@@ -69,11 +84,17 @@ void HeldErasures::load(const Erasure& erasure) {
 }
 
 uint64_t HeldErasures::add(const Erasure& erasure) {
-  if (time_.has_passed(erasure.lapses_wall)) return 0;
+  if (is_spent(erasure)) return 0;
   Erasure merged = erasure;
   if (const ErasureIndex::Item* known = erasures_.find(erasure)) {
-    merged = known->erasure;
-    if (!merge_into(merged, erasure)) return known->commit;
+    const bool has_lapsed = time_.has_passed(erasure.lapses_wall);
+    // Otherwise they may be of a key's two streams.
+    if (has_lapsed == time_.has_passed(known->erasure.lapses_wall)) {
+      merged = known->erasure;
+      if (!merge_into(merged, erasure)) return known->commit;
+    } else if (has_lapsed) {
+      return 0;
+    }
     unindex(merged);
   }
   if (merged.cause == Cause::kErased) MOEHUB_PROBE("records.erased");
@@ -91,7 +112,7 @@ void HeldErasures::forget(Erasure erasure) {
 bool HeldErasures::forget_lapsed(size_t limit) {
   for (; limit > 0; --limit) {
     const Erasure* first = erasures_.first_to_lapse();
-    if (first == nullptr || !time_.has_passed(first->lapses_wall)) return false;
+    if (first == nullptr || !is_spent(*first)) return false;
     forget(*first);
   }
   return true;

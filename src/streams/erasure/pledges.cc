@@ -39,7 +39,7 @@ Micros Pledges::last_cut_off(OwnerId owner) const {
 // A request that was sent before a denial must not be dated past it.
 Micros Pledges::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const {
   const Micros denied = denied_before(id, owner);
-  return std::max(last_cut_off(owner), sent_wall < denied ? 0 : denied);
+  return std::max({last_cut_off(owner), erasures_.lapsed_at(id, owner), sent_wall < denied ? 0 : denied});
 }
 
 void Pledges::note_date(const StreamId& id, Micros created_wall) {

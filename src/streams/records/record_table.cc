@@ -27,7 +27,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
                          const ReplicaOptions& options)
     : HeldRecords(group, store, clock, observer, options),
       options_(options),
-      erasures_(committer_, index_, time_),
+      erasures_(committer_, index_, time_, options),
       pledges_(group, committer_, erasures_, index_, time_, clock, options),
       attempt_marks_(ledger(), committer_, clock, later_by(options.longest_deadline, options.retention),
                      std::bind_front(&RecordTable::lasting_digest_of, this)),

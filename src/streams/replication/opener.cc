@@ -81,7 +81,8 @@ void Opener::on_lacked(Seat from, const RecordQuestion& question, bool surely) {
     if (question.created_wall < opening->creation->origin.request.created_wall) return;
   }
   const bool awaited = opening->creation && !may_create(*opening);
-  opening->lacking |= only(from);
+  // An answer about an erasure is from a peer that has not heard the request's date.
+  if (!opening->creation || !question.erased) opening->lacking |= only(from);
   if (question.erased) opening->erasing |= only(from);
   if (question.erased && !question.rests_on_time) opening->erasing_for_good |= only(from);
   if (surely) opening->surely_lacking |= only(from);

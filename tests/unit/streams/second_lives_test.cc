@@ -1,0 +1,133 @@
+// A key makes a second stream with its first one's id, once the erasure of that has lapsed.
+
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+class SecondLives : public GroupFixture {
+ protected:
+  static constexpr Micros kDeadline = 10 * kSecond;
+  static constexpr Micros kRetention = 30 * kSecond;
+  static constexpr Micros kSkew = 2 * kSecond;
+  static constexpr Micros kDelay = 10 * kSecond;
+  static constexpr Micros kErasuresLife = kDeadline + kRetention + kSkew + kDelay;
+  static constexpr StreamId kFollowUp{2, 2};
+
+  SecondLives()
+      : GroupFixture({.retention = kRetention,
+                      .longest_deadline = kDeadline,
+                      .longest_delay = kDelay,
+                      .max_clock_skew = kSkew}) {}
+
+  static void send(SimMember& member, const StreamId& id, std::vector<StreamId> sources = {}) {
+    Request request = make_request(member->wall(), kMaxTokens);
+    request.deadline_wall = request.created_wall + kDeadline;
+    request.sources = std::move(sources);
+    member.failures.erase(id);
+    member->create(id, request, true, {.digest = id.low, .epoch = 77}, std::nullopt, kNever, true);
+  }
+
+  void acknowledge(const StreamId& id, std::vector<StreamId> sources = {}) {
+    send(a_, id, std::move(sources));
+    ASSERT_TRUE(network_.run_until([&] { return a_.replica().view(id).has_value(); }));
+    a_->close(id);
+  }
+
+  void delete_alone(const StreamId& id) {
+    a_->erase(0, id, [](EraseOutcome outcome) { EXPECT_TRUE(outcome.saved); });
+  }
+  void delete_with_follow_ups(const StreamId& id) {
+    delete_alone(id);
+    a_->erase_follow_ups(0, {id}, [](EraseOutcome outcome) { EXPECT_TRUE(outcome.saved); });
+  }
+
+  // C has the first stream's erasures, and is down from then on.
+  void follow_the_second_stream_without_c() {
+    acknowledge(kId);
+    delete_with_follow_ups(kId);
+    wait();
+    c_.crash();
+    wait(kErasuresLife);
+    acknowledge(kId);
+    wait(kRetention);
+    acknowledge(kFollowUp, {kId});
+  }
+
+  void start_c_while_nobody_knows_the_time() {
+    a_.crash();
+    b_.crash();
+    network_.set_wall_skew(c_.node, -3600 * kSecond);
+    a_.start();
+    c_.start();
+    wait(3 * kSecond);
+    b_.start();
+    wait(5 * kSecond);
+  }
+};
+
+// Whether the first stream was deleted, the member whose clock is off, and by how much.
+class RetriesAroundALapse : public SecondLives,
+                            public testing::WithParamInterface<std::tuple<bool, NodeId, Micros>> {};
+
+TEST_P(RetriesAroundALapse, AreKeptWithTheirFollowUpsIfTheyAreAcknowledged) {
+  constexpr uint64_t kKeys = 150;
+  constexpr Micros kStep = 4 * kMillisecond;
+  constexpr Micros kBetweenLapses = 23 * kMillisecond;  // so they fall anywhere between two turns of expiry
+  const auto [deletes, node, skew] = GetParam();
+  network_.set_wall_skew(node, skew);
+  network_.set_delay({.least = 10 * kMillisecond});
+  wait(5 * kSecond);
+  Micros lapses_at = network_.now() + kErasuresLife;
+  for (uint64_t key = 1; key <= kKeys; ++key) {
+    send(a_, {1, key});
+    wait(kBetweenLapses);
+  }
+  wait();
+  for (uint64_t key = 1; key <= kKeys; ++key) {
+    a_->claim({1, key}, 0);
+    a_->append({1, key}, 0, true_token({1, key}, 0), Finish::kStop);
+    send(b_, {2, kKeys + key}, {{1, key}});
+  }
+  wait();
+  if (deletes) lapses_at = network_.now() + kErasuresLife;
+  for (uint64_t key = 1; key <= kKeys; ++key) {
+    a_->close({1, key});
+    b_->close({2, kKeys + key});
+    if (deletes) key % 2 == 0 ? delete_alone({1, key}) : delete_with_follow_ups({1, key});
+    wait(kBetweenLapses);
+  }
+
+  std::set<StreamId> acknowledged;
+  a_.on_view = [&](const RecordView& view) {
+    if (!acknowledged.insert(view.id).second || view.id.high != 1) return;
+    network_.after(0, [this, id = view.id] { send(a_, {3, 2 * kKeys + id.low}, {id}); });
+  };
+  wait(lapses_at - network_.now() - kKeys / 2 * kStep);
+  for (uint64_t key = 1; key <= kKeys; ++key) {
+    send(a_, {1, key});
+    wait(kBetweenLapses + kStep);
+  }
+  wait(4 * kSecond);
+  a_.on_view = nullptr;
+  EXPECT_FALSE(acknowledged.empty());
+  EXPECT_FALSE(acknowledged.contains({1, 1}));
+  for (const StreamId& id : acknowledged) EXPECT_EQ(open(c_, id), std::nullopt) << id.high << ' ' << id.low;
+  // A retry that meets an expiry does not prolong it.
+  for (uint64_t key = 1; key <= kKeys && !deletes; ++key) {
+    if (!acknowledged.contains({1, key})) acknowledge({1, key});
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SecondLives, RetriesAroundALapse,
+                         testing::Combine(testing::Bool(), testing::Values(1, 3),
+                                          testing::Values(-100 * kMillisecond, 0, 100 * kMillisecond)));
+
+TEST_F(SecondLives, KeepTheirFollowUpsWhenAMemberReturnsWithTheFirstOnesErasure) {
+  follow_the_second_stream_without_c();
+  start_c_while_nobody_knows_the_time();
+  for (const auto& member : members_) EXPECT_EQ(open(*member, kFollowUp), std::nullopt);
+}
+
+}  // namespace
+}  // namespace moehub
