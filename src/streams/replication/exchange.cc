@@ -262,11 +262,13 @@ void ReportExchange::on_ballot(Seat from, Ballot& ballot) {
 void ReportExchange::take_answer(Record& record, Seat from, const DiskReport& report) {
   LastReport& answer = record.answers[from];
   const uint64_t session = group_.session(from);
-  const uint32_t agreed = answer.session == session ? std::min(answer.agreed, report.length) : 0;
-  // A run that was replaced after a divergence must be compared again.
-  const bool replaced = report.length == answer.length && report.hash != answer.hash;
-  answer = {session,      report.stand.value_or(Stand{}), report.length, report.hash,
-            report.saved, replaced ? 0 : agreed,          report.trust};
+  const Stand stand = report.stand.value_or(Stand{});
+  // After a divergence its run may have been replaced, by one of any length. Without a vote that takes a
+  // saved one, and then the old can never make a majority.
+  const bool is_same = report.length == answer.length && report.hash == answer.hash;
+  const bool has_grown = report.length > answer.length && stand == answer.stand;
+  const uint32_t agreed = answer.session == session && (is_same || has_grown) ? answer.agreed : 0;
+  answer = {session, stand, report.length, report.hash, report.saved, agreed, report.trust};
   review(record);
 }
 

@@ -89,7 +89,9 @@ std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group) {
     if ((heard & only(member)) == 0) continue;
     LastReport& answer = record.answers[member];
     compare_tokens(answer, record);
-    progress.saved = std::max(progress.saved, std::min(answer.saved, answer.agreed));
+    // The count may be about another version, unless this very report has been compared.
+    if (answer.agreed == answer.length)
+      progress.saved = std::max(progress.saved, std::min(answer.saved, answer.agreed));
     if (answer.stand == voting) voters |= trusted & only(member);
   }
   if (group.is_majority(voters)) {
