@@ -7,7 +7,7 @@ keywords that are refused beside a choice, and the writer went into the choice w
 
 The tester proposed a refusal, but Pydantic writes such schemas, so the format is now carried into the choice. Constants
 that do not have it are left out. A different format further in is refused, and so is an unknown one that reaches a free
-string. OpenAPI's formats for numbers, such as `int64`, are ignored. A `pattern` still takes the place of a format, as
-the manual says.
+string. OpenAPI's formats for numbers, such as `int64`, are ignored. A format [beside a `pattern`](format-beside-a-pattern-is-silently-dropped.md)
+came later.
 
 Tests: `AFormatHoldsBesideAChoice` in `tests/unit/text/grammar_test.cc`, and `tests/trained/test_valid_values.py`.

@@ -30,8 +30,10 @@ struct Pattern {
   uint32_t add_node();
   void link(uint32_t from, uint32_t to) { nodes[from].next.push_back(to); }
 
-  // Spends the sketch's work.
+  // These two spend the sketch's work.
   bool matches(std::string_view text, Sketch& work) const;
+  // Empty if no string is in both.
+  std::optional<Pattern> in_common_with(const Pattern& other, Sketch& work) const;
 
   std::vector<Characters> classes;
   std::vector<Node> nodes{2};

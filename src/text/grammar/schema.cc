@@ -36,6 +36,7 @@ struct ValueSlot {
   unsigned types = kAny;
   bool is_bare = false;            // a string has no quotes, and an object is pairs
   bool is_key = false;             // of a pair
+  bool is_arguments = false;       // of a call
   const Schema* format = nullptr;  // its own, or that beside a choice that it is in
 };
 
@@ -94,7 +95,8 @@ class SchemaWriter {
       : sketch_(sketch), root_{root}, pairs_(pairs) {}
 
   void write(State from, unsigned types, State to) {
-    add_value(from, root_, {types, pairs_ != nullptr}, to);
+    add_value(from, root_, {.types = types, .is_bare = pairs_ != nullptr, .is_arguments = types == kObject},
+              to);
     // What brackets enclose is written once, so a schema may refer to itself.
     for (; !unwritten_.empty(); unwritten_.pop_front()) {
       const auto& [schema, bracket, inside] = unwritten_.front();
@@ -204,6 +206,7 @@ class SchemaWriter {
       if ((types & kString) != 0) add_string_of(from, schema, slot, to);
     });
     if ((types & kArray) != 0) add_bracket(from, schema, '[', to);
+    if (slot.is_arguments) arguments_.insert(schema.value.as<Dictionary>());
     if ((types & kObject) != 0)
       slot.is_bare ? add_paired_members(from, schema, to) : add_bracket(from, schema, '{', to);
   }
@@ -233,7 +236,10 @@ class SchemaWriter {
   Pattern pattern_of(const Schema& schema, ValueSlot slot, Count length) {
     if (const Schema pattern = schema.at("pattern"); pattern.is_given()) {
       sketch_.spend(16 * pattern.text().size());
-      return paid_for(parsed(pattern));
+      Pattern given = paid_for(parsed(pattern));
+      const std::optional<Pattern> known = known_format(slot, length.most);
+      // Generators also use a pattern to say what they mean by a format, such as a `time` with no zone.
+      return known ? known->in_common_with(given, sketch_).value_or(given) : std::move(given);
     }
     if (slot.format == nullptr) return paid_for(Pattern::parse("^[^]*$"));
     std::optional<Pattern> known = known_format(slot, length.most);
@@ -269,7 +275,7 @@ class SchemaWriter {
     if (slot.is_bare) return add_string(sketch_, from, string.pattern, length, string.form, to);
     if (length.most <= kLongestUnsharedString) return add_quoted(from, string, to);
     const Schema pattern = schema.at("pattern");
-    const std::string format = pattern.is_given() || slot.format == nullptr ? "" : slot.format->text();
+    const std::string format = slot.format == nullptr ? "" : slot.format->text();
     long_strings_
         .try_emplace({pattern.is_given() ? pattern.text() : "", format, length.least, length.most},
                      std::move(string))
@@ -381,7 +387,10 @@ class SchemaWriter {
       if (is_new) members.push_back({name.text(), others});
       members[found->second].is_required = true;
     }
-    if (members.empty() && (others.is_given() || !properties.is_given())) return {};
+    // That is how libraries write a function without parameters.
+    const bool takes_none =
+        arguments_.contains(schema.value.as<Dictionary>()) && properties.is_given() && !others.is_given();
+    if (members.empty() && !takes_none) return {};
     if (const Schema names = schema.at("propertyNames"); names.is_given())
       names.refuse("is not supported beside named properties");
     return members;
@@ -457,6 +466,7 @@ class SchemaWriter {
   const PairSyntax* pairs_;
   std::map<std::pair<const Dictionary*, char>, State> insides_;
   std::deque<Unwritten> unwritten_;
+  std::set<const Dictionary*> arguments_;  // the schemas that stand for all of a call's
   // By pattern, format and length.
   std::map<std::tuple<std::string, std::string, uint64_t, std::optional<uint64_t>>, StringUses> long_strings_;
   bool has_overlapping_options_ = false;

@@ -1,0 +1,90 @@
+// The product of two patterns' automata.
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "text/grammar/pattern.h"
+
+namespace moehub {
+namespace {
+
+// For each node of a pattern, those that can take the next character, and its end if that can come next.
+class Successors {
+ public:
+  Successors(const Pattern& pattern, Sketch& work) : pattern_(pattern), work_(work) {}
+
+  const std::vector<uint32_t>& of(uint32_t node) {
+    const auto [found, is_new] = known_.try_emplace(node);
+    if (!is_new) return found->second;
+    std::set<uint32_t> seen;
+    for (std::vector<uint32_t> waiting = pattern_.nodes[node].next; !waiting.empty();) {
+      const uint32_t id = waiting.back();
+      waiting.pop_back();
+      work_.spend(8);
+      if (!seen.insert(id).second) continue;
+      const auto& [characters, next] = pattern_.nodes[id];
+      if (characters || id == Pattern::kEnd) {
+        found->second.push_back(id);
+      } else {
+        waiting.insert(waiting.end(), next.begin(), next.end());
+      }
+    }
+    return found->second;
+  }
+
+ private:
+  const Pattern& pattern_;
+  Sketch& work_;
+  std::map<uint32_t, std::vector<uint32_t>> known_;
+};
+
+}  // namespace
+
+std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& work) const {
+  using Pair = std::pair<uint32_t, uint32_t>;
+  Pattern common{.nodes = {}, .longest = longest};
+  std::map<Pair, uint32_t> class_ids;
+  const auto class_of = [&](Pair pair) {
+    const Pair both{nodes[pair.first].characters.value(), other.nodes[pair.second].characters.value()};
+    const auto [found, is_new] = class_ids.try_emplace(both, common.classes.size());
+    if (is_new) {
+      work.spend(32 + 8 * (classes[both.first].size() + other.classes[both.second].size()));
+      common.classes.push_back(without(classes[both.first], complement_of(other.classes[both.second])));
+    }
+    return found->second;
+  };
+  Successors ours(*this, work);
+  Successors theirs(other, work);
+  // In the order of our own nodes, which keeps the early ones first.
+  std::map<Pair, std::vector<Pair>> links{{{kStart, kStart}, {}}, {{kEnd, kEnd}, {}}};
+  for (std::vector<Pair> waiting{{kStart, kStart}}; !waiting.empty();) {
+    const Pair from = waiting.back();
+    waiting.pop_back();
+    for (const uint32_t our : ours.of(from.first)) {
+      for (const uint32_t their : theirs.of(from.second)) {
+        work.spend(2);
+        if (our == kEnd || their == kEnd ? our != their : common.classes[class_of({our, their})].empty())
+          continue;
+        work.spend(32);
+        links[from].emplace_back(our, their);
+        if (links.try_emplace({our, their}).second) waiting.emplace_back(our, their);
+      }
+    }
+  }
+  const auto ends = [](const auto& link) { return std::ranges::count(link.second, Pair{kEnd, kEnd}) > 0; };
+  if (std::ranges::none_of(links, ends)) return {};
+  std::map<Pair, uint32_t> ids;
+  for (const auto& [pair, next] : links) {
+    ids.emplace(pair, ids.size());
+    common.first_late_node += pair.first < first_late_node;
+  }
+  for (const auto& [pair, next] : links) {
+    Node& node = common.nodes.emplace_back();
+    if (pair.first > kEnd) node.characters = class_of(pair);
+    for (const Pair& to : next) node.next.push_back(ids.at(to));
+  }
+  return common;
+}
+
+}  // namespace moehub
