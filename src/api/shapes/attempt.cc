@@ -47,6 +47,19 @@ uint64_t sum_of_meanings(const Value& value, uint64_t path, NamesAre names) {
   return sum;
 }
 
+// The other digest has them rounded.
+uint64_t sum_of_large_integers(const Value& value, uint64_t path) {
+  if (const auto* number = value.as<jinja::LargeInteger>()) return below(path, number->digits);
+  uint64_t sum = 0;
+  if (const auto* list = value.as<jinja::List>()) {
+    for (uint64_t i = 0; i < list->items.size(); ++i)
+      sum += sum_of_large_integers(list->items[i], below(path, i));
+  } else if (const auto* object = value.as<jinja::Dictionary>()) {
+    for (const auto& [name, field] : object->fields) sum += sum_of_large_integers(field, below(path, name));
+  }
+  return sum;
+}
+
 bool is_strict(const Value& tool) {
   return is_true(tool.field("strict")) || is_true(tool.field("function").field("strict"));
 }
@@ -65,7 +78,8 @@ KeyedAttempt::Match KeyedAttempt::match(const Request& found) const {
 uint64_t digest_of_schemas(const nlohmann::json& body, std::string_view body_text) {
   const Value ordered = in_order(body, body_text);
   uint64_t sum = sum_of_meanings(ordered.field("response_format"), 1, NamesAre::kKeywords) +
-                 sum_of_meanings(ordered.field("text").field("format"), 2, NamesAre::kKeywords);
+                 sum_of_meanings(ordered.field("text").field("format"), 2, NamesAre::kKeywords) +
+                 sum_of_large_integers(ordered, 3);
   const Value tools = ordered.field("tools");
   const Value choice = ordered.field("tool_choice");
   const auto* offered = tools.as<jinja::List>();

@@ -32,8 +32,8 @@ struct Precedent {
   bool needs_model_in_digest = false;
 };
 
-// Of the order of properties and the nulls that are values, in the schemas that bind the answer, and of
-// whether it may have calls. It is saved, so it must never change. Never 0.
+// Of the order of properties and the nulls that are values, in the schemas that bind the answer, of integers
+// past 64 bits, and of whether it may have calls. It is saved, so it must never change. Never 0.
 uint64_t digest_of_schemas(const nlohmann::json& body, std::string_view body_text);
 
 }  // namespace moehub
