@@ -12,6 +12,7 @@ namespace moehub {
 namespace {
 
 constexpr std::string_view kEndOfCall = "</tool_call>";
+constexpr std::string_view kEndOfValue = "</arg_value>";
 
 std::string json_string_of(std::string_view text) {
   std::string json;
@@ -63,13 +64,7 @@ class PairedCallReader final : public CallReader {
         if (tags_.take(byte, {"<arg_value>", kEndOfCall}, text_)) return end_key();
         return Step::kMore;
       default:
-        // A value has no escapes, so its closing tag counts only before another tag.
-        if (tags_.take(byte,
-                       {"</arg_value><arg_key>", "</arg_value>\n<arg_key>", "</arg_value></tool_call>",
-                        "</arg_value>\n</tool_call>"},
-                       text_)) {
-          return end_value();
-        }
+        if (ends_value(byte)) return end_value();
         if (place_ == Place::kText) pass_text_on();
         return Step::kMore;
     }
@@ -85,6 +80,26 @@ class PairedCallReader final : public CallReader {
  private:
   // The last three are values, by what the schema allows.
   enum class Place : uint8_t { kName, kKey, kText, kTextOrNull, kJsonOrText };
+
+  // A value has no escapes, so its closing tag counts only before another tag.
+  bool ends_value(char byte) {
+    if (!format_.keeps_strays) {
+      return tags_.take(byte,
+                        {"</arg_value><arg_key>", "</arg_value>\n<arg_key>", "</arg_value></tool_call>",
+                         "</arg_value>\n</tool_call>"},
+                        text_);
+    }
+    if (tags_.size() == kEndOfValue.size() && kBlanks.find(byte) != kBlanks.npos) {
+      blanks_ += byte;
+      return false;
+    }
+    const size_t had = text_.size();
+    const bool ends = tags_.take(byte, {"</arg_value><arg_key>", "</arg_value></tool_call>"}, text_);
+    if (ends) blanks_.clear();
+    if (!blanks_.empty() && text_.size() > had)
+      text_.insert(had + kEndOfValue.size(), std::exchange(blanks_, {}));
+    return ends;
+  }
 
   Step end_name() {
     tool_ = boost::trim_copy(std::exchange(text_, {}));
@@ -142,7 +157,8 @@ class PairedCallReader final : public CallReader {
   PartList& list_;
   Place place_ = Place::kName;
   TagFinder tags_;
-  std::string text_;  // since the last tag, unless it has been passed on
+  std::string text_;    // since the last tag, unless it has been passed on
+  std::string blanks_;  // after the closing tag that `tags_` holds
   std::string tool_;
   size_t keys_ = 0;
   uint8_t allowed_types_ = json_schema::kAny;  // for the last key

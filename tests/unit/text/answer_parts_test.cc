@@ -190,6 +190,8 @@ TEST(AnswerParts, TypesPairedArgumentsByTheSchema) {
                {R"(call note {"text": "12", "title": "12", "n": 12, "o": [1, {}], "w": "a b"})"}},
               {note(pair("text", "null") + pair("title", "null")) + note(""),
                {R"(call note {"text": "null", "title": null})", "call note {}"}},
+              {note(pair("text", "a</arg_value>\n\n<b") + "\n " + pair("n", "1") + "\n"),
+               {R"(call note {"text": "a</arg_value>\n\n<b", "n": 1})"}},
               {note(pair("text", "\"é\"\n</arg_value> and </tool_call>")),
                {R"(call note {"text": "\"é\"\n</arg_value> and </tool_call>"})"}},
               {"A <tool_call> opens a call and </tool_call> ends it.",
