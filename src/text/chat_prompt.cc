@@ -56,17 +56,20 @@ Parsed<Fields> parse_kwargs(const Value& given, Ending ending, const ChatTemplat
   if (!is_given(given) || chat == nullptr) return Fields();
   if (!given.is<jinja::Dictionary>())
     return refuse_field("chat_template_kwargs", "invalid_type", "must be an object");
-  for (const auto& [name, value] : given.as<jinja::Dictionary>()->fields) {
+  Fields variables = given.as<jinja::Dictionary>()->fields;
+  // Templates ask whether a variable is defined.
+  std::erase_if(variables, [](const auto& variable) { return variable.second.is_none(); });
+  for (const auto& [name, value] : variables) {
     const bool opens = name == "add_generation_prompt";
     const bool goes_on = name == "continue_final_message";
     if (!opens && !goes_on && !kOurs.contains(name) && !chat->has_token_named(name)) continue;
     const bool as_it_is =
         (opens && ending == Ending::kNewAnswer) || (goes_on && ending == Ending::kTurnGoesOn);
-    if (value.is_none() || are_equal(value, as_it_is)) continue;
+    if (are_equal(value, as_it_is)) continue;
     return refuse_field(fmt::format("chat_template_kwargs.{}", name), "unsupported_parameter",
                         "cannot be changed");
   }
-  return given.as<jinja::Dictionary>()->fields;
+  return variables;
 }
 
 Parsed<> refuse_tool_turns(const Chat& chat) {
@@ -293,12 +296,13 @@ bool is_for_length(const RequestError& error) {
          (error.field != "tools" && error.message.find(jinja::Budget::kTooManySteps) != std::string::npos);
 }
 
-std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer) {
+std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, bool last_turn_goes_on,
+                                     const Tokenizer& tokenizer) {
   std::vector<Turn> turns;
   for (auto start = prompt.begin(); start != prompt.end();) {
     const auto end = std::find(start, prompt.end(), tokenizer.eos_token());
     const std::string text = tokenizer.decode({start, end});
-    if (end == prompt.end() && text == "assistant:\n") break;
+    if (end == prompt.end() && text == "assistant:\n" && !last_turn_goes_on) break;
     const std::string role = text.substr(0, text.find(":\n"));
     const bool known = role != text && (role == "system" || role == "user" || role == "assistant");
     turns.push_back(known ? Turn{role, text.substr(role.size() + 2)} : Turn{"user", text});

@@ -44,6 +44,7 @@ Parsed<ChatPrompt> encode_chat(const Chat& chat, const nlohmann::json& body, con
 bool is_for_length(const RequestError& error);
 
 // The turns of a prompt in the synthetic models' format. Tokens in no such turn make one of the user's.
-std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer);
+std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, bool last_turn_goes_on,
+                                     const Tokenizer& tokenizer);
 
 }  // namespace moehub

@@ -34,9 +34,9 @@ Parsed<> check_function(const Value& function, const std::string& place) {
   return {};
 }
 
-Demands::Tool demands_of(const Value& function, const std::string& place) {
+Demands::Tool demands_of(const Value& function, bool is_strict, const std::string& place) {
   Demands::Tool tool{function.field("name").text(), {place + ".parameters"}};
-  if (!is_true(function.field("strict"))) return tool;
+  if (!is_strict) return tool;
   const Value parameters = function.field("parameters");
   tool.arguments.value = is_given(parameters) ? parameters : Fields{{"additionalProperties", false}};
   return tool;
@@ -67,7 +67,8 @@ Parsed<> add_tool(const Value& tool, std::string place, CallSyntax syntax, Tools
   const Value function = is_nested ? tool.field("function") : tool;
   if (is_nested) place += ".function";
   return check_function(function, place).map([&] {
-    tools.demands.tools.push_back(demands_of(function, place));
+    const bool is_strict = is_true(function.field("strict")) || are_equal(tool.field("strict"), true);
+    tools.demands.tools.push_back(demands_of(function, is_strict, place));
     if (is_nested && syntax != CallSyntax::kHarmony) return tools.shown.push_back(tool);
     Fields fields = function.as<Dictionary>()->fields;
     std::erase_if(fields, [](const auto& field) {

@@ -185,9 +185,10 @@ std::vector<Turn> with_items_joined(std::vector<Turn> items) {
   std::vector<Turn> turns;
   for (Turn& item : items) {
     Turn* last = !turns.empty() && turns.back().role == "assistant" ? &turns.back() : nullptr;
-    // Two plain messages stay two turns.
+    const bool is_message = item.details.calls.empty() || !item.content.empty();
+    // A message after a plain one is another turn.
     if (last == nullptr || item.role != "assistant" || item.details.reasoning ||
-        (item.details.calls.empty() && last->details.calls.empty() && !last->is_only_reasoning())) {
+        (is_message && last->details.calls.empty() && !last->is_only_reasoning())) {
       turns.push_back(std::move(item));
       continue;
     }

@@ -264,3 +264,88 @@ def test_reasoning_that_the_template_drops_does_not_end_a_chain(respond, truncat
         previous = respond(
             LONG_PLAN, "Yes.", input="Hi", tools=[], previous_response_id=previous, truncation=truncation
         )["id"]
+
+
+@with_think_tags
+def test_truncation_keeps_the_developers_message_of_the_current_turn(prompt_of):
+    head = [said("user"), said("developer", "Never delete files.")]
+    rounds = [turn for letter in "abc" for turn in (calling("stock"), result("stock", letter * 2500))]
+    kept = prompt_of(input=items_of(head + rounds), truncation="auto", tools=[])
+    assert kept == prompt_of(input=items_of(head + rounds[-2:]), tools=[])
+
+
+def assert_truncated_turns_come_back(node, **fields):
+    def respond(**body):
+        return node.post("/v1/responses", fields | body).json()
+
+    def count(**body):
+        return node.post("/v1/responses/input_tokens", body).json()["input_tokens"]
+
+    context = node.post("/tokenize", {"prompt": "a"}).json()["max_model_len"]
+    turns = [said("system", "Be brief."), said("user", "My name is Ann. " * 60), said("assistant")]
+    new, previous = [*turns], None
+    for question in ("One", "Two"):
+        room = context - count(input=[turns[0], said("user", question)])
+        response = respond(
+            input=[*new, said("user", question)],
+            previous_response_id=previous,
+            truncation="auto",
+            max_tokens=room,
+        )
+        assert response["usage"]["input_tokens"] == context - room
+        turns += [said("user", question), said("assistant", response["output"][0]["content"][0]["text"])]
+        new, previous = [], response["id"]
+    last = respond(input="Hi", previous_response_id=previous, max_tokens=1)
+    listed = node.get(f"/v1/responses/{last['id']}/input_items?order=asc").json()["data"]
+    assert [said(item["role"], item["content"][0]["text"]) for item in listed] == [*turns, said("user")]
+    assert last["usage"]["input_tokens"] == count(input=[*turns, said("user")])
+
+
+def test_a_follow_up_with_room_has_the_turns_that_were_truncated(node, model):
+    assert_truncated_turns_come_back(node, **model.says("Yes."))
+
+
+def test_so_has_a_synthetic_models(tmp_path):
+    with Cluster(tmp_path, workers=2, coordinators=1) as cluster:
+        assert_truncated_turns_come_back(cluster.coordinators[0], stop=list("aeiou"), seed=1)
+
+
+def test_an_empty_message_that_goes_on_stays_the_assistants(tmp_path):
+    with Cluster(tmp_path, workers=2, coordinators=1) as cluster:
+        node = cluster.coordinators[0]
+        begun = {"input": [said("user"), said("assistant", "")], "continue_final_message": True}
+        first = node.post("/v1/responses", begun | {"max_tokens": 3, "seed": 1}).json()
+        chained = {"previous_response_id": first["id"], "input": "Hi", "max_tokens": 1}
+        second = node.post("/v1/responses", chained).json()
+        listed = node.get(f"/v1/responses/{second['id']}/input_items").json()["data"]
+        answer = first["output"][0]["content"][0]["text"]
+        assert [item["content"][0]["text"] for item in listed] == ["Hi", answer, "Hi"]
+
+
+def test_listed_items_give_the_prompt_of_the_messages_that_were_sent(node, respond, prompt_of):
+    dice = random.Random(1)
+    for _ in range(12):
+        messages = [said("user")]
+        for text in dice.sample(["", "Looking.", "Again."], 2):
+            messages += [said("assistant", "Wait.")] * (bool(text) and dice.random() < 0.3)
+            names = dice.sample(["stock", "price"], dice.randint(1, 2))
+            reasoning = dice.choice([{}, {"reasoning": "Hm."}])
+            messages += [calling(*names) | {"content": text} | reasoning, *map(result, names)]
+        saved = respond("Yes.", input=messages)["id"]
+        listed = node.get(f"/v1/responses/{saved}/input_items?order=asc").json()["data"]
+        for form in (listed, [{"id": item["id"]} for item in listed], messages):
+            assert prompt_of(input=form) == prompt_of(messages=messages)
+
+
+def test_a_template_variable_that_is_null_is_absent(node):
+    nulls = dict.fromkeys(["enable_thinking", "reasoning_effort", "model_identity", "documents"])
+    assert text_of(node, said("user"), chat_template_kwargs=nulls) == text_of(node, said("user"))
+
+
+@pytest.mark.parametrize("model", ["qwen3"], indirect=True)
+def test_strict_also_counts_beside_the_function(node):
+    tool = {"type": "function", "strict": True, "function": {"name": "a", "parameters": {"not": {}}}}
+    refused = node.post(
+        "/v1/chat/completions", {"messages": [said("user")], "tools": [tool], "max_tokens": 1}
+    )
+    assert refused.status == 400 and refused.json()["error"]["param"] == "tools[0].function.parameters"

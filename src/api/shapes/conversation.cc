@@ -26,14 +26,17 @@ bool is_reference(const json& item) {
 std::string reference_field(size_t index) { return fmt::format("input[{}].id", index); }
 
 Parsed<Mention> parse_reference(const json& item, const std::string& field) {
-  static const std::regex kItemId("(?:msg|rs|fc|fco)_([0-9a-f]{32})(?:([_-])([0-9]{1,9}))?");
+  static const std::regex kItemId(
+      "(?:msg|rs|fc|fco)_([0-9a-f]{32})(?:([_-])([0-9]{1,9})(?:-([0-9]{1,9}))?)?");
   const json* id = find_field(item, "id");
   const std::string text = id != nullptr && id->is_string() ? id->get<std::string>() : "";
   std::smatch parts;
   const auto stream = std::regex_match(text, parts, kItemId) ? StreamId::parse(parts.str(1)) : std::nullopt;
-  if (!stream) return refuse_field(field, "invalid_value", "is not the id of an item from this server");
+  if (!stream || (parts[4].matched && parts[2] != "_"))
+    return refuse_field(field, "invalid_value", "is not the id of an item from this server");
   return Mention{field, *stream, parts[2] == "_" ? Mention::Part::kTurn : Mention::Part::kAnswer,
-                 parts[3].matched ? std::stoul(parts.str(3)) : 0};
+                 parts[3].matched ? std::stoul(parts.str(3)) : 0,
+                 parts[4].matched ? std::optional(std::stoul(parts.str(4))) : std::nullopt};
 }
 
 // Some clients keep only a reasoning item's id and summary, and ours have no summary.
@@ -54,7 +57,7 @@ std::optional<std::vector<Turn>> take_turns(Presentation& saved, const Request& 
                                             const Tokenizer& tokenizer) {
   if (saved.turns) return std::move(saved.turns);
   if (tokenizer.is_from_checkpoint()) return std::nullopt;
-  std::vector<Turn> turns = synthetic_turns_in(request.generation.prompt, tokenizer);
+  std::vector<Turn> turns = synthetic_turns_in(request.generation.prompt, saved.last_turn_goes_on, tokenizer);
   if (!turns.empty() && find_field(json::parse(saved.echoed, nullptr, false), "instructions") != nullptr)
     turns.erase(turns.begin());
   return turns;
@@ -118,16 +121,20 @@ ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream&
   if (mention.part != Mention::Part::kTurn && !earlier.finished) {
     return refuse_mention(400, "invalid_value", "names a response that is still in progress");
   }
-  const auto pick = [&](const std::vector<Turn>& turns) -> ApiResult<std::vector<Turn>> {
-    if (mention.index >= turns.size()) return refuse_mention(404, "not_found", "names no item");
-    return std::vector{turns[mention.index]};
+  const auto pick = [&](const std::vector<Turn>& turns, size_t index) -> ApiResult<std::vector<Turn>> {
+    if (index >= turns.size()) return refuse_mention(404, "not_found", "names no item");
+    return std::vector{turns[index]};
   };
   Presentation saved = presentation_of(earlier.request);
   const auto answer = [&] { return turns_of_answer(mention.stream, earlier, saved.format); };
-  if (mention.part == Mention::Part::kAnswer) return pick(answer());
+  if (mention.part == Mention::Part::kAnswer) return pick(answer(), mention.index);
   std::optional<std::vector<Turn>> turns = take_turns(saved, earlier.request, *earlier.tokenizer);
   if (!turns) return refuse_mention(400, "invalid_value", "must name a response of this model");
-  if (mention.part == Mention::Part::kTurn) return pick(*turns);
+  if (mention.part == Mention::Part::kTurn) {
+    const ApiResult<std::vector<Turn>> turn = pick(*turns, mention.index);
+    return turn && mention.item ? pick(items_of(turn->front()), *mention.item) : turn;
+  }
+  turns = with_dropped_turns(std::move(*turns), std::move(saved.dropped));
   const AnswerFormat::Start start = saved.format ? saved.format->start : AnswerFormat::Start::kFresh;
   // In a stream of 0.12.0 or earlier, only the start tells.
   if ((saved.last_turn_goes_on || start == AnswerFormat::Start::kInText) && !turns->empty()) {
@@ -166,8 +173,13 @@ ApiResult<std::string> list_input_items(const StreamId& id, const Request& reque
   const std::optional<std::vector<Turn>> turns = take_turns(saved, request, tokenizer);
   if (!turns) return refuse(404, "not_found", "only a stream begun by /v1/responses has input items");
   std::vector<json> items;
-  for (const Turn& turn : *turns)
-    items.push_back(item_of(turn, fmt::format("{}_{}", id.to_string(), items.size()), "completed"));
+  for (const Turn& turn : *turns) {
+    const std::string name = fmt::format("{}_{}", id.to_string(), &turn - turns->data());
+    const std::vector<Turn> parts = items_of(turn);
+    for (size_t i = 0; i < parts.size(); ++i)
+      items.push_back(
+          item_of(parts[i], parts.size() == 1 ? name : fmt::format("{}-{}", name, i), "completed"));
+  }
   if (!page.ascending) std::ranges::reverse(items);
   if (!page.after.empty()) {
     const auto last_seen =

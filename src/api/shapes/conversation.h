@@ -37,7 +37,8 @@ struct Mention {
   std::string field;
   StreamId stream;
   Part part = Part::kEverything;
-  size_t index = 0;  // among the answer's parts or the turns
+  size_t index = 0;            // among the answer's parts or the turns
+  std::optional<size_t> item;  // of a turn that is listed as several
   // Reasoning from before the user's last turn, which templates drop. If it is gone, it stands for nothing.
   bool may_be_gone = false;
 };

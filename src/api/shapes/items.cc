@@ -21,6 +21,18 @@ Turn turn_of(const AnswerPart& part, std::string call_id) {
   return turn;
 }
 
+std::vector<Turn> items_of(const Turn& turn) {
+  if (turn.role != "assistant") return {turn};
+  std::vector<Turn> items;
+  if (turn.details.reasoning && !turn.details.reasoning->empty())
+    items.push_back({turn.role, "", {.reasoning = turn.details.reasoning}});
+  if (!turn.content.empty()) items.push_back({turn.role, turn.content});
+  for (const ToolCall& call : turn.details.calls) items.push_back({turn.role, "", {.calls = {call}}});
+  if (items.size() < 2) return {turn};
+  items.front().details.name = turn.details.name;
+  return items;
+}
+
 json item_of(const Turn& turn, std::string_view name, std::string_view status) {
   const auto item = [&](std::string_view prefix, const char* type, json fields) {
     fields.update({{"id", fmt::format("{}_{}", prefix, name)}, {"type", type}, {"status", status}});

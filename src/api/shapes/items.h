@@ -1,7 +1,7 @@
 #pragma once
 
 // The items of Responses. After its kind's prefix, an item's id is ID_N for the stream's turn N, ID for the
-// first part of its answer, and ID-N for part N.
+// first part of its answer, and ID-N for part N. A turn that is several items has ID_N-0, ID_N-1 and so on.
 
 #include <string>
 #include <string_view>
@@ -23,7 +23,10 @@ constexpr std::string_view item_prefix(AnswerPart::Kind kind) {
 
 Turn turn_of(const AnswerPart& part, std::string call_id);
 
-// The item that the turn was given as. `name` is its id without a prefix.
+// An assistant's turn may have reasoning, text and calls together. Each of these has only one of them.
+std::vector<Turn> items_of(const Turn& turn);
+
+// For a turn that is one item. `name` is its id without a prefix.
 nlohmann::json item_of(const Turn& turn, std::string_view name, std::string_view status);
 
 }  // namespace moehub

@@ -16,6 +16,7 @@ Truncations::Truncations(std::span<const Turn> items) : items_(items) {
       while (starts_.size() > 1 && items[starts_.back()].role != "user") starts_.pop_back();
       last_question_ = i;
     }
+    if (role == "user" || (role == "system" && i == end_of_question_)) end_of_question_ = i + 1;
     if (!items[i].details.calls.empty()) last_call = i;
     while (role == "tool" && starts_.back() > last_call) starts_.pop_back();
     if (i > starts_[0] && (role == "user" || (role == "assistant" && follows_result))) starts_.push_back(i);
@@ -23,11 +24,43 @@ Truncations::Truncations(std::span<const Turn> items) : items_(items) {
   }
 }
 
+bool Truncations::keeps(size_t index, size_t item) const {
+  return item < starts_[0] || (item >= last_question_ && item < end_of_question_) || item >= starts_[index];
+}
+
 std::vector<Turn> Truncations::at(size_t index) const {
-  std::vector<Turn> kept(items_.begin(), items_.begin() + starts_[0]);
-  if (last_question_ < starts_[index]) kept.push_back(items_[last_question_]);
-  kept.insert(kept.end(), items_.begin() + starts_[index], items_.end());
+  std::vector<Turn> kept;
+  for (size_t i = 0; i < items_.size(); ++i) {
+    if (keeps(index, i)) kept.push_back(items_[i]);
+  }
   return kept;
+}
+
+std::vector<DroppedTurn> Truncations::dropped(size_t longer, size_t index) const {
+  std::vector<DroppedTurn> turns;
+  uint32_t kept = 0;
+  for (size_t i = 0; i < items_.size(); ++i) {
+    if (keeps(index, i)) {
+      ++kept;
+    } else if (keeps(longer, i)) {
+      turns.push_back({kept, items_[i].role, items_[i].content, items_[i].details});
+    }
+  }
+  return turns;
+}
+
+std::vector<Turn> with_dropped_turns(std::vector<Turn> kept, std::vector<DroppedTurn> dropped) {
+  std::vector<Turn> all;
+  size_t taken = 0;
+  const auto take_up_to = [&](size_t count) {
+    while (taken < std::min(count, kept.size())) all.push_back(std::move(kept[taken++]));
+  };
+  for (auto& [kept_before, role, content, details] : dropped) {
+    take_up_to(kept_before);
+    all.push_back({std::move(role), std::move(content), std::move(details)});
+  }
+  take_up_to(kept.size());
+  return all;
 }
 
 }  // namespace moehub
