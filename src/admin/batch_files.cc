@@ -53,7 +53,7 @@ std::string body_to_send(const jinja::Value& body) {
 }
 
 Result<BatchRequest> request_in(std::string_view text) {
-  Result<json> parsed = parse_json_line(text, kMaxJsonDepth + 1);  // with the object around the body
+  Result<json> parsed = parse_json_line(text);
   if (!parsed) return tl::unexpected(parsed.error());
   json& line = *parsed;
   if (!line["custom_id"].is_string()) return fail("needs a `custom_id` that is a string");

@@ -14,7 +14,7 @@ using nlohmann::json;
 // objects.
 class LimitChecker final : public json::json_sax_t {
  public:
-  LimitChecker(size_t max_values, int max_depth) : max_values_(max_values), max_depth_(max_depth) {}
+  explicit LimitChecker(size_t max_values) : max_values_(max_values) {}
   const std::string& complaint() const { return complaint_; }
 
   bool null() override { return count(); }
@@ -43,8 +43,8 @@ class LimitChecker final : public json::json_sax_t {
     return ++values_ <= max_values_ || refuse(fmt::format("has more than {} values", max_values_));
   }
   bool descend() {
-    return ++depth_ <= max_depth_ ? count()
-                                  : refuse(fmt::format("nests more than {} levels deep", max_depth_));
+    return ++depth_ <= kMaxJsonDepth ? count()
+                                     : refuse(fmt::format("nests more than {} levels deep", kMaxJsonDepth));
   }
   bool ascend() { return --depth_ >= 0; }
   bool refuse(std::string complaint) {
@@ -53,7 +53,6 @@ class LimitChecker final : public json::json_sax_t {
   }
 
   size_t max_values_;
-  int max_depth_;
   size_t values_ = 0;
   int depth_ = 0;
   std::string complaint_;
@@ -66,20 +65,20 @@ constexpr std::pair<std::string_view, std::string_view> kLineBreakEscapes[] = {
 
 }  // namespace
 
-Result<json> parse_json_object(std::string_view text, size_t max_values, int max_depth) {
+Result<json> parse_json_object(std::string_view text, size_t max_values) {
   // The library would take a NUL for the end of the text.
   if (const size_t nul = text.find('\0'); nul != std::string_view::npos) {
     return fail(fmt::format("is not valid JSON in UTF-8 (NUL at byte {})", nul + 1));
   }
-  LimitChecker checker(max_values, max_depth);
+  LimitChecker checker(max_values);
   if (!json::sax_parse(text, &checker)) return fail(checker.complaint());
   json value = json::parse(text);
   if (!value.is_object()) return fail("must be a JSON object");
   return value;
 }
 
-Result<json> parse_json_line(std::string_view line, int max_depth) {
-  Result<json> value = parse_json_object(line, SIZE_MAX, max_depth);
+Result<json> parse_json_line(std::string_view line) {
+  Result<json> value = parse_json_object(line, SIZE_MAX);
   if (!value)
     return fail(value.error().message + "; write one whole object on each line, with no list around them");
   return value;
