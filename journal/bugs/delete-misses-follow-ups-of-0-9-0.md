@@ -9,6 +9,7 @@ Rank 1, partly fixed.
 **Fix.** The conversion now gives each turn all the earlier ones that its store still holds. A turn that expires or is erased after the upgrade hides nothing in that group.
 
 **What remains.** An `item_reference`, and a chain that was already broken or that leads through another group. No exact fix exists: those releases saved a turn that was referred to just as one that the client typed again.
+And once the middle turn of three has gone, the store is the same whether that followed the first or typed it again.
 Matching by text would make `follow_ups=erase` destroy unrelated conversations that begin with the same "Hello". Refusing would block the `DELETE` of every old response whose owner has a later one.
 
 **Cost.** The conversion reads the requests twice.

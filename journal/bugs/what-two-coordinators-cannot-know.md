@@ -1,14 +1,20 @@
 # Two coordinators of three refuse some requests until the third returns
 
-Rank 2, open.
+Rank 2, partly fixed.
 
-**Known** as limits, and listed as bugs by a model that compared them with the promises. Each gives 503, and never a wrong answer. No fix has been tried.
+**Known** as limits, and listed as bugs by a model that compared them with the promises. Each gives 503, and never a wrong answer.
 
-| State | Cause | A fix |
+**Fixed.** While two clocks disagreed, no deadline passed. One does now once both have passed it, since at most one is wrong.
+
+**What remains.** In each row, c0 and c1 hold and hear exactly the same in both histories, and what is right in the first is wrong in the second.
+
+| What waits | One history | The other |
 |---|---|---|
-| One disk is empty or old, so keyed requests, follow-ups and `DELETE` wait | The absent one may hold the only copy of a confirmed write | None with three coordinators. Five bear it |
-| The same in a new group whose third has never started | Two empty disks look like two that were wiped | `init` and `up` could leave a mark in each new folder, which is used once |
-| Their clocks disagree and neither remembers the time, so new requests, deadlines and expiry wait | Either clock may be the right one | None for a request's date. A deadline could pass once both clocks have passed it |
-| A key has named 10,000 unknown ids, and gets 503 for more | Each such 404 must be saved, and anyone can make up ids | None that keeps the 404 final and the disk bounded, unless a denial covered all of an owner's unacknowledged requests |
+| With an empty disk: keyed requests, follow-ups and `DELETE` | The key is new, and c1 was wiped | c1 and c2 acknowledged its stream while c0 was cut off, and then c1 was wiped. Five coordinators bear this |
+| The same in a new group whose third has never started | The group is new | It has served, and c0 and c1 were wiped. A mark that `init` leaves would tell these apart only if nobody ran `init` again on a wiped host. It was not tried |
+| With clocks an hour apart after a restart: new requests and expiry | c0's is right | c1's is right. A date by the slow clock shortens a stream's life, and one by the fast clock misdates it and erases others early |
 
-**Tests.** `TwoOfThree.*` are expected to fail.
+**Unknown ids.** A key that has named 10,000 gets 503 for more, however many coordinators run. A 404 must keep out an attempt that may be waiting at any node, so it must be saved, and anyone can make up ids.
+One denial for all of an owner's ids would be small, but a poller would then fail requests that had only been waiting.
+
+**Tests.** `TwoOfThree.PassADeadlineOnceBothOfTheirDifferingClocksHave`. `TwoOfThree.Should*` are expected to fail.

@@ -122,13 +122,15 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
   void erase_stream(Next next) {
-    has_begun_erasing_ = true;
+    const bool was_erased = std::exchange(has_begun_erasing_, true);
     send_({.id = order_.id, .owner = order_.owner, .ticket = ticket_},
-          [this, next, self = shared_from_this()](const auto& answer) {
+          [this, next, was_erased, self = shared_from_this()](const auto& answer) {
+            if (!answer && answer.error().status != 404)
+              return done_(tl::unexpected(was_erased ? failure(answer.error()) : answer.error()));
             if (!answer) not_found_ = answer.error();
             if (answer) created_wall_ = answer->created_wall;
             // What has expired can live on in its follow-ups, also in those that are not saved yet.
-            answer || answer.error().status == 404 ? (this->*next)() : done_(tl::unexpected(answer.error()));
+            (this->*next)();
           });
   }
 

@@ -12,14 +12,18 @@ namespace {
 // Every coordinator of a group that has this one asks before it copies.
 constexpr uint32_t kFormatWithCopyMarks = 6;
 
+bool needs_mark(const StreamId& source, OwnerId owner, const Replica& replica, const GroupTable& table) {
+  if (source.group() == table.home || replica.is_copied(owner, source)) return false;
+  // A DELETE of a removed group's stream excuses no group.
+  return table.find(source.group()) != nullptr || table.whole_at == 0;
+}
+
 }  // namespace
 
 void CopyDesk::on_submit(Address from, Submit& submit) {
   std::set<StreamId> unmarked;
   for (const StreamId& source : submit.request.sources) {
-    if (source.group() == table_.home || replica_.is_copied(submit.request.owner, source)) continue;
-    // A DELETE of a removed group's stream excuses no group.
-    if (table_.find(source.group()) != nullptr || table_.whole_at == 0) unmarked.insert(source);
+    if (needs_mark(source, submit.request.owner, replica_, table_)) unmarked.insert(source);
   }
   // One with no date is sure to be sent back.
   if (unmarked.empty() || submit.sent_wall == 0) return pass_on_(from, submit);
@@ -112,6 +116,16 @@ void CopyDesk::on_marked(const CopyMarked& answer) {
 
 void CopyDesk::tick() {
   note_formats();
+  // This member may only now have got the earlier follow-up for which the marks were made.
+  std::vector<CopyMarked> needless;
+  for (const auto& [number, held] : held_) {
+    CopyMarked answer{number};
+    std::ranges::copy_if(held.unmarked, std::back_inserter(answer.marked), [&](const StreamId& source) {
+      return !needs_mark(source, held.submit.request.owner, replica_, table_);
+    });
+    needless.push_back(std::move(answer));
+  }
+  for (const CopyMarked& answer : needless) on_marked(answer);
   std::erase_if(held_, [this](const auto& entry) {
     const Held& held = entry.second;
     if (clock_.now() < held.came_at + kHoldTime) return false;

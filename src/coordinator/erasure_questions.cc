@@ -7,11 +7,11 @@
 namespace moehub {
 namespace {
 
-std::optional<FoundErased> answer_to(const AskWhichErased& question, const Replica& replica, NodeId self) {
+std::optional<FoundErased> answer_to(const AskWhichErased& question, Replica& replica, NodeId self) {
   if (replica.health().catching_up) return std::nullopt;
   FoundErased answer{.asked_at = question.asked_at, .speaker = self};
   for (const auto& [id, owner, created_wall] : question.streams) {
-    const Erased erased = replica.how_far_erased(id, owner, created_wall);
+    const Erased erased = replica.answer_lane_about(id, owner, created_wall);
     if (erased == Erased::kOnDisk) answer.ids.push_back(id);
     if (erased == Erased::kNo) answer.kept.push_back(id);
   }
@@ -20,8 +20,8 @@ std::optional<FoundErased> answer_to(const AskWhichErased& question, const Repli
 
 }  // namespace
 
-void answer_about_erasures(const Envelope& envelope, const std::vector<NodeId>& members,
-                           const Replica& replica, Transport& transport) {
+void answer_about_erasures(const Envelope& envelope, const std::vector<NodeId>& members, Replica& replica,
+                           Transport& transport) {
   const NodeId self = transport.self().node();
   envelope.handle<AskWhichErased>([&](const AskWhichErased& question) {
     if (const auto answer = answer_to(question, replica, self)) transport.send(envelope.from, *answer);

@@ -8,7 +8,7 @@
 namespace moehub {
 
 // A coordinator's part in protocol/erasure_watch.h. Any other message is ignored.
-void answer_about_erasures(const Envelope& envelope, const std::vector<NodeId>& members,
-                           const Replica& replica, Transport& transport);
+void answer_about_erasures(const Envelope& envelope, const std::vector<NodeId>& members, Replica& replica,
+                           Transport& transport);
 
 }  // namespace moehub

@@ -9,6 +9,10 @@
 
 namespace moehub {
 
+// A member confirms no erasure sooner than this after it has called the stream kept. So a lane that is cut
+// off stops within a second of the confirmation, although it goes by such a word for longer.
+constexpr Micros kErasureHoldBack = kSecond;
+
 // The stream may have expired, so that the coordinators no longer know whose it was.
 struct HeldStream {
   StreamId id;

@@ -34,7 +34,8 @@ class Replica::Parts final : private RecordTable::Observer {
         usage(group, table, ledger, clock, options),
         repair(group, table, ledger, clock),
         exchange(group, table, repair, clock, options.save_period),
-        eraser(group, table, clock, options),
+        leases(clock, [this](const HeldStream& stream) { return how_far_erased(stream) != Erased::kNo; }),
+        eraser(group, table, leases, clock, options),
         key_finder(group, table, eraser, clock, options),
         follow_up_finder(group, table, clock, options.open_timeout),
         denials(options.longest_delay, options.max_clock_skew, clock, group.time()),
@@ -48,6 +49,21 @@ class Replica::Parts final : private RecordTable::Observer {
     Record* record = table.find(id);
     if (record == nullptr || record->watch != WatchState::kOpened) return nullptr;
     return record->ended() || record->dropped ? nullptr : record;
+  }
+
+  bool is_erased(const StreamId& id) const {
+    const std::optional<Erasure> erasure = table.erasure_of(id);
+    return erasure && erasure->cause == Erasure::Cause::kErased;
+  }
+
+  Erased how_far_erased(const HeldStream& stream) const {
+    const auto& [id, owner, created_wall] = stream;
+    if (is_erased(id)) return table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kPerhaps;
+    const Erased unseen =
+        table.holds(id) ? Erased::kNo : table.erasures().how_far_erased_unseen(id, owner, created_wall);
+    const bool may_have_forgotten =
+        group.disk() == DiskState::kBehind && created_wall < group.wall() - group.time().time_seen_to_pass();
+    return unseen == Erased::kNo && may_have_forgotten ? Erased::kPerhaps : unseen;
   }
 
   RecordView view_of(const Record& record) const {
@@ -110,6 +126,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Usage usage;
   Repair repair;
   ReportExchange exchange;
+  ReaderLeases leases;
   Eraser eraser;
   KeyFinder key_finder;
   FollowUpFinder follow_up_finder;
@@ -180,18 +197,16 @@ Micros Replica::expires_wall_of(const StreamId& id) const {
   return entry ? entry->expires_wall : 0;
 }
 
-bool Replica::is_erased(const StreamId& id) const {
-  const std::optional<Erasure> erasure = parts_->table.erasure_of(id);
-  return erasure && erasure->cause == Erasure::Cause::kErased;
-}
+bool Replica::is_erased(const StreamId& id) const { return parts_->is_erased(id); }
 
 Erased Replica::how_far_erased(const StreamId& id, OwnerId owner, Micros created_wall) const {
-  if (is_erased(id)) return parts_->table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kPerhaps;
-  const Erased unseen =
-      holds(id) ? Erased::kNo : parts_->table.erasures().how_far_erased_unseen(id, owner, created_wall);
-  const bool may_have_forgotten = parts_->group.disk() == DiskState::kBehind &&
-                                  created_wall < wall() - parts_->group.time().time_seen_to_pass();
-  return unseen == Erased::kNo && may_have_forgotten ? Erased::kPerhaps : unseen;
+  return parts_->how_far_erased({id, owner, created_wall});
+}
+
+Erased Replica::answer_lane_about(const StreamId& id, OwnerId owner, Micros created_wall) {
+  const Erased erased = how_far_erased(id, owner, created_wall);
+  if (erased == Erased::kNo) parts_->leases.grant({id, owner, created_wall});
+  return erased;
 }
 
 bool Replica::is_gone(const StreamId& id, OwnerId owner) const {
@@ -321,7 +336,9 @@ bool Replica::has_room_for(OwnerId owner) const { return parts_->table.budget().
 Micros Replica::wall() const { return parts_->group.wall(); }
 
 bool Replica::has_passed(Micros wall_time) const {
-  const Micros reached = parts_->group.time().witnessed_wall();
+  const GroupClock& time = parts_->group.time();
+  const Micros reached =
+      std::max(time.witnessed_wall(), time.is_known() ? 0 : time.wall_that_a_majority_shows());
   return reached != 0 && reached >= wall_time;
 }
 

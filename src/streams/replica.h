@@ -189,6 +189,8 @@ class Replica : public Actor {
   bool is_erased(const StreamId& id) const;
   // Likewise for a stream that was read earlier, even if it had expired before it was erased.
   Erased how_far_erased(const StreamId& id, OwnerId owner, Micros created_wall) const;
+  // The same for an API lane, which goes on sending the stream if this says kNo.
+  Erased answer_lane_about(const StreamId& id, OwnerId owner, Micros created_wall);
   // Whether a request of the owner with this id would get kNoSuchStream, or no answer.
   bool is_gone(const StreamId& id, OwnerId owner) const;
   // Empty unless `id` is opened.

@@ -13,8 +13,11 @@ namespace moehub {
 // must also have vouched for the client's key of late.
 class Lease {
  public:
-  // So long after an erasure, even a lane that cannot hear of it has stopped sending.
+  // Of a majority's word, and of a coordinator's last message. A second after an erasure is confirmed, even a
+  // lane that cannot hear of it has stopped sending.
   static constexpr Micros kTerm = 6 * kLongestSweepPeriod;
+  static constexpr Micros kTermOfAMessage = kSecond - kLongestSweepPeriod;
+  static_assert(kTerm - kErasureHoldBack <= kTermOfAMessage);
 
   Lease(const RequestLane& lane, const Trip& trip, Reply& reply, Agenda::Item& item, Micros now)
       : lane_(lane), trip_(trip), reply_(reply), item_(item), vouched_at_(now) {}
@@ -25,7 +28,7 @@ class Lease {
     vouched_at_ = as_of;
     if (now - as_of > kTerm && !holds(now)) return on_hold_up(now - as_of, now);
     if (!has_good_key(now)) return doubt(now);
-    if (pause_) resume();
+    if (pause_ && holds(now)) resume();
   }
   // What the lane is given may have lain in a link for that long.
   void on_hold_up(Micros held_up, Micros now);
@@ -46,7 +49,7 @@ class Lease {
   bool is_doubted() const { return doubted_at_ != kNever; }
   Micros kept_at() const { return lane_.erasures.kept_at(reply_.reading().id); }
   bool holds(Micros now) const {
-    return now - std::max(vouched_at_, kept_at()) <= kTerm && has_good_key(now);
+    return (now - vouched_at_ <= kTermOfAMessage || now - kept_at() <= kTerm) && has_good_key(now);
   }
   bool has_good_key(Micros now) const;
   void doubt(Micros now);

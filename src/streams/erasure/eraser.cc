@@ -29,9 +29,11 @@ uint64_t commit_that_names_last_line(ReplicaGroup& group, const Committer& commi
 
 }  // namespace
 
-Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options)
+Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const ReaderLeases& leases, const Clock& clock,
+               const ReplicaOptions& options)
     : group_(group),
       table_(table),
+      leases_(leases),
       drafter_(group, table, options),
       clock_(clock),
       timeout_(options.open_timeout) {}
@@ -194,7 +196,8 @@ void Eraser::on_erasures(Seat from, const Erasures& erasures) {
   // The log of the member that runs the job may be lost with its disk.
   if (std::ranges::none_of(owed_, is_repeat)) log_for_a_restore(erasures.erasures, erasures.sums_up);
   commit = std::max(commit, commit_that_names_last_line(group_, table_.committer()));
-  owed_.push_back({from, group_.session(from), commit, {erasures.job, erasures.end}});
+  owed_.push_back(
+      {from, group_.session(from), commit, {erasures.job, erasures.end}, leases_.hold_back_until()});
 }
 
 void Eraser::on_stored(Seat from, const ErasuresStored& stored) {
@@ -243,6 +246,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
     return std::nullopt;
   if (!job.storing) {
     if (!begin_storing(job)) return EraseOutcome{.limit = job.outcome.limit};
+    job.held_back_until = leases_.hold_back_until();
     log_for_a_restore(job.erasures, true);
     job.own_commit = std::max(job.own_commit, commit_that_names_last_line(group_, table_.committer()));
   }
@@ -250,7 +254,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   // disk since then has got them back by merging.
   const MemberSet stored = group_.select([&](Seat member) {
     if (member != group_.self()) return job.shares[member].stored == job.erasures.size();
-    return table_.committer().commits() >= job.own_commit &&
+    return table_.committer().commits() >= job.own_commit && now >= job.held_back_until &&
            (!denies || table_.pledges().still_keeps_out(job.erasures.back()));
   });
   if (!group_.is_majority(stored)) return std::nullopt;
@@ -259,7 +263,12 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
 }
 
 Micros Eraser::poll() {
-  std::erase_if(owed_, [this](const OwedAnswer& owed) {
+  Micros next = kNever;
+  std::erase_if(owed_, [&](const OwedAnswer& owed) {
+    if (clock_.now() < owed.held_back_until) {
+      next = std::min(next, owed.held_back_until);
+      return false;
+    }
     if (table_.committer().commits() < owed.commit) return false;
     if (group_.session(owed.to) == owed.session) group_.send(only(owed.to), owed.answer);
     return true;
@@ -269,9 +278,9 @@ Micros Eraser::poll() {
     const OwedPledge& owed = owed_pledges_.front();
     if (group_.session(owed.to) == owed.session) answer(owed.to, owed.answer);
   }
-  if (jobs_.empty()) return kNever;
+  if (jobs_.empty()) return next;
   const Micros now = clock_.now();
-  Micros next = now + kAskAgain;
+  next = std::min(next, now + kAskAgain);
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     auto& [number, job] = *entry;
     if (const std::optional<EraseOutcome> outcome = advance(number, job, now)) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "streams/erasure/erasure_drafter.h"
+#include "streams/erasure/reader_leases.h"
 
 namespace moehub {
 
@@ -15,7 +16,8 @@ namespace moehub {
 class Eraser {
  public:
   // A job fails once it has got no further for open_timeout.
-  Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options);
+  Eraser(ReplicaGroup& group, RecordTable& table, const ReaderLeases& leases, const Clock& clock,
+         const ReplicaOptions& options);
 
   void erase_stream(OwnerId owner, const StreamId& id, EraseDone done);
   // Erases nothing, and gives the time for erase_before().
@@ -53,6 +55,7 @@ class Eraser {
     KeyMark key;                  // these two are as in Erasable
     bool may_lack_key = false;
     uint64_t own_commit = 0;
+    Micros held_back_until = 0;
     bool storing = false;
     std::array<Share, kMaxMembers> shares;
   };
@@ -61,6 +64,7 @@ class Eraser {
     uint64_t session = 0;
     uint64_t commit = 0;
     ErasuresStored answer;
+    Micros held_back_until = 0;
   };
   struct OwedPledge {
     Seat to = 0;
@@ -85,6 +89,7 @@ class Eraser {
 
   ReplicaGroup& group_;
   RecordTable& table_;
+  const ReaderLeases& leases_;
   ErasureDrafter drafter_;
   const Clock& clock_;
   const Micros timeout_;

@@ -102,6 +102,7 @@ void GroupClock::update(MemberSet live_peers) {
   const Micros elapsed = now - std::exchange(updated_at_, now);
   seen_to_pass_ += std::min(elapsed, kLongestStep);
   note_peers_time(std::move(peer_times));
+  note_what_a_majority_shows(clocks);
   unconfirmed_ = unconfirmed_after(elapsed);
 
   if (has_agreement(clocks)) {
@@ -138,6 +139,19 @@ void GroupClock::update(MemberSet live_peers) {
   if (agreed_) return;
   reached_ = std::min(own_, std::ranges::min(remembered, {}, &AgreedTime::reached).reached);
   unconfirmed_ = 0;
+}
+
+void GroupClock::note_what_a_majority_shows(const std::vector<Micros>& sorted) {
+  if (sorted.size() < majority_) return shown_.reset();
+  const Micros offset = sorted[sorted.size() - majority_];
+  if (!shown_ || std::abs(offset - *shown_) >= kLeastJump) shown_since_at_ = updated_at_;
+  shown_ = offset;
+}
+
+// The monotonic clock may have jumped since a reading, by as much as its life.
+Micros GroupClock::wall_that_a_majority_shows() const {
+  const bool is_steady = shown_ && updated_at_ - shown_since_at_ >= kTimeToBelieveAJump;
+  return is_steady ? updated_at_ + *shown_ - kReadingLife : 0;
 }
 
 void GroupClock::note_peers_time(std::vector<Micros> peer_times) {

@@ -35,6 +35,8 @@ class GroupClock {
   // The same, but it stands still without a majority's fresh readings. A member that is alone cannot tell
   // small jumps from time passing. That may cost it its own copies, but must end no stream.
   Micros witnessed_wall() const;
+  // A time that a majority's clocks have shown for a while, however they differ, or 0.
+  Micros wall_that_a_majority_shows() const;
   // Whether a majority may have found this time passed, even if this member cannot confirm it.
   bool may_have_passed(Micros time) const { return time <= (is_known() ? majority_wall() : wall()); }
   // A monotonic time that leaves out this member's pauses and jumps.
@@ -62,6 +64,7 @@ class GroupClock {
   bool has_agreement(const std::vector<Micros>& sorted) const;
   bool were_read_together() const;
   bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered, bool is_plain);
+  void note_what_a_majority_shows(const std::vector<Micros>& sorted);
   void note_peers_time(std::vector<Micros> peer_times);
   Micros unconfirmed_after(Micros elapsed) const;
 
@@ -76,8 +79,10 @@ class GroupClock {
   std::optional<Micros> reached_;
   Micros unconfirmed_ = 0;  // of reached_
   std::optional<Micros>
-      peers_time_;             // reached by enough peers, just now, to make a majority with this member
-  Micros witnessed_wall_ = 0;  // when that was last so
+      peers_time_;               // reached by enough peers, just now, to make a majority with this member
+  Micros witnessed_wall_ = 0;    // when that was last so
+  std::optional<Micros> shown_;  // by the slowest clock of the fastest majority
+  Micros shown_since_at_ = 0;
   Micros updated_at_;
   Micros seen_to_pass_ = 0;
   Micros latest_;

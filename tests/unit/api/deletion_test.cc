@@ -42,7 +42,7 @@ class Deleting : public testing::Test {
       erased_.insert(order.id);
       return EraseAnswer{.erased = 1};
     }
-    EraseAnswer answer;
+    EraseAnswer answer{.excusing = excuses_};
     for (const auto& [id, sources] : std::map(streams_)) {
       if (id.group() != order.id.group()) continue;
       const bool follows = std::ranges::find_first_of(sources, order.sources) != sources.end();
@@ -63,6 +63,7 @@ class Deleting : public testing::Test {
 
   std::map<StreamId, Ids> streams_{{kFirst, {}}};
   std::set<StreamId> erased_;
+  bool excuses_ = false;
   std::function<bool(const Erase&)> fails_ = [](const Erase&) { return false; };
 };
 
@@ -85,6 +86,20 @@ TEST_F(Deleting, ThatFailsAtAnyOrderFinishesWhenSentAgain) {
     }
     EXPECT_THAT(streams_, IsEmpty()) << failing;
     if (!failed) break;
+  }
+}
+
+TEST_F(Deleting, ThatFailsAfterErasingSaysThatItsOutcomeIsUnknown) {
+  excuses_ = true;
+  for (const FollowUps follow_ups : {FollowUps::kRefuse, FollowUps::kErase}) {
+    for (int failing = 0;; ++failing) {
+      streams_ = {{kFirst, {}}};
+      int orders = 0;
+      fails_ = [&](const Erase& order) { return order.id.group() == 1 || orders++ == failing; };
+      const ApiResult<Ids> outcome = run(follow_ups);
+      if (outcome) break;
+      EXPECT_EQ(outcome.error().code, streams_.empty() ? "outcome_unknown" : "unavailable") << failing;
+    }
   }
 }
 

@@ -93,6 +93,34 @@ TEST_F(GoneStreams, AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOne
   EXPECT_EQ(at(3).mail.count<Opened>(), 1);
 }
 
+TEST_F(GoneStreams, AnErasureWaitsForTheLanesThatWereJustToldThatItsStreamIsKept) {
+  const Micros created_wall = at(1).mail.all<Opened>().at(0).request.created_wall;
+  for (const NodeId node : {1, 2})
+    ASSERT_EQ(at(node).service.replica().answer_lane_about(kStream, kOwner, created_wall), Erased::kNo);
+  at(3).ask(Erase{.id = {9, 9}, .owner = kOwner});
+  network.run_for(kSecond / 10);
+  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kNotFound));
+  at(2).ask(Erase{.id = kStream, .owner = kOwner});
+  at(3).ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = at(3).service.replica().wall()});
+  for (const size_t answers : {0, 1}) {
+    network.run_for(3 * kSecond / 4);
+    for (const NodeId node : {2, 3}) EXPECT_EQ(at(node).mail.count<EraseAnswer>(), answers);
+  }
+}
+
+TEST_F(GoneStreams, AFollowUpNeedsNoMarkOnceItsCoordinatorHasCaughtUpWithAnEarlierOne) {
+  Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner};
+  request.sources = {kFollowUp, kStream};
+  network.isolate(6);
+  follow_up();
+  ASSERT_EQ(at(4).mail.count<Opened>(), 1);
+  network.heal();
+  for (const NodeId node : {1, 2, 3}) network.isolate(node);
+  at(6).ask(Submit{.reader = 1, .id = StreamId{1, 4}.in_group(1), .request = request});
+  network.run_for(4 * kSecond);
+  EXPECT_EQ(at(6).mail.count<Opened>(), 1);
+}
+
 TEST_F(GoneStreams, HoweverManyIdsAKeyHasNamedA404IsFinal) {
   constexpr uint64_t kMostIds = 10'000;
   for (uint64_t number = 1; number <= kMostIds + 1; ++number) {

@@ -1,4 +1,5 @@
-// Each of these is expected to fail, and journal/bugs/what-two-coordinators-cannot-know.md says why.
+// Those that say "should" are expected to fail, and journal/bugs/what-two-coordinators-cannot-know.md says
+// why.
 
 #include <gtest/gtest-spi.h>
 
@@ -20,14 +21,17 @@ TEST_F(TwoOfThree, ShouldTakeAKeyedRequestInANewGroup) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_->view(kId).has_value()), "view");
 }
 
-TEST_F(TwoOfThree, ShouldPassADeadlineThatBothOfTheirDifferingClocksHavePassed) {
+TEST_F(TwoOfThree, PassADeadlineOnceBothOfTheirDifferingClocksHave) {
   const Micros deadline = a_->wall() + 10 * kSecond;
   for (const auto& member : members_) member->crash();
   network_.set_wall_skew(b_.node, 3600 * kSecond);
   a_.start();
   b_.start();
   wait(60 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_->has_passed(deadline)), "has_passed");
+  for (SimMember* member : {&a_, &b_}) {
+    EXPECT_TRUE((*member)->has_passed(deadline));
+    EXPECT_FALSE((*member)->has_passed(deadline + 51 * kSecond));
+  }
 }
 
 TEST_F(TwoOfThree, ShouldDenyAnyNumberOfUnknownIds) {
