@@ -61,6 +61,7 @@ void Lease::resume() {
 
 void Lease::pause_unless_held(Micros now) {
   if (reply_.is_cut_off() || holds(now)) return resume();
+  if (pause_ && now < paused_at_) return;
   if (pause_) {
     if (trip_.stage() == kInterrupted || now - paused_at_ >= lane_.http_limits().stall_timeout)
       return end_for_lack_of_word();
@@ -78,7 +79,8 @@ void Lease::pause_unless_held(Micros now) {
   const bool has_sent_all =
       reply_.reading().form == Reading::Form::kEvents && !exchange.backed_up() && !exchange.closed();
   pause_ = has_sent_all ? reply_.reading().exchange : exchange.pause();
-  paused_at_ = now;
+  // A majority has a whole term for its first word.
+  paused_at_ = std::max(now, vouched_at_ + kTerm);
   if (pause_) MOEHUB_PROBE("api.reader_paused");
 }
 

@@ -75,7 +75,12 @@ TEST_F(Clocks, AfterARebootWithAFastClockNoRequestIsDatedUntilAMajorityRemembers
     EXPECT_TRUE((*member)->health().time_unknown);
     EXPECT_FALSE((*member)->has_passed(true_time() + kSecond / 10));
   }
-  EXPECT_FALSE(a_->has_passed(true_time() - 5 * kSecond)) << "no peer confirms a's memory";
+  const Micros earlier = true_time() - 5 * kSecond;
+  EXPECT_TRUE(a_->has_passed(earlier)) << "both clocks have passed it";
+  set_clock(a_, -kHours);
+  wait(4 * kSecond);
+  EXPECT_FALSE(a_->has_passed(earlier)) << "no peer confirms a's memory";
+  set_clock(a_, 0);
   c_.start();
   wait(4 * kSecond);
   expect_right_time(a_);
