@@ -27,3 +27,4 @@ a gateway only once a coordinator has it too.
 **Tests.** `test_a_gateway_acts_only_for_keys_that_the_coordinators_know`,
 `ApiBounds.AGatewaysRequestPassesOnlyWithAKeyThatMayMakeIt`, `ApiBounds.RefusesToWordASavedRequestThatNoParserMade`, and
 `SavesNoRequestThatTheParserWouldRefuse` and `CancelsASavedRequestThatCannotBeComputed` of `CoordinatorBounds`.
+`LimitedKeyAtTheGate.ShouldKeepItsRateThoughItsGatewayAsksNoCounter` is expected to fail.

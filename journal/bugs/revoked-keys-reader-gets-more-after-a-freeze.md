@@ -12,6 +12,7 @@ which came first.
 **Fix** A reader's lease also needs that word on the keys, from at most 2 s ago, with the facts applied and the key not revoked.
 It is checked whenever tokens come, and before a doubt or pause is lifted.
 
-**Cost** Two atomic loads for each message of tokens. Answers pause while nobody vouches for keys.
+**Cost** Two atomic loads for each message of tokens. Answers pause while nobody vouches for keys, and get a resumable `stalled`
+after `stall_timeout_s`. So the promise that answers under way go on is withdrawn.
 
 **Test** `KeyFacts.AnOpenReaderGetsTokensOnlyWhileItsKeyIsVouchedFor`.

@@ -11,7 +11,8 @@ Rank 1, fixed.
 That was called done without a rerun of the tester's script, which still failed: a charge was folded at its expiry, as refused, however long it could yet wait.
 Folding now stops at such a charge. A streamed list's time allows for a long `queue_timeout_s`. And whatever else delays a verdict, a coordinator refuses to call a choice served
 in the last 3 s of its time or later, so the client gets `outcome_unknown` and no answer.
+A model then read that a member which had just started dated its verdict by no time, so that it was folded away first. Such a member now refuses it.
 
 **Cost.** If such a list's node fails, its `refused_tokens` show that much later, and its key's later charges wait as long to be folded.
 
-**Test.** `ItsFirstChoiceAwaitsTheVerdictForAsLongAsAllCanRunInTurn`, `Usages.AChoiceAwaitsItsVerdictLongAfterItHasExpired` and `AChoiceThatMayHaveBeenReadAsRefusedIsNotServed`.
+**Test.** `ItsFirstChoiceAwaitsTheVerdictForAsLongAsAllCanRunInTurn`, `Usages.AChoiceAwaitsItsVerdictLongAfterItHasExpired` and the two that follow it.

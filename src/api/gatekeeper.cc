@@ -40,7 +40,8 @@ void Gatekeeper::on_message(const Envelope& envelope) {
     }
     MOEHUB_PROBE("api.gateways_request_refused");
     if (KeyUse use; request.read(use)) {
-      transport_.send(envelope.from, UseCounted{use.owner, use.want ? use.want->number : 0});
+      // Until it knows the keys it is silent, so that the lane asks another counter.
+      if (may_know) transport_.send(envelope.from, UseCounted{use.owner, use.want ? use.want->number : 0});
     } else if (request.kind == AdminCommand::kKind) {
       transport_.send(envelope.from,
                       AdminReply{reader_in(request.body), AdminOutcome::kUnavailable, kNotAllowed});

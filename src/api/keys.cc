@@ -234,12 +234,28 @@ std::string render(const KeysFile& file) {
   return text.str();
 }
 
+// Writing the file without such a table would revoke its key for good.
+Result<> check_none_is_misnamed(const fs::path& file, KeysFile& keys) {
+  const toml::table root = toml::parse(read_file(file).value_or(""));
+  if (const toml::table* tables = root["keys"].as_table()) {
+    for (const auto& [name, table] : *tables) {
+      if (keys.find(name.str()) != nullptr) continue;
+      return fail(
+          fmt::format("{}: [issued] has the key of {} under another name; make the two names the same",
+                      file.string(), name.str()));
+    }
+  }
+  return {};
+}
+
 Result<> edit_keys(const fs::path& file, IfMissing missing, const std::function<Result<>(KeysFile&)>& edit) {
   const Result<Descriptor> lock = lock_for_editing(file, missing);
   if (!lock) return tl::unexpected(lock.error());
   Result<KeysFile> keys = fs::is_empty(file) ? KeysFile{.unused = true} : read_keys_file(file);
   if (!keys) return tl::unexpected(keys.error());
-  return edit(*keys).and_then([&] { return rewrite_file(file, render(*keys), 0600); });
+  return check_none_is_misnamed(file, *keys).and_then([&] { return edit(*keys); }).and_then([&] {
+    return rewrite_file(file, render(*keys), 0600);
+  });
 }
 
 Result<> no_such_key(const fs::path& file, std::string_view name) {

@@ -102,12 +102,15 @@ class CoordinatorRole final : public NodeRole {
                                           control_->coordinator().replica(), clock_);
     control.add(*cluster_marker_);
     std::vector<OldUsage> old_usage = read_old_usage(spec_.self().data_dir, spec_.self().name);
-    key_host_ = make_key_host(control_->coordinator(), control_->membership(), old_usage);
+    key_host_ =
+        make_key_host(control_->coordinator(), control_->membership(), old_usage, spec_.config.keys_file);
     control.add(key_keeper_.emplace(api_->key_facts(), *key_host_, table_of(spec_.config, spec_.self().group),
                                     clock_, control));
     for (Actor* actor : control_->actors()) control.add(*actor);
     std::vector<Actor*> behind_the_gate = control_->actors();
-    behind_the_gate.push_back(api_actors_.emplace_back(std::make_unique<UseCounter>(clock_, control)).get());
+    debt_book_ = make_debt_book(control_->coordinator().replica());
+    behind_the_gate.push_back(
+        api_actors_.emplace_back(std::make_unique<UseCounter>(clock_, control, debt_book_.get())).get());
     control.add(*behind_the_gate.back());
     control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, std::move(behind_the_gate))));
     control.add(*(key_holder_listener_ = make_key_holder_listener(spec_.self().data_dir)));
@@ -143,6 +146,7 @@ class CoordinatorRole final : public NodeRole {
   std::optional<ControlActors> control_;
   std::unique_ptr<Actor> cluster_marker_;
   std::unique_ptr<KeyHost> key_host_;
+  std::unique_ptr<DebtBook> debt_book_;
   std::optional<KeyKeeper> key_keeper_;
   std::unique_ptr<Actor> key_holder_listener_;
   std::optional<UsageDesk> usage_desk_;

@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "api/keys.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage.h"
@@ -26,8 +27,9 @@ LedgerRow row_of(const KeyFact& fact) {
 
 class LedgerKeyHost final : public KeyHost {
  public:
-  LedgerKeyHost(Coordinator& coordinator, Membership& membership, const std::vector<OldUsage>& old_usage)
-      : coordinator_(coordinator), membership_(membership) {
+  LedgerKeyHost(Coordinator& coordinator, Membership& membership, const std::vector<OldUsage>& old_usage,
+                bool cluster_may_be_new)
+      : coordinator_(coordinator), membership_(membership), cluster_may_be_new_(cluster_may_be_new) {
     for (const OldUsage& file : old_usage) {
       for (const auto& account : file.counts.owners) old_owners_.insert(account.owner);
     }
@@ -37,7 +39,7 @@ class LedgerKeyHost final : public KeyHost {
     const ReplicaHealth health = coordinator_.replica().health();
     return {.ready = !health.catching_up,
             .suspect = health.disk_suspect,
-            .is_new = health.disk_new,
+            .is_new = health.disk_new && cluster_may_be_new_,
             .was_suspect = health.disk_suspect || health.recovered};
   }
 
@@ -79,15 +81,50 @@ class LedgerKeyHost final : public KeyHost {
 
   Coordinator& coordinator_;
   Membership& membership_;
+  const bool cluster_may_be_new_;
   std::set<OwnerId> old_owners_;
   std::set<KeyFact> logged_;
 };
 
+// Stored. The name is the owner, and the one count is the time.
+class LedgerDebtBook final : public DebtBook {
+ public:
+  explicit LedgerDebtBook(Replica& replica) : replica_(replica) {}
+
+  void save(const std::map<OwnerId, Micros>& paid_until_wall) override {
+    std::vector<LedgerRow> rows;
+    for (const auto& [owner, wall] : paid_until_wall) {
+      const LedgerRow last = row_for(owner);
+      rows.push_back({.key = last.key, .version = last.version + 1, .counts = {static_cast<uint64_t>(wall)}});
+    }
+    replica_.ledger().save(std::move(rows), [](bool) {});
+  }
+
+  Micros paid_until_wall(OwnerId owner) const override {
+    return static_cast<Micros>(count_at(row_for(owner), 0));
+  }
+
+ private:
+  LedgerRow row_for(OwnerId owner) const {
+    const RowKey key = key_of(RowKind{17}, owner);
+    return replica_.ledger().rows().find(key).value_or(LedgerRow{key});
+  }
+
+  Replica& replica_;
+};
+
 }  // namespace
 
+std::unique_ptr<DebtBook> make_debt_book(Replica& replica) {
+  return std::make_unique<LedgerDebtBook>(replica);
+}
+
 std::unique_ptr<KeyHost> make_key_host(Coordinator& coordinator, Membership& membership,
-                                       const std::vector<OldUsage>& old_usage) {
-  return std::make_unique<LedgerKeyHost>(coordinator, membership, old_usage);
+                                       const std::vector<OldUsage>& old_usage, const std::string& keys_file) {
+  // Empty disks cannot tell that by themselves: a peer that has yet to start may have a folder.
+  const Result<KeysFile> keys = read_keys_file(keys_file);
+  return std::make_unique<LedgerKeyHost>(coordinator, membership, old_usage,
+                                         keys_file.empty() || (keys && keys->unused));
 }
 
 }  // namespace moehub

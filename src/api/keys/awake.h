@@ -16,14 +16,20 @@ class Awake {
 
   Micros since() {
     const Micros now = clock_.now();
-    if (now - std::exchange(last_seen_, now) > 4 * kPeriod) since_ = now;
+    if (const Micros seen = std::exchange(last_seen_, now); now - seen > 4 * kPeriod) {
+      frozen_at_ = seen;
+      since_ = now;
+    }
     return since_;
   }
+  // The same if it has never been frozen.
+  Micros frozen_at() const { return frozen_at_; }
 
  private:
   const Clock& clock_;
   Micros last_seen_ = clock_.now();
   Micros since_ = last_seen_;
+  Micros frozen_at_ = since_;
 };
 
 }  // namespace moehub

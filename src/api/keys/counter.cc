@@ -8,6 +8,7 @@ namespace moehub {
 namespace {
 
 constexpr Micros kSlotLease = 5 * kUseRenewal;
+constexpr Micros kSavePeriod = kSecond;
 
 }  // namespace
 
@@ -73,11 +74,17 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   const bool has_asked_the_others = std::erase_if(holder.passed, std::not_fn(is_awaited)) > 0 ||
                                     (use.want && (use.want->insists || use.want->is_granted));
 
-  account.paid_until = std::max(account.paid_until, now);
+  // It may have waited out a freeze. If it is fresh, the lane's next report mends that while the counter is
+  // cold.
+  const Micros sent_at = now < awake_.since() + kUseRenewal ? awake_.frozen_at() : now;
+  account.paid_until = std::max(account.paid_until, sent_at);
   if (!is_new) account.paid_until += cost_of_prompts(use.prompts, use.requests_per_minute);
   // Not otherwise, since another lane may have given prompts back after this one last heard.
   if (is_new || !is_warm() || use.wants_sign_of_life || use.is_first || account.may_lack_debt)
-    account.paid_until = std::max(account.paid_until, now + use.debt);
+    account.paid_until = std::max(account.paid_until, sent_at + use.debt);
+  if (account.may_lack_debt && book_ != nullptr)
+    account.paid_until = std::max(
+        account.paid_until, now + std::min(book_->paid_until_wall(use.owner) - clock_.wall(), kMostDebt));
   account.may_lack_debt &= !has_asked_the_others;
 
   std::erase_if(holder.granted, [&](const auto& grant) { return !is_awaited(grant.first); });
@@ -162,11 +169,27 @@ void UseCounter::on_lanes_lost(const std::vector<Address>& lanes) {
   }
 }
 
+// A debt that is paid within the period is not worth a write.
+void UseCounter::save_debts() {
+  const Micros now = clock_.now();
+  std::map<OwnerId, Micros> changed;
+  for (auto& [owner, account] : accounts_) {
+    if (std::abs(std::max(account.paid_until, now) - std::max(account.saved_until, now)) < kSavePeriod)
+      continue;
+    account.saved_until = account.paid_until;
+    changed[owner] = clock_.wall() + debt_of(account);
+  }
+  if (changed.empty()) return;
+  book_->save(changed);
+  next_save_ = now + kSavePeriod;
+}
+
 Micros UseCounter::poll() {
   const Micros now = clock_.now();
   if (now < next_sweep_) return next_sweep_;
   next_sweep_ = now + Awake::kPeriod;
   const bool has_listened = is_warm();
+  if (book_ != nullptr && now >= next_save_) save_debts();
   for (auto at = accounts_.begin(); at != accounts_.end();) {
     auto& [owner, account] = *at;
     if (has_listened)

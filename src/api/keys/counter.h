@@ -10,12 +10,23 @@
 
 namespace moehub {
 
+// Keeps the time until which each key's rate is paid, so that it outlasts a restart of all its counters.
+class DebtBook {
+ public:
+  virtual ~DebtBook() = default;
+  virtual void save(const std::map<OwnerId, Micros>& paid_until_wall) = 0;
+  // 0 if it has none.
+  virtual Micros paid_until_wall(OwnerId owner) const = 0;
+};
+
 // On a coordinator's control lane: adds up what the cluster's API lanes hold for each key that they tell it
-// of, and grants or refuses more. It saves nothing, since the lanes repeat all that it needs. It also relays
+// of, and grants or refuses more. It saves only debts, since the lanes repeat all the rest. It also relays
 // between lanes and other counters.
 class UseCounter final : public Actor {
  public:
-  UseCounter(const Clock& clock, Transport& transport) : clock_(clock), transport_(transport) {}
+  // Without a book it saves nothing.
+  UseCounter(const Clock& clock, Transport& transport, DebtBook* book = nullptr)
+      : book_(book), clock_(clock), transport_(transport) {}
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;
@@ -42,6 +53,7 @@ class UseCounter final : public Actor {
     uint32_t max_streams = 0;
     uint32_t requests_per_minute = 0;
     Micros paid_until = 0;
+    Micros saved_until = 0;
     std::optional<Micros> slots_granted_at;
     Micros contests_prompts_until = 0;  // it has granted some, which another counter may not have heard of
     bool may_lack_debt = false;  // from before this counter started, so it leaves one want to the others
@@ -60,7 +72,9 @@ class UseCounter final : public Actor {
   void settle_waiting(OwnerId owner, Account& account);
   void decide(OwnerId owner, Account& account, Address from, const KeyWant& want);
   static bool has_slots_for(const Account& account, const KeyWant& want);
+  void save_debts();
 
+  DebtBook* const book_;
   const Clock& clock_;
   Transport& transport_;
   Multipath multipath_{clock_, transport_};
@@ -69,6 +83,7 @@ class UseCounter final : public Actor {
   // From the time, so that an answer to an earlier process is not taken for a fresh one.
   uint64_t last_recount_ = static_cast<uint64_t>(clock_.wall());
   Micros next_sweep_ = 0;
+  Micros next_save_ = 0;
 };
 
 }  // namespace moehub

@@ -161,13 +161,14 @@ void KeyLimits::send(const Account& account, NodeId counter, KeyUse& use) {
   });
 }
 
-// The granter has counted the prompts and the grant itself.
+// The granter has counted the prompts and the grant itself. A silent counter may read this much later, so it
+// gets only the debt.
 void KeyLimits::report(Account& account, int32_t prompts, NodeId granter,
                        const std::optional<KeyWant>& grant) {
   KeyUse use = use_of(account);
   std::vector<NodeId> counters = counters_of(use.owner);
   for (const NodeId counter : counters) {
-    use.prompts = counter == granter ? 0 : prompts;
+    use.prompts = counter == granter || (prompts > 0 && silent_.contains(counter)) ? 0 : prompts;
     use.want = counter == granter ? std::nullopt : grant;
     use.wants_sign_of_life = silent_.contains(counter);
     send(account, counter, use);
@@ -336,6 +337,8 @@ void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
       MOEHUB_PROBE("api.counter_silent");
       for (const NodeId node : asking.yet_to_consent.value_or(std::vector{asking.asked}))
         note_silence(node, true);
+      // Its late answer may end its silence just before this is asked again.
+      if (!asking.yet_to_consent) asking.passed.insert(asking.asked);
     }
     if (!asking.yet_to_consent && (asking.asked == 0 || silent_.contains(asking.asked)))
       ask(account, number, asking);

@@ -199,6 +199,7 @@ std::string Usage::name_of(OwnerId owner) const {
 
 // This member may lack the record, so the verdict is a row of its own, which outlasts the stream's.
 void Usage::settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done) {
+  if (!group_.time().is_known()) return done(false);
   const Record* record = table_.find(id);
   const std::optional<Charge> running =
       record == nullptr ? std::nullopt : charge_for(id, record->origin, record->progress, record->length());

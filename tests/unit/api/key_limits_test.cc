@@ -1,5 +1,6 @@
 // A key's limits on simulated time: coordinators that count, and API lanes that ask.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "api/keys/counter.h"
@@ -10,6 +11,18 @@ namespace moehub {
 namespace {
 
 using Slots = std::vector<KeyLimits::Slot>;
+
+struct MemoryBook final : DebtBook {
+  void save(const std::map<OwnerId, Micros>& paid_until_wall) override {
+    for (const auto& [owner, wall] : paid_until_wall) walls[owner] = wall;
+  }
+  Micros paid_until_wall(OwnerId owner) const override {
+    return is_readable && walls.contains(owner) ? walls.at(owner) : 0;
+  }
+
+  bool is_readable = false;  // so that the other tests show what the messages alone keep
+  std::map<OwnerId, Micros> walls;
+};
 
 class KeyLimitsTest : public testing::TestWithParam<int> {
  protected:
@@ -35,7 +48,7 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
 
   void start_counter(NodeId node) {
     SimLane& lane = network_.lane(Address::of(node));
-    lane.add(counters_[node].emplace(lane, lane));
+    lane.add(counters_[node].emplace(lane, lane, &book_));
   }
   void limit(const KeyHolder& terms) {
     // Each seed has another owner, and so another coordinator decides.
@@ -102,6 +115,7 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
   }
 
   SimNetwork network_{static_cast<uint64_t>(GetParam())};
+  MemoryBook book_;
   std::map<NodeId, std::optional<UseCounter>> counters_;
   std::deque<KeyLimits> askers_;
   std::vector<std::shared_ptr<Caller>> callers_;
@@ -199,6 +213,71 @@ TEST_P(KeyLimitsTest, PromptsAreNotForgottenWhenTheirNodeAndTheirCounterBothDie)
     network_.run_for(3 * kSecond);
     EXPECT_FALSE(take(1, {}, 1));
     network_.run_for(kSecond);
+  }
+}
+
+TEST_P(KeyLimitsTest, PromptsAreNotForgottenWhenTheirNodeAndEveryCounterDie) {
+  limit({.requests_per_minute = 3});
+  book_.is_readable = true;
+  EXPECT_TRUE(take(0, {}, 3));
+  network_.run_for(2 * kSecond);
+  askers_[0].give_back(callers_[0], "", 1);
+  network_.run_for(2 * kSecond);
+  network_.crash(kFirstAsker);
+  for (NodeId node = 1; node <= kCoordinators; ++node) network_.crash(node);
+  network_.run_for(kSecond);
+  for (NodeId node = 1; node <= kCoordinators; ++node) start_counter(node);
+  network_.run_for(draw(3000) * kMillisecond);
+  EXPECT_TRUE(take(1, {}, 1));
+  EXPECT_FALSE(take(1, {}, 1));
+}
+
+TEST_P(KeyLimitsTest, ACounterThatWakesNeitherAddsToADebtNorForgivesIt) {
+  limit({.requests_per_minute = 60});
+  network_.run_for(kMostDebt);
+  EXPECT_TRUE(take(0, {}, 1 + draw(20)));
+  const NodeId frozen = 1 + draw(kCoordinators);
+  network_.pause(frozen);
+  for (int prompt = 0; prompt < 60; ++prompt) {
+    EXPECT_TRUE(take(0, {}, 1));
+    network_.run_for(1500 * kMillisecond);
+  }
+  EXPECT_TRUE(take(0, {}, 10));
+  network_.resume(frozen);
+  network_.run_for(draw(4000) * kMillisecond);
+  EXPECT_TRUE(take(draw(kAskers), {}, 49));
+  EXPECT_FALSE(take(draw(kAskers), {}, 10));
+}
+
+// A known issue: to each side, this looks just as if the other had been destroyed.
+TEST_P(KeyLimitsTest, TheTwoSidesOfASplitShouldShareOneLimit) {
+  limit({.requests_per_minute = 1});
+  for (const NodeId one : {NodeId{1}, NodeId{2}, kFirstAsker}) {
+    for (const NodeId other : {NodeId{3}, NodeId{4}, kFirstAsker + 1}) {
+      network_.cut_one_way(one, other);
+      network_.cut_one_way(other, one);
+    }
+  }
+  ASSERT_TRUE(take(0, {}, 1) || take(0, {}, 1));
+  const bool is_granted_again = take(1, {}, 1) || take(1, {}, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_granted_again), "is_granted_again");
+}
+
+TEST_P(KeyLimitsTest, ACounterWhoseAnswersComeJustTooLateRefusesNobody) {
+  limit({.max_streams = 8});
+  for (NodeId slow = 1; slow <= kCoordinators; ++slow) {
+    const auto delay_by = [&](Micros delay) {
+      for (NodeId other = 1; other <= kFirstAsker; ++other) {
+        if (other != slow) network_.set_delay(slow, other, {delay, 4 * kMillisecond});
+      }
+    };
+    delay_by(static_cast<Micros>(980 + draw(60)) * kMillisecond);
+    for (int request = 0; request < 8; ++request) {
+      EXPECT_TRUE(take(0, {new_stream()}));
+      network_.run_for(draw(2000) * kMillisecond);
+    }
+    delay_by(kMillisecond);
+    network_.run_for(5 * kSecond);
   }
 }
 

@@ -150,6 +150,18 @@ TEST_F(Usages, AChoiceThatMayHaveBeenReadAsRefusedIsNotServed) {
   EXPECT_EQ(read(c_), refused);
 }
 
+TEST_F(Usages, AVerdictThatAStartingMemberConfirmsOutlastsItsChoice) {
+  Request choice = request_at(a_);
+  choice.refusable_for = kDeadline;
+  choice.needs_verdict = true;
+  begin(a_, choice, 10);
+  restart(b_);
+  for (bool is_saved = false; !is_saved && a_->wall() < choice.deadline_wall; wait(4 * kSecond))
+    b_->usage().settle(0, kId, ListVerdict::kServed, [&](bool saved) { is_saved = saved; });
+  wait(kLongAfter);
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+}
+
 TEST_F(Usages, NoReadingIsGivenWithoutAMajority) {
   begin(a_, kMaxTokens);
   b_.crash();

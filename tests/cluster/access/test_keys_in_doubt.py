@@ -1,0 +1,41 @@
+"""Keys whose standing the nodes at hand cannot know."""
+
+import signal
+
+import pytest
+from harness import free_port, moehub, wait_until
+
+from access.test_revocations import add_key, first_status_at, status_at
+
+STILL_NEW = pytest.mark.xfail(reason="journal/bugs/added-coordinators-serve-a-revoked-key.md", strict=False)
+
+
+@pytest.mark.parametrize("file_was_used", [True, pytest.param(False, marks=STILL_NEW)])
+def test_added_coordinators_wait_for_the_one_that_knows_of_a_revocation(start_cluster, file_was_used):
+    cluster = start_cluster("--keys", workers=2, coordinators=1)
+    old, keys = cluster.coordinators[0], cluster.dir / "keys.toml"
+    key = add_key(keys, "ana", *([] if file_was_used else ["--offline"]))
+    older_keys = keys.read_text()
+    moehub("key", "revoke", "--file", keys, "ana")
+    for node in cluster.nodes:
+        node.kill(signal.SIGINT)
+    keys.write_text(older_keys)
+    added = [cluster.add_node(name, "coordinator", start=False, api=free_port()) for name in ("c1", "c2")]
+    for node in added:
+        node.restart()
+    assert [first_status_at(node, key) for node in added] == [503, 503]
+    old.restart()
+    wait_until(lambda: all(status_at(node, key) == 401 for node in added), "the revocation")
+
+
+def test_no_command_revokes_a_key_whose_table_was_renamed_by_hand(tmp_path):
+    keys = tmp_path / "keys.toml"
+    add_key(keys, "anna", "--offline")
+    renamed = keys.read_text().replace("[keys.anna]", "[keys.ana]")
+    keys.write_text(renamed)
+    done = moehub("key", "add", "--file", keys, "bo", "--offline", check=False)
+    assert "[issued] has the key of ana" in done.stderr
+    assert keys.read_text() == renamed
+    keys.write_text(renamed.replace("anna", "ana"))
+    add_key(keys, "bo", "--offline")
+    assert "[keys.ana]" in keys.read_text()
