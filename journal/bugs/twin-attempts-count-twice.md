@@ -15,5 +15,5 @@ knows.
 
 **Cost** A few bytes in a ballot, and one more write of a record whose era changes.
 
-**Test** `Twins.CountOnceThoughOneMembersRowsComeAfterTheReceiptHasGone`. For old rows,
+**Test** `Twins.CountOnceThoughOneMembersRowsComeAfterTheReceiptHasGone`. Its first form passed without the fix too. For old rows,
 `Usages.ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone` is expected to fail.

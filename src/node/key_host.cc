@@ -106,7 +106,7 @@ class LedgerDebtBook final : public DebtBook {
 
  private:
   LedgerRow row_for(OwnerId owner) const {
-    const RowKey key = key_of(RowKind{17}, owner);
+    const RowKey key = key_of(RowKind::kKeyDebt, owner);
     return replica_.ledger().rows().find(key).value_or(LedgerRow{key});
   }
 

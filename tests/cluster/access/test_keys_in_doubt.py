@@ -14,8 +14,8 @@ STILL_NEW = pytest.mark.xfail(reason="journal/bugs/added-coordinators-serve-a-re
 def test_added_coordinators_wait_for_the_one_that_knows_of_a_revocation(start_cluster, file_was_used):
     cluster = start_cluster("--keys", workers=2, coordinators=1)
     old, keys = cluster.coordinators[0], cluster.dir / "keys.toml"
-    key = add_key(keys, "ana", *([] if file_was_used else ["--offline"]))
-    older_keys = keys.read_text()
+    key = add_key(keys, "ana")
+    older_keys = ("" if file_was_used else "unused = true\n") + keys.read_text()
     moehub("key", "revoke", "--file", keys, "ana")
     for node in cluster.nodes:
         node.kill(signal.SIGINT)

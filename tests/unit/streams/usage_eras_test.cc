@@ -75,11 +75,20 @@ TEST_P(Twins, CountOnceThoughOneMembersRowsComeAfterTheReceiptHasGone) {
   }
   c_->ledger().save({LedgerRow{key_of(Account{0, era})}}, [](bool) {});
   wait(10 * kMillisecond);
-  const Request request = request_at(a_);
-  for (SimMember* member : {&c_, &a_}) {
-    (*member)->create(kId, request, /*may_exist=*/true, {}, {}, kNever, /*may_differ=*/true);
-    wait(gap);
+  const auto attempt_at = [](SimMember& member) {
+    member->create(kId, request_at(member), /*may_exist=*/true, {}, {}, kNever, /*may_differ=*/true);
+  };
+  // Nobody hears of the first attempt, so the second member makes a copy of its own.
+  for (const SimMember* peer : {&a_, &b_}) {
+    mute(c_, *peer);
+    c_.muted.erase({peer->node, AskRecords::kKind});
   }
+  attempt_at(c_);
+  wait(100 * kMillisecond);
+  mute(c_, a_);
+  mute(c_, b_);
+  wait(gap);
+  attempt_at(a_);
   ASSERT_TRUE(network_.run_until([&] { return a_.replica().view(kId).has_value(); }));
   a_->claim(kId);
   drive(a_, 10);
@@ -97,7 +106,7 @@ TEST_P(Twins, CountOnceThoughOneMembersRowsComeAfterTheReceiptHasGone) {
 
 INSTANTIATE_TEST_SUITE_P(ErasAndGaps, Twins,
                          testing::Combine(testing::Values(kLowestEra, kHighestFirstEra),
-                                          testing::Values(0, 20, 100)));
+                                          testing::Values(kSecond, 2 * kSecond)));
 
 }  // namespace
 }  // namespace moehub
