@@ -22,6 +22,7 @@ enum class RowKind : uint8_t {
   kRemovedUsage = 6,
   kClosure = 7,  // whether the group takes new streams
   kKeyFact = 16,
+  kKeyDebt = 17,       // how much of its rate a key has used
   kGroupFact = 32,     // that another group exists, or was removed
   kKeyPlacement = 33,  // where Idempotency-Keys have been sent
   kAttempt = 34,       // under which id a request with such a key was to be sent
