@@ -8,7 +8,7 @@ Rank 3, open.
 
 **Cause.** The line around the body counts as a level.
 
-**Tried.** Allowing a line one more. The body is then read as a template's value, to keep its order and its long integers, and those have
+**Tried.** Allowing a line one more. The body is then read as a template's value, to keep its order and its long integers, and that reader has
 the same limit. It would have to be read apart from its line.
 
 **Test.** `test_a_body_may_nest_as_deeply_as_the_api_allows` in `tests/cluster/steady_pace/test_batch_streams.py`, expected to fail.
