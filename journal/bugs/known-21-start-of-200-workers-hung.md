@@ -11,4 +11,8 @@ a part, and a roll call that went to all workers at once. Neither was shown to b
 `mixed` came up in 35 and 58 s, and answered as the reference does. In `per-layer` all three coordinators served after 94 s, having taken
 starved workers for dead on the way, and the run was stopped at its time limit before a request was made. None hung.
 
+**The second attempt** was on 32 cores with a load of over 200. Four starts took 7 to 15 s. Three answered as the reference does, one in each layout. The other, in `mixed`, took 141 s
+and failed the comparison, and neither its answers nor its logs were kept. On three such cores `mixed` got `stalled` after right tokens, and `spans` got 503, as [a busy host](busy-host-has-its-workers-taken-for-dead.md) does.
+No start hung, but three good runs in a row are still to be made, on idle cores.
+
 **Test.** None shows it. `Proposer.TwoHundredWorkersSettleAfterARaggedStart` covers such starts in simulation, and passes.

@@ -57,7 +57,7 @@ def test_a_frozen_nodes_client_gets_a_broken_connection_and_resumes(start_cluste
     node.argv = watchdog.env + node.argv
     node.restart()
     cluster.wait_calm()
-    assert {watchdog.next_feeder() for _ in range(30)} == {node.pid}
+    assert all(watchdog.next_feeder() == node.pid for _ in range(30))
     answer = node.stream(body).read(1)
     node.freeze()
     node.expected_alive = False
