@@ -1,6 +1,6 @@
 # A busy host has its workers taken for dead
 
-Rank 2, fixed.
+Rank 2, partly fixed.
 
 A model found it while tracing [pauses on busy hosts](known-16-long-pauses-on-busy-hosts.md). Beside 36 busy loops on three cores, no request was served for 72 s.
 
@@ -8,9 +8,11 @@ A model found it while tracing [pauses on busy hosts](known-16-long-pauses-on-bu
 
 With every worker stopped for 1 to 3 s between runs of 0.1 s, all 69 requests of 42 s got 503. With `silence_timeout_s = 10` none did, so the verdict alone was the harm.
 
-**Fix.** A worker that has twice come back from such a silence is known to be busy for the next 30 s. While it is a part's last holder it gets three times its longest silence, up to 10 s.
-Other holders are lost as quickly as before, so no failover is slower.
+**Fix.** A worker that has twice come back from such a silence is known to be busy for the next 30 s. It gets three times its longest silence, up to 10 s, unless each of its parts has a live holder that is not busy.
+That run now serves all its requests. Waiting only for a part's last holder turned the 503s into `stalled`.
 
-**Cost.** If such a worker freezes for good, new requests get their 503 up to 9 s later. The first two silences still count as deaths.
+**What remains.** The first two silences still count as deaths. And by reading, `CoverageWatch` gives a part up after half a second, so a new request can still get 503, as one did with 200 workers on three busy cores.
 
-**Test.** `Liveness.APartsLastHolderIsWaitedForWhileItsHostIsBusy`.
+**Cost.** If such a worker freezes for good, new requests get their 503 up to 9 s later.
+
+**Test.** `Liveness.APartsLastHolderIsWaitedForWhileItsHostIsBusy`, which also shows the first two verdicts.

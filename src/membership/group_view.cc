@@ -14,6 +14,10 @@ namespace {
 constexpr Micros kHoldUpMemory = 30 * kSecond;
 constexpr Micros kLongestWaitForBusyWorker = 10 * kSecond;
 
+bool is_busy(const Member& member, Micros now) {
+  return member.longest_hold_up > 0 && now - member.held_up_at.value_or(0) < kHoldUpMemory;
+}
+
 void note_hold_up(Member& member, Micros now) {
   const bool repeats = member.held_up_at && now - *member.held_up_at < kHoldUpMemory;
   member.longest_hold_up = repeats ? std::max(member.longest_hold_up, now - member.last_answer) : 0;
@@ -149,14 +153,14 @@ void GroupView::lose(Member& member, const char* why) {
   changed_ = true;
 }
 
-// To take a part's last holder for dead fails every request, so one whose host is busy gets more time.
+// A worker whose host is busy gets more time, unless its streams have a better holder to go to.
 bool GroupView::is_waited_for(const Member& member, Micros now) const {
-  if (!member.held_up_at || now - *member.held_up_at >= kHoldUpMemory ||
+  if (!is_busy(member, now) ||
       now - member.last_answer > std::min(3 * member.longest_hold_up, kLongestWaitForBusyWorker))
     return false;
   return std::ranges::any_of(member.report.worker.loaded, [&](PartId part) {
     return std::ranges::none_of(members_, [&](const Member& other) {
-      return other.live && &other != &member && holds(other.report.worker.loaded, part);
+      return other.live && !is_busy(other, now) && holds(other.report.worker.loaded, part);
     });
   });
 }
