@@ -244,7 +244,9 @@ void Replica::find_keyed(KeyQuery query, FindDone done) {
   parts_->key_finder.find(std::move(query), std::move(done));
 }
 
-std::optional<KeysHeld> Replica::keys_held() const { return parts_->key_finder.keys_held(); }
+std::optional<KeysHeld> Replica::keys_held() const {
+  return parts_->repair.is_in_step() ? parts_->key_finder.keys_held() : std::nullopt;
+}
 
 void Replica::erase(OwnerId owner, const StreamId& id, EraseDone done) {
   parts_->eraser.erase_stream(owner, id, std::move(done));

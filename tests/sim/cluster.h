@@ -148,9 +148,8 @@ class SimCluster {
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
   bool disk_was_damaged = false;
-  Micros disk_damaged_until = 0;    // kNever while one is
-  bool may_have_lost_data = false;  // by a rollback that no peer could notice, or a loss that was accepted
-  Micros slow_peer_delay = 0;       // the longest so far; by that much its peers' clocks look slow to it
+  Micros disk_damaged_until = 0;  // kNever while one is
+  Micros slow_peer_delay = 0;     // the longest so far; by that much its peers' clocks look slow to it
   Micros unnoticed_shifts = 0;   // short suspensions, and the second of each jump that passes for a slow turn
   Micros api_gateway_delay = 0;  // the longest so far
   Micros api_gateway_frozen_until = 0;

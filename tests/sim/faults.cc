@@ -407,7 +407,6 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
   };
   if (std::ranges::any_of(cluster_.coordinators, cannot_notice)) {
     node.damaged_unseen_at = network_.now();
-    cluster_.may_have_lost_data = true;
   }
   node.witnesses.clear();
   node.starts_before_damage = node.starts;

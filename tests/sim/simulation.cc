@@ -111,7 +111,6 @@ class Simulation {
     if (!all_up && (!all_intact || clients_.only_votes_are_awaited())) {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
       clients_.note_declared_loss();
-      cluster_.may_have_lost_data |= !all_intact;
       if (await_audits(all_intact ? AdminAction::kDeclareLost : AdminAction::kAcceptLoss)) return;
     }
     cluster_.note_holdings();

@@ -10,6 +10,8 @@ namespace moehub {
 namespace {
 
 constexpr Micros kPullPeriod = 250 * kMillisecond;
+constexpr Micros kIdleCheckPeriod = kSecond;
+constexpr Micros kLongestStepBehind = 3 * kSecond;
 // Then the question is sent again, but a late answer still counts.
 constexpr Micros kReplyTimeout = 500 * kMillisecond;
 // For a round trip of half a minute.
@@ -253,14 +255,18 @@ Micros Repair::pull_from(Seat member, Micros now) {
     if (!source.more) {
       source.merged_with_greeted = source.greeted_at_pull;
       source.merged_intact = source.intact_at_pull;
+      source.merged_as_of = source.pulled_at;
     }
     source.pull_at = source.more ? now : now + kPullPeriod;
   }
   const bool unmerged = needs_merge(member);
-  if (source.pull == 0 && !unmerged && !source.more && source.cursor == group_.head_of(member)) return kNever;
+  if (source.pull == 0 && !unmerged && !source.more && source.cursor == group_.head_of(member))
+    return confirm_idle(member, now);
   if (now < source.pull_at && (source.pull != 0 || !unmerged)) return source.pull_at;
   if (source.pull == 0) {
     source.pull = ++numbers_;
+    source.pulled_at = now;
+    source.idle_check = 0;
     source.greeted_at_pull = group_.greeted();
     source.intact_at_pull = (group_.intact() & only(member)) != 0;
   }
@@ -268,6 +274,21 @@ Micros Repair::pull_from(Seat member, Micros now) {
   group_.send(only(member),
               PullChanges{source.pull, source.cursor, is_far_behind ? table_.sums() : HeldSums{}});
   return source.pull_at = now + kReplyTimeout;
+}
+
+// The heartbeat that shows no changes may have been held up. An answer to a later question comes behind any
+// newer.
+Micros Repair::confirm_idle(Seat member, Micros now) {
+  Source& source = sources_[member];
+  if (source.idle_check != 0) {
+    if (!ledger_.has_pulled(member, source.idle_check)) return kNever;
+    source.idle_check = 0;
+    source.merged_as_of = source.pulled_at;
+  }
+  if (now < source.pulled_at + kIdleCheckPeriod) return source.pulled_at + kIdleCheckPeriod;
+  source.pulled_at = now;
+  source.idle_check = ledger_.hurry(member);
+  return kNever;
 }
 
 // A pass of catching up ends with the ledger, since a record that went during it has left only a row.
@@ -328,6 +349,12 @@ void Repair::advance_standing() {
 
 MemberSet Repair::awaited() const {
   return clock_.now() >= later_by(waiting_since_, kWaitForSlowPeers) ? 0 : group_.peers() & ~merged();
+}
+
+bool Repair::is_in_step() const {
+  const Micros since = std::max<Micros>(0, clock_.now() - kLongestStepBehind);
+  return group_.is_majority(group_.select(
+      [&](Seat member) { return member == group_.self() || sources_[member].merged_as_of > since; }));
 }
 
 bool Repair::catching_up() const {

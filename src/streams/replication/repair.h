@@ -23,6 +23,8 @@ class Repair {
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
   bool catching_up() const;
+  // It has all that a majority had a few seconds ago. A current member that was cut off or frozen may not.
+  bool is_in_step() const;
 
  private:
   // What is being taken from one peer, in one of its sessions.
@@ -31,6 +33,9 @@ class Repair {
     ChangeCursor cursor;
     uint64_t pull = 0;  // the number of the one in flight, which its repeats keep
     Micros pull_at = 0;
+    Micros pulled_at = 0;     // when the latest was first sent
+    Micros merged_as_of = 0;  // the same for the last that ended a pass
+    uint64_t idle_check = 0;  // the pull of the ledger that stands in for one
     MemberSet greeted_at_pull = 0;
     bool intact_at_pull = false;
 
@@ -61,6 +66,7 @@ class Repair {
   void take_copies(Seat from, RecordCopies& copies);
   void take_late_answer(Source& source, const RecordCopies& copies);
   Micros pull_from(Seat member, Micros now);
+  Micros confirm_idle(Seat member, Micros now);
   bool awaits_ledger(Seat member);
   size_t fetch_size(const Source& source) const;
   Micros fetch_from(Seat member, Micros now);

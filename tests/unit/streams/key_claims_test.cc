@@ -179,6 +179,17 @@ TEST_F(KeyClaims, AndByItsIdInAnotherGroupEvenIfItsSearchIsForgotten) {
   EXPECT_EQ(outcome_of({.owner = kDeleter, .id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}}).id, kId);
 }
 
+TEST_F(KeyClaims, AMemberThatWasCutOffDoesNotSayThatItsGroupHoldsNoKeys) {
+  network_.isolate(c_.node);
+  begin_stream_with_digest(7);
+  wait(10 * kSecond);
+  EXPECT_EQ(c_->keys_held(), std::nullopt);
+  EXPECT_EQ(b_->keys_held(), (KeysHeld{2, true}));
+  network_.heal();
+  ASSERT_TRUE(network_.run_until([&] { return c_.replica().keys_held().has_value(); }));
+  EXPECT_EQ(c_->keys_held(), (KeysHeld{2, true}));
+}
+
 TEST_F(KeyClaims, AnErasureWithNoMarkIsFoundByTheIdThatAnEarlierReleaseGave) {
   create(a_);
   const OwnerId owner = a_.replica().view(kId).value().request.owner;

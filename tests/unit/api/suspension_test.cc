@@ -1,0 +1,25 @@
+#include <gtest/gtest-spi.h>
+
+#include "unit/api/server_fixture.h"
+
+namespace moehub {
+namespace {
+
+using Suspension = ServerFixture;
+
+// Expected to fail; see journal/bugs/suspended-machine-delivers-erased-text.md.
+TEST_F(Suspension, TokensThatWaitedItOutShouldBeSentOnlyIfTheirStreamIsStillKept) {
+  start();
+  const ClientPtr client = call("POST", "/v1/responses", {{"input", "hello"}, {"stream", true}});
+  const Submit submit = accept();
+  const size_t events = client->events().size();
+  network_.suspend(lane_.self().node());
+  finish_with(submit.reader, {300, 301}, Finish::kLength);
+  network_.run_for(10 * kSecond);
+  network_.resume(lane_.self().node());
+  settle();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client->events().size(), events), "events");
+}
+
+}  // namespace
+}  // namespace moehub
