@@ -33,7 +33,8 @@ RowKey key_of(const CensusRowName& name) {
 LedgerRow row_of(const GroupFact& fact) {
   return {.key = key_of({CensusRowName::kFact, fact.group}),
           .version = fact.generation,
-          .counts = {fact.birth, static_cast<uint64_t>(fact.longest_life), fact.was_given_keys}};
+          .counts = {fact.birth, static_cast<uint64_t>(fact.longest_life), fact.was_given_keys,
+                     fact.common_format}};
 }
 
 std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
@@ -43,9 +44,9 @@ std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
     if (!wire::decode(Bytes(row.key.name.begin(), row.key.name.end()), name) ||
         name.topic != CensusRowName::kFact)
       continue;
-    row.counts.resize(3);
-    facts.push_back(
-        {name.group, row.version, row.counts[0], static_cast<Micros>(row.counts[1]), row.counts[2] != 0});
+    row.counts.resize(4);
+    facts.push_back({name.group, row.version, row.counts[0], static_cast<Micros>(row.counts[1]),
+                     row.counts[2] != 0, static_cast<uint32_t>(row.counts[3])});
   }
   return facts;
 }
@@ -69,6 +70,7 @@ void CensusKeeper::update(const GroupTable& table) {
     note_listings(table);
     note_moving_keys(table.home);
   }
+  census.note_formats(table);
   gossiper_.on_ledger_read(ledger.complete_as_of(), birth(), replica_.health().format);
   for (const GroupFact& fact : census.facts()) keep(fact);
   if (!unsaved_.empty() && !std::exchange(is_saving_, true))

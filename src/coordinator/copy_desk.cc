@@ -97,31 +97,41 @@ void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
 void CopyDesk::on_marked(const CopyMarked& answer) {
   const auto found = held_.find(answer.number);
   if (found == held_.end()) return;
-  const auto release = [this, number = answer.number] {
-    auto entry = held_.extract(number);
-    if (!entry) return;
-    Held& held = entry.mapped();
-    pass_on_(held.key.lane, held.submit);
-  };
   if (!answer.doomed.empty()) {
     MOEHUB_PROBE("admission.source_was_doomed");
+    found->second.is_doomed = true;
     return replica_.erase_follow_ups(found->second.submit.request.owner, answer.doomed,
-                                     [release](EraseOutcome outcome) {
-                                       if (outcome.saved) release();
+                                     [this, number = answer.number](EraseOutcome outcome) {
+                                       if (outcome.saved) release(number);
                                      });
   }
   for (const StreamId& source : answer.marked) found->second.unmarked.erase(source);
-  if (found->second.unmarked.empty()) release();
+  if (found->second.unmarked.empty()) release(answer.number);
+}
+
+void CopyDesk::release(uint64_t number) {
+  if (auto entry = held_.extract(number)) pass_on_(entry.mapped().key.lane, entry.mapped().submit);
+}
+
+// 0.12.0 would never answer. A group takes every stream from before its format rose to be marked.
+bool CopyDesk::predates_marks(const StreamId& source, Micros read_at) const {
+  const GroupNews* news = table_.find(source.group());
+  return news != nullptr && news->age <= clock_.now() - read_at && !keep_marks_.contains(news->group) &&
+         table_.is_whole_for(read_at) && !table_.all_have_reached(kFormatWithCopyMarks);
 }
 
 void CopyDesk::tick() {
+  for (const GroupNews& news : table_.groups) {
+    if (news.store_format >= kFormatWithCopyMarks) keep_marks_.insert(news.group);
+  }
   note_formats();
   // This member may only now have got the earlier follow-up for which the marks were made.
   std::vector<CopyMarked> needless;
   for (const auto& [number, held] : held_) {
     CopyMarked answer{number};
     std::ranges::copy_if(held.unmarked, std::back_inserter(answer.marked), [&](const StreamId& source) {
-      return !needs_mark(source, held.submit.request.owner, replica_, table_);
+      return !needs_mark(source, held.submit.request.owner, replica_, table_) ||
+             (!held.is_doomed && predates_marks(source, held.came_at));
     });
     needless.push_back(std::move(answer));
   }

@@ -40,11 +40,14 @@ class CopyDesk {
     std::set<StreamId> unmarked;
     Micros came_at = 0;
     size_t turn = 0;
+    bool is_doomed = false;  // so it waits for its erasure to be saved
   };
 
   void ask(uint64_t number, Held& held);
   void on_asked(Address from, const AskToCopy& ask);
   void on_marked(const CopyMarked& answer);
+  void release(uint64_t number);
+  bool predates_marks(const StreamId& source, Micros read_at) const;
   void note_formats();
 
   const Clock& clock_;
@@ -54,6 +57,7 @@ class CopyDesk {
   const PassOn pass_on_;
   std::map<uint64_t, Held> held_;
   uint64_t numbers_;
+  std::set<GroupId> keep_marks_;  // though a member that has just started may tell an earlier format
 };
 
 }  // namespace moehub

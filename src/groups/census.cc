@@ -14,6 +14,7 @@ void Census::merge(const GroupFact& fact) {
   known.birth = std::max(known.birth, fact.birth);
   known.longest_life = std::max(known.longest_life, fact.longest_life);
   known.was_given_keys |= fact.was_given_keys;
+  known.common_format = std::max(known.common_format, fact.common_format);
 }
 
 void Census::merge(const std::vector<GroupFact>& facts) {
@@ -25,11 +26,18 @@ void Census::note_news(const GroupNews& news) {
   if (known.generation == 0 || (news.birth != 0 && news.birth != known.birth)) bring_back(news.group);
 }
 
+void Census::note_formats(const GroupTable& table) {
+  GroupFact own = of(table.home);
+  own.common_format = std::max(table.common_format, table.whole_at != 0 ? table.lowest_format() : 0);
+  merge(own);
+}
+
 void Census::bring_back(GroupId group) {
   const GroupFact known = of(group);
   if (known.exists()) return;
   if (known.generation != 0) MOEHUB_PROBE("groups.number_used_again");
-  facts_[group] = {group, known.generation + 1, 0, known.longest_life, known.was_given_keys};
+  facts_[group] = {
+      group, known.generation + 1, 0, known.longest_life, known.was_given_keys, known.common_format};
 }
 
 void Census::remove(GroupId group, uint64_t birth) {
@@ -51,6 +59,7 @@ std::vector<GroupFact> Census::facts() const {
 
 void Census::complete(GroupTable& table) const {
   for (const auto& [group, fact] : facts_) {
+    table.common_format = std::max(table.common_format, fact.common_format);
     if (fact.exists() && table.find(group) == nullptr)
       table.groups.insert(std::ranges::lower_bound(table.groups, group, {}, &GroupNews::group),
                           {.group = group});

@@ -17,11 +17,13 @@ class Census {
   void note_news(const GroupNews& news);
   void bring_back(GroupId group);
   void remove(GroupId group, uint64_t birth);
+  // `table` has been completed.
+  void note_formats(const GroupTable& table);
 
   // Its generation is 0 if nothing is known of it.
   GroupFact of(GroupId group) const;
   std::vector<GroupFact> facts() const;
-  // Gives a row without coordinators to each group that exists and has none.
+  // Gives a row without coordinators to each group that exists and has none, and sets the common format.
   void complete(GroupTable& table) const;
 
  private:

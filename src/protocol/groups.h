@@ -83,6 +83,7 @@ struct GroupFact {
   uint64_t birth = 0;       // of a removed one that may still be running
   Micros longest_life = 0;  // that any stream of its may have been given
   bool was_given_keys = false;
+  uint32_t common_format = 0;  // of the store, which it knows that all groups once had together
 
   bool exists() const { return generation % 2 == 1; }
 };
@@ -132,7 +133,13 @@ struct GroupTable {
   // read.
   Micros whole_at = kNever;
   std::vector<NodeId> unlisted_coordinators;  // of groups that run, and that this node's cluster file lacks
+  uint32_t common_format = 0;                 // the census's highest
 
+  // Then none runs a release that lacks it, though one may be new or silent, and so tell of no such format.
+  bool all_have_reached(uint32_t format) const { return std::max(common_format, lowest_format()) >= format; }
+  uint32_t lowest_format() const {
+    return groups.empty() ? 0 : std::ranges::min_element(groups, {}, &GroupNews::store_format)->store_format;
+  }
   // Then this node may not know every model either.
   bool lacks_a_group() const {
     return std::ranges::any_of(groups, [](const GroupNews& row) { return row.coordinators.empty(); });

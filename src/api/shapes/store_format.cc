@@ -31,8 +31,7 @@ void keep_released_items(std::string& saved) {
 
 ApiResult<> fit_to_store_formats(Request& request, const GroupTable& table) {
   Generation& generation = request.generation;
-  const bool all_are_newer = std::ranges::all_of(
-      table.groups, [](const GroupNews& group) { return group.store_format >= kFormatWithFraming; });
+  const bool all_are_newer = table.all_have_reached(kFormatWithFraming);
   if (!all_are_newer) keep_released_items(request.presentation);
   if (!generation.extras || !generation.extras->framing) return {};
   if (all_are_newer) {

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "api/shapes/presentation.h"
+#include "groups/census.h"
 
 namespace moehub {
 namespace {
@@ -28,6 +31,30 @@ TEST(StoreFormat, StopsSkipHeadersOnlyOnceEveryGroupDoesSo) {
   EXPECT_EQ(request.generation, with_stop("assistant").generation);
   EXPECT_NE(request.presentation[0], Presentation().encode()[0]);
   EXPECT_TRUE(Presentation::decode(request.presentation));
+}
+
+TEST(StoreFormat, NoLaterNewsOrGroupUndoesAnUpgrade) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    Census census;
+    census.merge(GroupFact{});
+    bool is_upgraded = false;
+    for (int step = 0; step < 20; ++step) {
+      GroupTable table;
+      bool all_tell_of_it = true;
+      for (GroupId group = 0; group < 2 || random() % 2 == 0; ++group) {
+        table.groups.push_back({.group = group, .store_format = std::array{0U, 5U, 6U, 6U}[random() % 4]});
+        all_tell_of_it &= table.groups.back().store_format == 6;
+      }
+      is_upgraded |= all_tell_of_it;
+      Census newcomer;
+      newcomer.merge(census.facts());
+      newcomer.complete(table);
+      Request request = with_stop("assistant");
+      ASSERT_EQ(fit_to_store_formats(request, table).has_value(), is_upgraded) << seed;
+      census.note_formats(table);
+    }
+  }
 }
 
 TEST(StoreFormat, GlmsAnswersKeepTheReleasedItemsUntilEveryGroupHasTheNewerOne) {
