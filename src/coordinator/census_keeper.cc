@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/removed_groups.h"
+#include "protocol/closure.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_targets.h"
@@ -17,7 +18,7 @@ constexpr Micros kCensusTimeStep = 15 * kSecond;
 
 // Stored in the flat encoding.
 struct CensusRowName {
-  enum Topic : uint8_t { kFact, kBirth, kUnlisted, kPlacement };
+  enum Topic : uint8_t { kFact, kBirth, kUnlisted, kPlacement, kTenure };
 
   Topic topic = kFact;
   GroupId group = 0;
@@ -51,7 +52,18 @@ std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
   return facts;
 }
 
+// The generation in which the group took its streams, or 1 more once that is over. 0 if it is not known yet.
+uint64_t tenure_in(const LedgerCopy& ledger) {
+  static const RowKey key = key_of({CensusRowName::kTenure});
+  return ledger.find(key).value_or(LedgerRow{}).version;
+}
+
 }  // namespace
+
+bool holds_forgotten_streams(const LedgerCopy& ledger) {
+  const uint64_t tenure = tenure_in(ledger);
+  return tenure != 0 && tenure % 2 == 0;
+}
 
 CensusKeeper::CensusKeeper(Gossiper& gossiper, Replica& replica, const Clock& clock, Transport& transport,
                            uint64_t seed)
@@ -70,6 +82,7 @@ void CensusKeeper::update(const GroupTable& table) {
     note_listings(table);
     note_moving_keys(table.home);
   }
+  note_own_removal(table);
   census.note_formats(table);
   gossiper_.on_ledger_read(ledger.complete_as_of(), birth(), replica_.health().format);
   for (const GroupFact& fact : census.facts()) keep(fact);
@@ -82,7 +95,9 @@ void CensusKeeper::update(const GroupTable& table) {
 void CensusKeeper::note_earlier_removals(const GroupTable& table) {
   for (const GroupNews& row : table.groups) {
     const bool is_only_rumoured = row.coordinators.empty() && !row.fresh() && gossiper_.has_listened();
-    if (is_only_rumoured && gossiper_.census().of(row.group).generation == 1 &&
+    // Only a group itself sets its common format, so one that has this one has outlasted 0.12.0.
+    const GroupFact fact = gossiper_.census().of(row.group);
+    if (is_only_rumoured && fact.generation == 1 && fact.common_format < kFirstFormatThatCloses &&
         std::ranges::count(removed_groups_in(replica_.ledger().rows()), row.group, &RemovedGroup::group) > 0)
       gossiper_.census().remove(row.group, 0);
   }
@@ -107,6 +122,25 @@ void CensusKeeper::note_listings(const GroupTable& table) {
       if (clock_.now() - since >= kNewsLife) gossiper_.census().bring_back(fact.group);
     }
   }
+}
+
+// News of a group may be from before its removal, so only the group itself can say that it is back.
+void CensusKeeper::note_own_removal(const GroupTable& table) {
+  const GroupFact own = gossiper_.census().of(table.home);
+  const uint64_t tenure = tenure_in(replica_.ledger().rows());
+  const ReplicaHealth health = replica_.health();
+  const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() &&
+                          health.finished_records + health.records_in_memory == 0;
+  const RowKey key = key_of({CensusRowName::kTenure});
+  if (tenure != 0 && (tenure % 2 == 0 || own.generation > tenure) && !holds_none)
+    return want_saved({key, tenure + tenure % 2});
+  // A new group's number may have been used before, which only the others can tell it.
+  const bool has_met_another = std::ranges::any_of(
+      table.groups, [&](const GroupNews& row) { return row.group != table.home && row.fresh(); });
+  if (replica_.ledger().complete_as_of() == 0 || (tenure == 0 && !has_met_another)) return;
+  want_saved({key, std::max(tenure, own.generation) | 1});
+  if (const uint64_t born = birth(); born != 0 && born != own.birth)
+    gossiper_.census().bring_back(table.home);
 }
 
 // A retry that is saved elsewhere need not search here, if only an absent member has its first attempt.

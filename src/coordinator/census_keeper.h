@@ -5,9 +5,13 @@
 
 #include "groups/gossiper.h"
 #include "protocol/ledger.h"
+#include "streams/ledger/ledger.h"
 #include "streams/replica.h"
 
 namespace moehub {
+
+// The group has been out of the census, so erasures may have passed over the streams that it holds.
+bool holds_forgotten_streams(const LedgerCopy& ledger);
 
 // Keeps the Gossiper's census and the group's ledger in step, so that every member knows of every group that
 // any has listed or heard of, also after a restart. docs/scaling.md has the rules and the rows.
@@ -23,6 +27,7 @@ class CensusKeeper {
  private:
   void note_earlier_removals(const GroupTable& table);
   void note_listings(const GroupTable& table);
+  void note_own_removal(const GroupTable& table);
   void note_moving_keys(GroupId home);
   uint64_t birth();
   void keep(const GroupFact& fact);

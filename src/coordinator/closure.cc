@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "coordinator/census_keeper.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage_rows.h"
 
@@ -25,6 +26,8 @@ ClosureOrder Closure::order() const {
   return {row->version, static_cast<ClosureState>(row->value[0])};
 }
 
+bool Closure::is_forgotten() const { return holds_forgotten_streams(replica_.ledger().rows()); }
+
 bool Closure::is_known() const { return replica_.ledger().heard_as_of() > clock_.now() - kLease; }
 
 void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureReply)>& done) {
@@ -34,6 +37,8 @@ void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureR
   if (wanted.state != ClosureState::kOpen && health.format < kFirstFormatThatCloses)
     return done({.failure = "a group closes only once each of its coordinators has run 0.13.0 or later, or "
                             "is declared lost"});
+  if (wanted.version > 0 && wanted.state == ClosureState::kOpen && is_forgotten())
+    return done({.failure = kHoldsForgottenStreams});
   const ClosureOrder latest = std::max(wanted, order());
   const auto answer = [this, latest, done](bool is_saved) {
     if (!is_saved) return done({.failure = "no majority of this group's coordinators saved it in time"});

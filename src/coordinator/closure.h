@@ -17,8 +17,10 @@ class Closure {
       : replica_(replica), clock_(clock), retention_(retention) {}
 
   ClosureOrder order() const;
-  bool is_open() const { return order().state == ClosureState::kOpen; }
-  bool is_stopped() const { return order().state == ClosureState::kStopped; }
+  bool is_open() const { return order().state == ClosureState::kOpen && !is_forgotten(); }
+  bool is_stopped() const { return order().state == ClosureState::kStopped || is_forgotten(); }
+  // It holds streams from before it was taken out of the census. No order opens it meanwhile.
+  bool is_forgotten() const;
   // Otherwise the group may have closed behind this member's back, so it must begin no stream.
   bool is_known() const;
 

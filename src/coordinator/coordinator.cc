@@ -118,7 +118,7 @@ void Coordinator::assess() {
   const GroupTable& table = streams_.hosts().groups();
   if (condition.health.serving && !streams_.closure().is_open() &&
       !std::ranges::find(table.groups, table.home, &GroupNews::group)->standby)
-    condition.health = {false, kClosedInService};
+    condition.health = {false, streams_.closure().is_forgotten() ? kHoldsForgottenStreams : kClosedInService};
   condition.may_lack_models = streams_.hosts().groups().lacks_a_group();
   streams_.set_condition(condition);
   membership_.gossiper().set_group_time(streams_.replica().wall());

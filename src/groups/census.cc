@@ -21,11 +21,6 @@ void Census::merge(const std::vector<GroupFact>& facts) {
   for (const GroupFact& fact : facts) merge(fact);
 }
 
-void Census::note_news(const GroupNews& news) {
-  const GroupFact known = of(news.group);
-  if (known.generation == 0 || (news.birth != 0 && news.birth != known.birth)) bring_back(news.group);
-}
-
 void Census::note_formats(const GroupTable& table) {
   GroupFact own = of(table.home);
   own.common_format = std::max(table.common_format, table.whole_at != 0 ? table.lowest_format() : 0);

@@ -13,8 +13,7 @@ class Census {
  public:
   void merge(const GroupFact& fact);
   void merge(const std::vector<GroupFact>& facts);
-  // These two overrule a removal, unless the news is of the very group that was removed.
-  void note_news(const GroupNews& news);
+  // Overrules a removal.
   void bring_back(GroupId group);
   void remove(GroupId group, uint64_t birth);
   // `table` has been completed.

@@ -205,7 +205,7 @@ void Gossiper::merge(Gossip& gossip) {
     const auto [known, added] = heard_.try_emplace(news.group);
     const Micros seen_at = now - news.age;
     if (!added && seen_at <= known->second.seen_at) continue;
-    census_.note_news(news);
+    census_.merge(GroupFact{.group = news.group});
     any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
     if (news.keys) last_keys_[news.group] = {*news.keys, seen_at};
     known->second = {std::move(news), seen_at};

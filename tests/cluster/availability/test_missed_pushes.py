@@ -126,9 +126,6 @@ def test_a_lost_groups_keys_are_refused_until_the_operator_forgets_it(start_clus
     wait_until(node.healthy)
     assert (send_keyed(node, key).status, node.resume(lost).status) == (200, 404)
 
-    files.others[0].restart()
-    wait_until(lambda: node.resume(lost).status == 503, "its return to be noticed")
-
 
 def test_a_lowered_retention_does_not_shorten_the_wait_for_a_groups_keys(start_cluster):
     files = Files(start_cluster(groups=2, workers=4, coordinators=1))

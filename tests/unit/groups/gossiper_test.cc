@@ -222,6 +222,17 @@ TEST_F(GossiperTest, NeitherAFileNorSilenceTakesAGroupOut) {
   EXPECT_FALSE(network_.run_until([&] { return gossipers_[0].table().groups.size() != 3; }, 90 * kSecond));
 }
 
+TEST_F(GossiperTest, NewsThatWasOnItsWayBringsNoGroupBack) {
+  start(2);
+  gossipers_[0].census().remove(2, 0);
+  network_.lane(Address::of(coordinator(3)))
+      .send(Address::of(coordinator(0)),
+            Gossip{.groups = {{.group = 2, .age = kNewsLife - 1, .birth = 7}, {.group = 3, .age = 0}}});
+  network_.run_for(kSecond);
+  EXPECT_FALSE(gossipers_[0].census().of(2).exists());
+  EXPECT_TRUE(gossipers_[0].census().of(3).exists());
+}
+
 TEST_F(GossiperTest, ARemovedGroupLeavesTheTableWithTheFileAndUntilItIsPutBack) {
   start(3);
   network_.run_for(2 * kSecond);

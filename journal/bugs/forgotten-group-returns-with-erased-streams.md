@@ -1,0 +1,17 @@
+# A forgotten group that returned showed streams whose erasure had been confirmed
+
+Rank 1, partly fixed.
+
+**Found by** a tester of upgrades, a model, on real processes before the release, from another's lead. A group was down and forgotten, `moehub erase` succeeded, the group's hosts booted, and the stream was read with 200.
+
+**Cause.** An erasure is saved only in the groups of that moment's census, and the census took the group back as it was.
+
+**Fix.** A group saves the generation in which it took its streams. Once it hears of a later one, it shows and begins no stream until all of those have expired, and no order opens it. Then it puts itself back.
+Passing the missed erasures on instead would need the others to save one for each 404 in a group that they have been told is gone.
+
+**Cost.** Such a group is out of service for up to `deadline_s` plus `retention_s`, unless its folders are emptied. That also holds for one that is restored after it was forgotten, or wanted back after `--lose-streams`.
+
+**Still open.** Until it hears from another group, it serves clients that call it directly. It cannot tell being forgotten from the others being down, in which case it must serve, so no fix is possible there.
+A group that was forgotten before it ever ran 0.13.0 has no saved generation, and is taken for a new one.
+
+**Tests.** `test_forgotten_groups.py`; `test_its_streams_stay_hidden_before_it_hears_of_that` is expected to fail.
