@@ -259,10 +259,9 @@ Result<> check_model_may_go(const EditAttempt& attempt, GroupId group) {
   for (const Offer& offer : offers_of(attempt.edited)) {
     if (words_alike(offer.folder, attempt.file.config.model_of(group), attempt.file)) return {};
   }
-  const GroupReplies own = ask_what_it_holds(group, attempt.cluster);
   return status_of(group, attempt.statuses).and_then([&](const json& status) {
     return check_each(attempt.edited.groups(), [&](GroupId keeper) {
-      return check_none_readable(keeper, ask_what_it_holds(keeper, attempt.cluster), status, own);
+      return check_none_readable(keeper, ask_what_it_holds(keeper, attempt.cluster), status);
     });
   });
 }

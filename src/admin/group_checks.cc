@@ -241,17 +241,13 @@ Result<> check_holds_no_streams(GroupId group, const GroupReplies& closures) {
   return fail(fmt::format("group {} may have streams that only an absent coordinator holds", group));
 }
 
-Result<> check_none_readable(GroupId group, const GroupReplies& closures, const json& models_status,
-                             const GroupReplies& models_closures) {
-  // Brief streams go unseen, but began before the model's group closed.
-  const bool closed_long_ago = std::ranges::any_of(
-      answers_in(models_closures), [](const json& answer) { return !answer.at("recent_models").is_null(); });
+Result<> check_none_readable(GroupId group, const GroupReplies& closures, const json& models_status) {
   for (const json& answer : answers_in(closures)) {
-    const json& recent = answer.at("recent_models");
+    const json& kept = answer.at("kept_models");
     if (answer.at("saved_streams") > 0 &&
-        (!closed_long_ago || recent.is_null() || has(recent, models_status.at("model_fingerprint")))) {
+        (kept.is_null() || has(kept, models_status.at("model_fingerprint")))) {
       return fail(
-          fmt::format("for up to `retention_s`, group {} may keep streams that only {} can word; "
+          fmt::format("for their `retention_s`, group {} may keep streams that only {} can word; "
                       "--lose-streams gives them up",
                       group, models_status.value("model", "")));
     }

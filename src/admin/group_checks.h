@@ -43,8 +43,8 @@ Result<> check_none_unfinished(GroupId group, const GroupReplies& closures,
 Result<> check_no_list_waits(const GroupReplies& closures, const RepliesByGroup& statuses,
                              const nlohmann::json& models_status);
 Result<> check_holds_no_streams(GroupId group, const GroupReplies& closures);
-Result<> check_none_readable(GroupId group, const GroupReplies& closures, const nlohmann::json& models_status,
-                             const GroupReplies& models_closures);
+Result<> check_none_readable(GroupId group, const GroupReplies& closures,
+                             const nlohmann::json& models_status);
 Result<> check_usage_is_final(GroupId group, const GroupReplies& closures);
 
 }  // namespace moehub

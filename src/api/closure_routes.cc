@@ -45,7 +45,7 @@ json json_of(const ClosureReply& reply, const Front& front) {
           {"unfinished_streams", unfinished},
           {"streams_in_use", held.streams_in_use},
           {"saved_streams", held.saved_streams},
-          {"recent_models", reply.recent_models ? fingerprints_json(*reply.recent_models) : json()},
+          {"kept_models", reply.kept_models ? fingerprints_json(*reply.kept_models) : json()},
           {"models_of_lists", fingerprints_json(front.models()->models_of_lists())},
           {"bars_keys", held.bars_keys ? json(*held.bars_keys) : json()},
           {"uncharged_choices", held.uncharged_choices}};

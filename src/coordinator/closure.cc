@@ -45,27 +45,9 @@ void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureR
     if (std::exchange(saved_, latest) != latest) saved_at_ = clock_.now();
     done({.order = latest,
           .binds_all = clock_.now() - saved_at_ >= kLease + kLongestOpening,
-          .recent_models = recent_models()});
+          .kept_models = replica_.kept_models()});
   };
   latest == saved_&& latest == order() ? answer(true) : replica_.ledger().save({row_of(latest)}, answer);
-}
-
-void Closure::note_unfinished(const std::optional<std::map<uint64_t, uint32_t>>& unfinished) {
-  if (!unfinished) {
-    blind_at_ = clock_.now();
-    return;
-  }
-  for (const auto& [model, count] : *unfinished) unfinished_at_[model] = clock_.now();
-}
-
-std::optional<std::vector<uint64_t>> Closure::recent_models() const {
-  const Micros since = clock_.now() - retention_ - kLongestOpening;
-  if (std::max(blind_at_, saved_at_) > since) return std::nullopt;
-  std::vector<uint64_t> models;
-  for (const auto& [model, seen_at] : unfinished_at_) {
-    if (seen_at > since) models.push_back(model);
-  }
-  return models;
 }
 
 uint64_t count_uncharged_choices(Replica& replica) {

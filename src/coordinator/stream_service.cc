@@ -33,7 +33,7 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       replica_(
           replica_options(options_.settings, options_.members, options_.takeover, options_.newest_format),
           clock, transport, store, *this, seed),
-      closure_(replica_, clock, options_.settings.retention),
+      closure_(replica_, clock),
       admissions_{admission_for(options_), admission_for(options_)},
       scheduler_(options_, condition_, clock_, transport, admissions_),
       hubs_(transport, options_.settings.hub_lanes),
@@ -437,7 +437,6 @@ void StreamService::tick() {
   next_sweep_ = now + kSweepInterval;
   unfinished_.reset();
   if (condition_.has_majority && !condition_.broken && !condition_.draining) adopt_and_expire();
-  closure_.note_unfinished(unfinished_);
 }
 
 // Opens the records that nobody may be looking after. Members take turns, so that one usually acts alone.

@@ -63,9 +63,7 @@ struct ClosureReply {
   ClosureOrder order;      // which a majority has saved
   bool binds_all = false;  // for so long that even a member which has not heard of it begins no stream
   Obligations obligations;
-  // Of the unfinished streams that it has seen within a retention. Unknown until it has looked for that long
-  // under this order.
-  std::optional<std::vector<uint64_t>> recent_models;
+  std::optional<std::vector<uint64_t>> kept_models;  // of the streams that it may hold, if it knows
 };
 
 }  // namespace moehub

@@ -185,6 +185,8 @@ bool Replica::is_late(const StreamId& id, Micros sent_wall) const {
 
 void Replica::close(const StreamId& id) { parts_->opener.close(id); }
 
+std::optional<std::vector<uint64_t>> Replica::kept_models() const { return parts_->table.kept_models(); }
+
 bool Replica::holds(const StreamId& id) const { return parts_->table.holds(id); }
 
 std::optional<Micros> Replica::created_wall_of(const StreamId& id) const {

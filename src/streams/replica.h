@@ -254,6 +254,9 @@ class Replica : public Actor {
   // Linear in their number, so call it on a timer. `visit` may call only const methods.
   void for_each_unfinished(const std::function<void(const RecordView&)>& visit) const;
 
+  // As in HeldRecords.
+  std::optional<std::vector<uint64_t>> kept_models() const;
+
   // The rows that need no vote. Valid until on_restarted().
   LedgerExchange& ledger();
   Usage& usage();

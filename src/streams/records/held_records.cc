@@ -34,6 +34,19 @@ std::optional<EndedEntry> HeldRecords::find_ended(const StreamId& id) const {
   return !item || time_.has_passed(item->entry.expires_wall) ? std::nullopt : std::optional(item->entry);
 }
 
+std::optional<std::vector<uint64_t>> HeldRecords::kept_models() const {
+  if (last_expiry_of_unknown_model_ != 0 && !time_.has_passed(last_expiry_of_unknown_model_))
+    return std::nullopt;
+  std::set<uint64_t> models;
+  for (const auto& [model, expires_wall] : last_expiries_) {
+    if (!time_.has_passed(expires_wall)) models.insert(model);
+  }
+  for (const auto& [id, record] : records_) {
+    if (!is_expired(*record)) models.insert(record->origin.request.model_fingerprint);
+  }
+  return std::vector(models.begin(), models.end());
+}
+
 std::optional<EndedEntry> HeldRecords::entry_held(const StreamId& id) const {
   if (const std::optional<EndedIndex::Item> item = ended_.find(id)) return item->entry;
   const auto found = records_.find(id);
@@ -138,7 +151,10 @@ void HeldRecords::take(PackedRows rows, EndedIndex endings) {
   // The ledger and the endings share nothing.
   const std::jthread beside([this] {
     index_.add_all(ended_);
-    ended_.for_each(std::bind_front(&HeldRecords::note_if_misdated, this));
+    ended_.for_each([this](const StreamId& id, const EndedEntry& entry) {
+      note_if_misdated(id, entry);
+      last_expiry_of_unknown_model_ = std::max(last_expiry_of_unknown_model_, entry.expires_wall);
+    });
   });
   ledger_.load(std::move(rows));
   tally_.load();
@@ -155,6 +171,8 @@ void HeldRecords::store_ending(const Record& record, bool may_be_misdated) {
   EndedEntry entry = ended_entry_of(record.origin, record.progress);
   if (may_be_misdated) entry.retention_to_time = record.origin.retention;
   add_ending(record.id, entry);
+  Micros& last_expiry = last_expiries_[record.origin.request.model_fingerprint];
+  last_expiry = std::max(last_expiry, entry.expires_wall);
   tally_.charge(record.id, record.origin, record.progress);
   committer_.add(entry_of(key_of(KeyKind::kEnded, record.id), entry));
 }
@@ -270,6 +288,7 @@ void HeldRecords::change_old_retention(Micros from, Micros to) {
     if (!is_of_old_format(entry.key)) return;
     move_by(to - from, entry.expires_wall);
     move_by(to - from, entry.last_expiry_wall);
+    last_expiry_of_unknown_model_ = std::max(last_expiry_of_unknown_model_, entry.expires_wall);
     forget_ending(id);
     add_ending(id, entry);
     committer_.add(entry_of(key_of(KeyKind::kEnded, id), entry));

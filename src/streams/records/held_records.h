@@ -58,6 +58,8 @@ class HeldRecords {
   // Empty if there is none, or it has expired.
   std::optional<EndedEntry> find_ended(const StreamId& id) const;
   size_t ended_count() const { return ended_.size(); }
+  // Of the unexpired records, and perhaps of erased ones. Unknown while any may have ended before this start.
+  std::optional<std::vector<uint64_t>> kept_models() const;
   // Even if it has expired. An unfinished record is described as if it had an entry too.
   std::optional<EndedEntry> entry_held(const StreamId& id) const;
   bool is_expired(const Record& record) const;
@@ -121,6 +123,8 @@ class HeldRecords {
   RequestBudget budget_;
   // By the time_seen_to_pass() that ends their retention.
   std::multimap<Micros, std::pair<StreamId, EndedEntry>> misdated_;
+  std::map<uint64_t, Micros> last_expiries_;  // of endings, by model
+  Micros last_expiry_of_unknown_model_ = 0;   // since an EndedEntry names none
   std::vector<StreamId> releasing_;
   std::vector<Record*> prefetching_;
   std::set<StreamId> loading_;

@@ -278,7 +278,10 @@ def test_a_closed_group_that_is_put_in_service_by_hand_says_how_to_open_it(names
     wait_for_answers_of(cluster, node, {"tiny": base})
 
 
-def test_a_tried_model_stays_listed_while_another_group_keeps_its_keyed_stream(start_cluster, tmp_path):
+@pytest.mark.parametrize("lowers_retention", [False, True])
+def test_a_tried_model_stays_listed_while_another_group_keeps_its_keyed_stream(
+    start_cluster, tmp_path, lowers_retention
+):
     other = synth(tmp_path / "other", 1, preset="slice")
     config = json.loads((other / "config.json").read_text())
     config |= {"num_hidden_layers": 4, "num_experts": 8, "hidden_size": 64, "moe_intermediate_size": 64}
@@ -286,11 +289,17 @@ def test_a_tried_model_stays_listed_while_another_group_keeps_its_keyed_stream(s
         json.dumps(config | {"num_attention_heads": 2, "num_key_value_heads": 1})
     )
     models = [synth(tmp_path / "main", 1), other]
-    cluster = start_cluster("--keys", model=models, coordinators=1, set=["retention_s=10", "key_groups=1"])
+    settings = [f"retention_s={25 if lowers_retention else 10}", "key_groups=1"]
+    cluster = start_cluster("--keys", model=models, coordinators=1, set=settings)
     node, file = cluster.node("c0"), cluster.dir / "cluster.toml"
     moehub("plan", "--config", file, "--set", "group1.standby=true", "--write")
     wait_until(lambda: node.status()["groups"][1]["computes"])
     stream = node.stream(completion(1, model="slice"), headers={"Idempotency-Key": "k"}).read()
+    if lowers_retention:
+        moehub("plan", "--config", file, "--set", "retention_s=1", "--write")
+        for coordinator in cluster.coordinators:
+            coordinator.restart()
+        cluster.wait_calm()
     run(cluster, "group", "remove", 1, "--and-saved-streams")
     assert node.resume(stream.stream_id).status == 404
 

@@ -116,17 +116,14 @@ TEST_F(GroupChecks, CoordinatorsStayWhileAnyHoldsAStreamAKeyOrAChargeToCome) {
 }
 
 TEST_F(GroupChecks, AModelStaysListedWhileAnotherGroupMayKeepItsStreams) {
-  const auto may_go = [&](int streams, const json& recent, const json& at_the_closed_group) {
-    return check_none_readable(1, {json{{"saved_streams", streams}, {"recent_models", recent}}}, status(0),
-                               {json{{"recent_models", at_the_closed_group}}})
+  const auto may_go = [&](int streams, const json& kept) {
+    return check_none_readable(1, {json{{"saved_streams", streams}, {"kept_models", kept}}}, status(0))
         .has_value();
   };
-  const json others = json::array({"other's"});
-  EXPECT_TRUE(may_go(0, nullptr, nullptr));
-  EXPECT_TRUE(may_go(1, others, others));
-  EXPECT_FALSE(may_go(1, others, nullptr));
-  EXPECT_FALSE(may_go(1, nullptr, others));
-  EXPECT_FALSE(may_go(1, json::array({"old's"}), others));
+  EXPECT_TRUE(may_go(0, nullptr));
+  EXPECT_TRUE(may_go(1, json::array({"other's"})));
+  EXPECT_FALSE(may_go(1, nullptr));
+  EXPECT_FALSE(may_go(1, json::array({"old's"})));
 }
 
 }  // namespace

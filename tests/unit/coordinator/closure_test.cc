@@ -38,6 +38,17 @@ TEST_F(ClosureTest, AClosedGroupBeginsNoStreamButLetsARetryJoin) {
   EXPECT_EQ(order(third).obligations.saved_streams, 1);
 }
 
+TEST_F(ClosureTest, NamesTheModelOfEachStreamUntilItExpires) {
+  first.submit(1);
+  network.run_for(kSecond / 10);
+  first.ask(Cancel{2, kStream, kOwner});
+  network.run_for(options.settings.retention - 5 * kSecond);
+  for (SimulatedCoordinator* member : {&first, &second, &third})
+    EXPECT_EQ(order(*member).kept_models, std::vector{options.model_fingerprint});
+  network.run_for(10 * kSecond);
+  EXPECT_EQ(order(third).kept_models, std::vector<uint64_t>());
+}
+
 TEST_F(ClosureTest, AMemberThatWakesUnawareBeginsNone) {
   network.pause(3);
   EXPECT_FALSE(order(first, {1, kClosed}).binds_all);
