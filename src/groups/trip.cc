@@ -52,6 +52,9 @@ void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
   search_.groups = chooser.groups_to_search(id_, epoch);
   if (is_misplaced(chooser)) widen_search(chooser, {.other_groups = chooser.table().key_holders});
   search_.withdraws = search_.has_rival || search_.clues.only_joins;
+  // A draining coordinator refuses its own lane's search, and a claim elsewhere would only hold up the retry.
+  search_.withdraws |=
+      chooser.table().draining && std::ranges::count(search_.groups, chooser.table().home) > 0;
   if (!search_.withdraws) search_.claimant = claimant;
   search_.began_at = now;
   round_.tried.clear();

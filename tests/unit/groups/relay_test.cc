@@ -183,6 +183,17 @@ TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedIsNotSaved) {
   EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
 }
 
+TEST_F(RelayTest, ADrainingCoordinatorClaimsNoKeyThatItCannotSave) {
+  GroupTable table = relay_.table();
+  table.draining = true;
+  network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
+  settle();
+  share_keys({std::nullopt, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  expect_asked(FindKeyed::kKind, kAway);
+  EXPECT_TRUE(asked_.back().query.withdraws);
+}
+
 TEST_F(RelayTest, TheLaterOfTwoAttemptsWaitsAndJoins) {
   share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
   submit_keyed();
