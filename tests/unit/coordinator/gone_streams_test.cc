@@ -19,7 +19,8 @@ struct GoneStreams : testing::Test {
 
   GoneStreams() {
     GroupTable table{.groups = {{.group = 0, .age = 0, .coordinators = {{1}, {2}, {3}}},
-                                {.group = 1, .age = 0, .coordinators = {{4}, {5}, {6}}}}};
+                                {.group = 1, .age = 0, .coordinators = {{4}, {5}, {6}}}},
+                     .common_format = kNewestFormat};
     for (const NodeId first : {1, 4}) {
       StreamOptions options{.members = {first, first + 1, first + 2}};
       options.settings.hub_lanes = 1;
