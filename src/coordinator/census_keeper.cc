@@ -4,8 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/closure.h"
 #include "coordinator/removed_groups.h"
-#include "protocol/closure.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_targets.h"
@@ -132,7 +132,9 @@ void CensusKeeper::note_own_removal(const GroupTable& table) {
   const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() &&
                           health.finished_records + health.records_in_memory == 0;
   const RowKey key = key_of({CensusRowName::kTenure});
-  if (tenure != 0 && (tenure % 2 == 0 || own.generation > tenure) && !holds_none)
+  // `moehub group remove` has stopped it already, and a switch may yet call that off.
+  const bool was_told = !own.exists() && own.birth == birth() && Closure(replica_, clock_).is_stopped();
+  if (tenure != 0 && (tenure % 2 == 0 || (own.generation > tenure && !was_told)) && !holds_none)
     return want_saved({key, tenure + tenure % 2});
   // A new group's number may have been used before, which only the others can tell it.
   const bool has_met_another = std::ranges::any_of(
