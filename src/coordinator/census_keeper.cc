@@ -127,10 +127,14 @@ void CensusKeeper::note_listings(const GroupTable& table) {
 // News of a group may be from before its removal, so only the group itself can say that it is back.
 void CensusKeeper::note_own_removal(const GroupTable& table) {
   const GroupFact own = gossiper_.census().of(table.home);
-  const uint64_t tenure = tenure_in(replica_.ledger().rows());
   const ReplicaHealth health = replica_.health();
-  const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() &&
-                          health.finished_records + health.records_in_memory == 0;
+  if (health.format == 0) return;
+  const bool has_streams = health.finished_records + health.records_in_memory > 0;
+  if (!began_with_streams_) began_with_streams_ = has_streams;
+  // Streams that are older than any such row count as of the first generation.
+  const uint64_t tenure =
+      std::max<uint64_t>(tenure_in(replica_.ledger().rows()), *began_with_streams_ ? 1 : 0);
+  const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() && !has_streams;
   const RowKey key = key_of({CensusRowName::kTenure});
   // `moehub group remove` has stopped it already, and a switch may yet call that off.
   const bool was_told = !own.exists() && own.birth == birth() && Closure(replica_, clock_).is_stopped();

@@ -42,6 +42,7 @@ class CensusKeeper {
   std::map<GroupId, Micros> in_service_since_;  // of removed groups
   std::map<GroupId, LedgerRow> logged_;
   std::vector<LedgerRow> unsaved_;
+  std::optional<bool> began_with_streams_;  // once the disk has been read
   bool is_saving_ = false;
 };
 
