@@ -12,6 +12,6 @@ Rank 1, partly fixed.
 
 The same holds if [only the peers have the retry](restore-cuts-delivered-tokens-to-the-backups-cancel.md).
 
-**What remains.** A retry that does not outlast the backup's erasure, because it has a shorter deadline or retention, is still deleted.
+**What remains.** A retry that does not outlast the backup's erasure, because it has a shorter deadline or retention or came [within the margin](restore-spares-a-deleted-stream-after-a-margin-is-raised.md), is still deleted.
 
 **Tests.** `AnyTwoHistories` and `TwoHistories.WhatExpiryLeftInTheBackupSparesTheRetry`.

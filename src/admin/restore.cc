@@ -13,6 +13,7 @@
 #include "node/old_usage_files.h"
 #include "node/process.h"
 #include "streams/store/backup.h"
+#include "streams/store/spare_names.h"
 
 namespace moehub {
 namespace {
@@ -78,6 +79,23 @@ Result<> restore_cluster_note(const fs::path& backup, const fs::path& folder,
   return write_cluster_note(folder, restored);
 }
 
+Result<> check_logs_of(const std::vector<NodeId>& members, std::string_view who,
+                       const std::vector<NodeId>& at_backup, const ClusterLogs& logs, Micros backup_wall) {
+  std::vector<std::string> whole;
+  for (const auto& [name, chain] : logs.chains) {
+    const bool joined_later = std::ranges::count(at_backup, node_id_of(name)) == 0;
+    if (std::ranges::count(members, node_id_of(name)) > 0 &&
+        logs.is_whole_since(name, backup_wall, joined_later))
+      whole.push_back(name);
+  }
+  // So many have one in common with any majority.
+  const size_t needed = (members.size() + 1) / 2;
+  if (whole.size() >= needed) return {};
+  return fail(
+      fmt::format("{} of the {}' logs must go back to the backup without a gap, but those that do are {}",
+                  needed, who, whole));
+}
+
 }  // namespace
 
 Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const NodeConfig& node,
@@ -116,18 +134,12 @@ Result<> check_logs(const ClusterConfig& config, const NodeConfig& node, const f
   }
   return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) -> Result<> {
     if (!note) return {};
-    std::vector<std::string> whole;
-    for (const auto& [name, chain] : logs.chains) {
-      const NodeConfig* writer = config.find(name);
-      if (writer != nullptr && writer->group == node.group && logs.is_whole_since(name, note->wall))
-        whole.push_back(name);
-    }
-    // So many have one in common with any majority.
-    const size_t needed = (config.coordinators(node.group).size() + 1) / 2;
-    if (whole.size() >= needed) return {};
-    return fail(fmt::format(
-        "{} of the coordinators' logs must go back to the backup without a gap, but those that do are {}",
-        needed, whole));
+    const std::vector<NodeId> now = options_of(config, node).members;
+    std::vector<NodeId> then = members_that_wrote(backup / kRecords);
+    if (then.empty()) then = now;
+    return check_logs_of(now, "coordinators", then, logs, note->wall).and_then([&] {
+      return check_logs_of(then, "backup's coordinators", then, logs, note->wall);
+    });
   });
 }
 

@@ -84,12 +84,14 @@ void log_erasure(const Erasure& erasure) {
     log_for_a_restore(
         fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.before_wall));
   } else {
+    const std::string line = fmt::format("erased stream={} owner={:016x} before={} found={}{}",
+                                         erasure.id.to_string(), erasure.owner, erasure.lapses_wall, found,
+                                         erasure.with_follow_ups ? " follow_ups=yes" : "");
     const KeyMark& key = erasure.key;
-    const std::string mark =
-        key == KeyMark{} ? "" : fmt::format(" key_mark={:x}-{:x}-{:x}", key.digest, key.epoch, key.old_key);
-    log_for_a_restore(fmt::format("erased stream={} owner={:016x} before={} found={}{}{}",
-                                  erasure.id.to_string(), erasure.owner, erasure.lapses_wall, found,
-                                  erasure.with_follow_ups ? " follow_ups=yes" : "", mark));
+    if (key != KeyMark{})
+      log_for_a_restore(fmt::format("{} key_mark={:x}-{:x}-{:x}", line, key.digest, key.epoch, key.old_key));
+    // Until lines are marked the group may go back to 0.12.0, which skips that one.
+    if (key == KeyMark{} || !chain.mark.load()) log_for_a_restore(line);
   }
 }
 

@@ -195,10 +195,10 @@ class LogReader {
 
 }  // namespace
 
-bool ClusterLogs::is_whole_since(const std::string& coordinator, Micros wall) const {
+bool ClusterLogs::is_whole_since(const std::string& coordinator, Micros wall, bool joined_later) const {
   const std::map<Micros, Micros>& chain = chains.at(coordinator);
   const auto [first, before_first] = *chain.begin();
-  return (before_first == 0 ? first : before_first) <= wall &&
+  return (before_first == 0 && !joined_later ? first : before_first) <= wall &&
          std::ranges::all_of(
              chain, [&](const auto& line) { return line.second <= wall || chain.contains(line.second); });
 }

@@ -17,8 +17,9 @@ struct ClusterLogs : Logged {
   // For each coordinator, the time of each of its lines, and that of the line before it or 0.
   std::map<std::string, std::map<Micros, Micros>> chains;
 
-  // Whether that coordinator's lines go back to `wall`, with none missing between them.
-  bool is_whole_since(const std::string& coordinator, Micros wall) const;
+  // Whether that coordinator's lines go back to `wall`, or to its first start if it joined later, with none
+  // missing between them.
+  bool is_whole_since(const std::string& coordinator, Micros wall, bool joined_later = false) const;
 };
 
 // From coordinators' logs, with or without what a collector adds. Lines on other things are skipped, and so

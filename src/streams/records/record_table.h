@@ -40,7 +40,6 @@ class RecordTable final : public HeldRecords {
     erasures_.forget(erasure);
     erasures_.add(erasure);
   }
-  Micros erasure_margin() const { return options_.erasure_margin(); }
 
   const HeldErasures& erasures() const { return erasures_; }
   Pledges& pledges() { return pledges_; }

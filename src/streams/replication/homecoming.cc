@@ -18,7 +18,7 @@ void Homecoming::give_way_to(const RecordCopy& theirs, const RecordCopy* own) {
     const Erasure* known = table_.erasures().find_stored(like);
     if (known == nullptr) continue;
     Erasure narrowed = *known;
-    spare_later_stream(theirs, narrowed, table_.erasure_margin());
+    spare_later_stream(theirs, narrowed);
     if (narrowed.before_wall != known->before_wall) table_.replace(narrowed);
   }
   if (own == nullptr) {

@@ -35,7 +35,6 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
   }
 
   RecordTable& table() { return *table_; }
-  const ReplicaOptions& options() const { return options_; }
   bool damage_may_pass() const { return store_->damage_may_pass(); }
   bool is_new() {
     return group_->disk() == DiskState::kEmpty && table_->head() == ChangeCursor{} &&
@@ -157,8 +156,7 @@ Result<> fit_to_what_is_held(StoppedMember& target, std::vector<Erasure>& erasur
     std::map<StreamId, const RecordCopy*> held;
     for (const RecordCopy& copy : found) held[copy.id] = &copy;
     for (Erasure& erasure : erasures) {
-      if (const RecordCopy* own = held[erasure.id])
-        spare_later_stream(*own, erasure, target.options().erasure_margin());
+      if (const RecordCopy* own = held[erasure.id]) spare_later_stream(*own, erasure);
     }
     for (RecordCopy& copy : std::exchange(copies, {})) {
       const RecordCopy* own = held[copy.id];

@@ -56,13 +56,15 @@ std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, M
   return backed_up;
 }
 
-void spare_later_stream(const RecordCopy& held, Erasure& erasure, Micros margin) {
+void spare_later_stream(const RecordCopy& held, Erasure& erasure) {
   const bool is_of_one_id = erasure.is_of_a_record() || erasure.cause == Erasure::Cause::kErasedUnseen;
   // The oldest formats saved no lifetimes to go by.
   if (!is_of_one_id || !held.origin.keyed || is_of_old_format(held.origin.key)) return;
-  // It was made to outlast every copy that there was.
-  const bool came_later = later_by(last_expiry_of(held.origin, held.progress), margin) > erasure.lapses_wall;
-  if (came_later && may_have_been_shown(held.progress))
+  // It was made to outlast every copy that there was, by a margin that may not be today's.
+  const bool came_later = last_expiry_of(held.origin, held.progress) > erasure.lapses_wall;
+  const bool came_after_expiry =
+      erasure.expired_wall != 0 && held.origin.request.created_wall >= erasure.expired_wall;
+  if ((came_later || came_after_expiry) && may_have_been_shown(held.progress))
     erasure.before_wall = std::min(erasure.before_wall, held.origin.request.created_wall);
 }
 

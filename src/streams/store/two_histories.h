@@ -17,7 +17,7 @@ inline auto place_in_time(const RecordCopy& copy) {
 // that. Empty if it must stay out.
 std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, Micros wall);
 
-// Narrows the erasure if `held` came from sending its key again afterwards. `margin` is the erasure margin.
-void spare_later_stream(const RecordCopy& held, Erasure& erasure, Micros margin);
+// Narrows the erasure if `held` came from sending its key again afterwards.
+void spare_later_stream(const RecordCopy& held, Erasure& erasure);
 
 }  // namespace moehub

@@ -98,3 +98,13 @@ def test_a_backup_whose_time_is_damaged_is_restored_only_on_the_operators_word(c
     hint = re.search(r"is damaged.* (--former-mark) (\w{8})", group.restore(logs).stderr)
     assert hint and "--accept-undone-erasures" in group.restore(logs, *hint.groups()).stderr
     assert group.restore(logs, *hint.groups(), "--accept-undone-erasures").returncode == 0
+
+
+def test_a_group_that_has_shrunk_needs_the_logs_of_the_backups_group(cluster):
+    group = Group(cluster)
+    for node in cluster.nodes:
+        node.kill()
+    for name in ("c1", "c2"):
+        edit(cluster, without_node(name))
+    assert "2 of the backup's coordinators' logs" in group.restore(group.logs()[0]).stderr
+    assert group.restore("".join(group.logs())).returncode == 0

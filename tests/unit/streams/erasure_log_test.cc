@@ -119,6 +119,12 @@ TEST(ErasureLog, HasTheMarkByWhichARetryFindsAnErasureUnderAnotherId) {
   EXPECT_EQ(log.read().erasures.at(0).key, mark);
 }
 
+TEST(ErasureLog, AKeyedErasureHasALineForTheLastReleaseUntilLinesAreMarked) {
+  const CapturedLog log;
+  log_erasure({.id = {1, 2}, .owner = 3, .lapses_wall = kWall, .key = {.digest = 4}});
+  EXPECT_NE(log.text().find("found=yes\n"), std::string::npos);
+}
+
 TEST(ErasureLog, HasCancelsToo) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   const std::string told = "cancelled stream=" + StreamId{1, 2}.to_string() + " created=34 length=56";

@@ -71,7 +71,7 @@ TEST_P(AnyTwoHistories, KeepTheRetryAndEveryTokenThatIsNeitherErasedNorExpired) 
   const auto [first, retry, is_late, only_peers_hold_retry] = GetParam();
   serve(first);
   back_up_and_lose_every_disk();
-  wait(kRetention / 2);
+  wait(first.fate == Fate::kErased ? a_.options().erasure_margin() : kRetention / 2);
   serve(retry);
   if (is_late) wait(kRetention / 2);
   const bool first_is_gone = first.fate == Fate::kErased || (is_late && first.fate != Fate::kRunning);
@@ -135,6 +135,16 @@ TEST_F(TwoHistories, ALoggedCancelOfTheRetryReachesThePeers) {
     restore(a_, backup_, logged);
   });
   expect_everywhere(70, Finish::kCancelled);
+}
+
+TEST_F(TwoHistories, AnErasureThatWasMadeWithASmallerMarginSparesNothing) {
+  serve({40, Fate::kRunning});
+  backup_ = a_.disk.contents;
+  ASSERT_EQ(open(b_), std::nullopt);
+  const Logged logged{
+      .erasures = {{kId, 0, b_->view(kId).value().request.deadline_wall + kRetention + 9 * kSecond}}};
+  restart_all([&] { restore(a_, backup_, logged); });
+  for (const auto& member : members_) EXPECT_FALSE((*member)->holds(kId));
 }
 
 TEST_F(TwoHistories, MembersThatWereAllRestoredDoNotWaitForEachOther) {
