@@ -37,6 +37,18 @@ uint64_t memory_beyond(const NodeSpec& spec, uint64_t weight_bytes) {
   return spec.self().memory - std::min(spec.self().memory, weight_bytes);
 }
 
+// A few workers of each group are enough, and a thousand would keep its coordinators busy.
+std::vector<NodeId> witnessed_by(const NodeSpec& spec) {
+  constexpr ptrdiff_t kWitnesses = 5;
+  const std::vector<const NodeConfig*> workers = spec.config.workers(spec.self().group);
+  std::vector<NodeId> members;
+  if (spec.self().spare || std::ranges::find(workers, &spec.self()) - workers.begin() >= kWitnesses)
+    return members;
+  for (const NodeConfig* member : spec.config.coordinators(spec.self().group))
+    members.push_back(member->id());
+  return members;
+}
+
 }  // namespace
 
 WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
@@ -49,7 +61,8 @@ WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transp
       head_(make_head_server(context_, holdings_)),
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
-      agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)) {
+      agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)),
+      witness_(witnessed_by(spec), clock, transport) {
   leave_the_rest_for_caches();
 }
 

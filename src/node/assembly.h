@@ -14,6 +14,7 @@
 #include "engine/actors.h"
 #include "membership/membership.h"
 #include "membership/worker_agent.h"
+#include "streams/replication/counter_witness.h"
 #include "streams/store/store.h"
 
 namespace moehub {
@@ -54,7 +55,9 @@ class WorkerActors final : private PartHost {
                const EngineMachine& machine = {});
 
   // In the order in which to poll them.
-  std::vector<Actor*> actors() { return {&agent_, head_.get(), experts_.get(), runner_.get(), &delays_}; }
+  std::vector<Actor*> actors() {
+    return {&agent_, head_.get(), experts_.get(), runner_.get(), &witness_, &delays_};
+  }
   WorkerAgent& agent() { return agent_; }
   const Holdings& holdings() const { return holdings_; }
   // Why the last load failed; empty after a success.
@@ -80,6 +83,7 @@ class WorkerActors final : private PartHost {
   std::unique_ptr<Actor> experts_;
   std::unique_ptr<Actor> runner_;
   WorkerAgent agent_;
+  CounterWitness witness_;
 };
 
 // What a coordinator's hub lanes share.

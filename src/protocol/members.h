@@ -70,4 +70,10 @@ struct MemberStatus {
   bool restored = false;           // so it will tell of no record until it has merged its peers'
 };
 
+// From a worker, the highest that the receiver has told it. From a member, in answer, a higher one.
+struct WriteCounter {
+  static constexpr MessageKind kKind = 0x0370;
+  uint64_t counter = 0;
+};
+
 }  // namespace moehub

@@ -20,6 +20,7 @@ void AnswerParts::push(Token token, const TextPiece& piece) {
   const std::string_view name = marker != format_.markers.end() ? marker->name : std::string_view();
   const size_t bytes = text_read_ + piece.text.size() + piece.held_bytes + piece.cut_bytes - text_made_;
   const size_t begin = std::exchange(offset_, offset_ + bytes + name.size());
+  if (bytes == 0 && !name.empty() && piece.ends_within_character) list_.put_off_character(begin, name.size());
   list_.add_token({begin, offset_ + (piece.ends_within_character ? 1 : 0)});
   waiting_.push_back({text_made_ += bytes, name});
   read(piece.text);

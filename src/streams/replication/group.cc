@@ -75,6 +75,7 @@ std::optional<Seat> ReplicaGroup::member_of(NodeId node) const {
 
 std::optional<ReplicaGroup::Incoming> ReplicaGroup::receive(const Envelope& envelope) {
   if (!started_ || envelope.kind >> 8 != MemberStatus::kKind >> 8) return std::nullopt;
+  envelope.handle<WriteCounter>([&](const WriteCounter& kept) { on_witness(envelope.from, kept.counter); });
   const auto from = member_of(envelope.from.node());
   if (!from || *from == self_) return std::nullopt;
   if (envelope.kind == MemberStatus::kKind) {
@@ -192,6 +193,13 @@ void ReplicaGroup::compare_write_counter(uint64_t remembered) {
   standing_.disk = DiskState::kBehind;
   standing_.boots = {boot_};
   heartbeat_at_ = 0;
+}
+
+void ReplicaGroup::on_witness(Address worker, uint64_t remembered) {
+  if (size() == 1) return;
+  if (witnesses_.insert(worker.node()).second) compare_write_counter(remembered);
+  if (!has_every_witness() && durable_counter_ > remembered)
+    transport_.send(worker, WriteCounter{durable_counter_});
 }
 
 void ReplicaGroup::merge_lost_versions(Seat from, const std::vector<uint32_t>& versions) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -148,6 +149,7 @@ class ReplicaGroup {
   };
 
   void on_status(Seat from, MemberStatus status);
+  void on_witness(Address worker, uint64_t remembered);
   const std::optional<FormerGroup>& former() const { return standing_.provenance->former; }
   void look_for_former_group();
   void stop_awaiting_former_group();
@@ -171,6 +173,7 @@ class ReplicaGroup {
   std::vector<Peer> peers_;  // by member, with a place for this one
   GroupClock time_;
   std::vector<uint64_t> loss_accepted_by_;  // as in MemberStatus; void once lost_versions change
+  std::set<NodeId> witnesses_;              // the workers that have said what they remember
   Condition condition_;
   MemberSet alive_ = 0;
   MemberSet greeted_ = 0;

@@ -4,6 +4,11 @@
 
 namespace moehub {
 
+void PartList::put_off_character(size_t offset, size_t marker_bytes) {
+  for (auto extent = extents_.rbegin(); extent != extents_.rend() && extent->end > offset; ++extent)
+    extent->end += marker_bytes;
+}
+
 void PartList::add(AnswerPart::Kind kind, std::string_view text, size_t end) {
   if (text.empty()) return;
   const size_t begin = end - text.size();

@@ -35,6 +35,8 @@ class PartList {
 
   // For each token, before any of its bytes are read.
   void add_token(Extent extent) { extents_.push_back(extent); }
+  // A marker came within a character, which will so be read that much later.
+  void put_off_character(size_t offset, size_t marker_bytes);
   // Text or reasoning that was read up to the offset `end`, to the last part if that is of this kind.
   void add(AnswerPart::Kind kind, std::string_view text, size_t end);
   // The answer's last token has no text, and is at `offset`.

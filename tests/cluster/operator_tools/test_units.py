@@ -3,6 +3,7 @@
 import configparser
 import shlex
 import signal
+import subprocess
 
 import pytest
 from harness import MOEHUB, PATIENCE, REPOSITORY, Node, completion, free_port, wait_until
@@ -74,6 +75,18 @@ def test_a_node_starts_after_a_unit_that_waits_for_the_clock():
     assert name in (REPOSITORY / "cmake/package.cmake").read_text()
     waiter = unit(name)["Service"]
     assert waiter["Type"] == "oneshot" and "systemd-time-wait-sync" in waiter["ExecStart"]
+
+
+def test_a_host_that_has_ever_set_its_clock_waits_for_it_without_a_limit(tmp_path):
+    command = unit("moehub-clock.service")["Service"]["ExecStart"].replace("$$", "$")
+    script = shlex.split(command)[-1]
+
+    def limit_at_boot(outcome):
+        stand_in = f'timeout() {{ printf "$1"; {outcome}; }}; '
+        return subprocess.check_output(["sh", "-c", stand_in + script], cwd=tmp_path, text=True)
+
+    assert command.startswith("/bin/sh -c ")
+    assert [limit_at_boot(outcome) for outcome in ("false", "true", "true")] == ["120", "120", "0"]
 
 
 @pytest.mark.xfail(reason="a host with no time server would never serve", raises=AssertionError, strict=True)

@@ -129,7 +129,12 @@ def test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guard
 
 
 @pytest.fixture
-def behind_a_snapshot(group, distrust_restarts, tmp_path, spare_disk):  # noqa: F811
+def workers_restart():
+    return True
+
+
+@pytest.fixture
+def behind_a_snapshot(group, distrust_restarts, workers_restart, tmp_path, spare_disk):  # noqa: F811
     """A cancel that a copy of a whole file system hides, which no program on it can tell."""
     node, image, old = group.coordinators[1], tmp_path / "disk.img", tmp_path / "old.img"
     disk = Disk(image, node.data_dir)
@@ -139,13 +144,18 @@ def behind_a_snapshot(group, distrust_restarts, tmp_path, spare_disk):  # noqa: 
         subprocess.run(["cp", "--sparse=always", source, target], check=True)
         disk.mount()
 
+    def put_back():
+        copy(old, image)
+        for worker in group.workers * workers_restart:
+            worker.restart()
+
     node.kill()
     disk.replace()
     try:
         restart(node)
         group.wait_calm()
         to_declare = ["--accept-loss"] * distrust_restarts
-        yield hide_a_cancel(group, lambda: copy(image, old), lambda: copy(old, image), *to_declare)
+        yield hide_a_cancel(group, lambda: copy(image, old), put_back, *to_declare)
     finally:
         group.stop()
         disk.unmount()
@@ -156,7 +166,10 @@ SAME_BYTES = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("distrust_restarts", [True, pytest.param(False, marks=SAME_BYTES)])
+@pytest.mark.parametrize(
+    ("distrust_restarts", "workers_restart"),
+    [(True, True), (False, False), pytest.param(False, True, marks=SAME_BYTES)],
+)
 def test_a_snapshot_that_is_put_back_undoes_no_cancel(group, behind_a_snapshot):
     stream_id, length = behind_a_snapshot
     resumed = group.coordinators[2].resume(stream_id)

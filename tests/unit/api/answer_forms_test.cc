@@ -252,6 +252,11 @@ TEST_P(HarmonysAnswer, AMarkerWithinABodyShiftsNoScore) {
   check_all_forms(tokens_of("^channel|final|^message|te|^message|. |No|. "), Finish::kStop);
 }
 
+TEST_P(HarmonysAnswer, AMarkerWithinACharacterLosesNoScore) {
+  for (const char* script : {"^channel|final|^message|\xC3|^message|^message|\xA9|No", "\xC3|^end|No"})
+    check_all_forms(tokens_of(script), Finish::kStop);
+}
+
 INSTANTIATE_TEST_SUITE_P(Families, HarmonysAnswer, testing::Values(3));
 
 }  // namespace
