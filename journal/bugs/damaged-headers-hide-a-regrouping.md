@@ -1,6 +1,6 @@
 # Damage to every header in a regrouping hides the former group
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found in** a check by a model, as a suspicion. It was then shown on real processes.
 
@@ -16,9 +16,10 @@ Under the same names that changes nothing, so an ordinary group still repairs it
 
 **Cost.** Each commit decodes its header once more. The store's format is the same.
 
-**What remains.** That file may be lost too, or not yet written, as in a folder that only 0.8.0 or earlier has used. The folders then hold the same bytes as
-those of an ordinary group with two wiped disks and a damaged one. Asking whenever every peer is empty would stop that group too, so it was not built. With [`distrust_restarts`](known-2-disk-put-back-unseen.md), the two that were replaced do not pass for an intact majority if they return.
+**Second fix.** That file may be lost too. Such a folder now waits for a peer that remembers its write counter, or for `declare-lost --accept-loss` with its own name.
+So a new group whose first writes are both destroyed needs an operator.
 
-**Tests.** `test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group`. `Regrouping.AMinorityWhoseHeadersAreDamagedShouldWaitToo`, whose disk has no such file, is expected to fail.
+**A try that was undone.** At first every salvage without a header waited so. The simulator's disks have no `members` file, so in about one run of a thousand a group that real nodes would heal never served again.
+Now only the code that looks for the file says that it is lost.
 
-**A fix that was undone.** A salvaged folder without a header waited for a peer that remembered it. In about one simulated run of a thousand none did, and a group within the assumptions never served again.
+**Tests.** `test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group`, with and without the file, and `Regrouping.AMinorityWhoseHeadersAreDamagedWaitsToo`.

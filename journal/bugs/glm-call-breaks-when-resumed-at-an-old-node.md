@@ -10,4 +10,9 @@ GLM's and gpt-oss's answers now keep the old reading until every group has forma
 each new request's presentation. A gateway of 0.12.0 can still misread such a stream if another node began it after the
 format rose, and can lose the comma before text that follows Granite's list.
 
+That gateway could be made to refuse the stream. But nobody knows at its start whether it will have a malformed call, so every GLM
+stream with tools would fail there. Coordinators do not know which gateways exist, so they cannot wait for the last one either.
+
+A lead said that `stop: "."` wrongly gets 503 from gpt-oss in format 5. It is right: that format would stop inside `to=functions.`.
+
 Test: `GlmsAnswersKeepTheReleasedItemsUntilEveryGroupHasTheNewerOne` in `tests/unit/api/store_format_test.cc`.

@@ -7,3 +7,6 @@ counting its bytes, so [the new scores](response-logprobs-are-not-its-messages-t
 It now counts them.
 
 Test: `AMarkerWithinABodyShiftsNoScore` in `tests/unit/api/answer_forms_test.cc`.
+
+A marker between the bytes of one character also lost the score of its first bytes. `AMarkerWithinACharacterLosesNoScore` shows
+that. In 900 random answers the other mismatches that were read had a token that wrote both a header's end and text, which is listed whole.

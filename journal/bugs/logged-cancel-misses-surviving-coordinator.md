@@ -8,6 +8,6 @@ Rank 2, partly fixed.
 
 **Fix.** Summaries carry the length, so a member has it before it is current. So do reports, so that a member that never stopped learns it from any majority that it counts. That adds a byte to each.
 
-**What is left.** A survivor that was driving when it failed can hold a few tokens past the cancel that nobody saved. The stream then ends as `cancelled` after those. The same disks and logs arise when a restore without logs let the stream run on and was then repeated with them, and there the tokens were delivered. Disks do not keep the saved count up to date, so the two cannot be told apart, and no token is cut.
+**What is left.** A survivor that was driving when it failed can hold a few tokens past the cancel that nobody saved. The stream then ends as `cancelled` after those. The same disks and logs arise when the two came back empty, saved those tokens with the survivor, and lost their disks again. There the tokens were delivered, with no restore's number and too few for a `saved` line. Disks do not keep the saved count up to date, so the two cannot be told apart, and no token is cut.
 
 **Tests.** `test_a_logged_cancel_reaches_a_coordinator_whose_disk_survived` and `LoggedCancelTest.*`, of which `LeavesOutTokensThatOnlyASurvivorEverHad` is expected to fail.

@@ -26,9 +26,10 @@ heard every peer.
 
 What remains: without the note, the two have the same disks, files and messages as after an ordinary stop with the third
 still down, and there they must serve. No rule can tell those apart. That happens if the command is given no cluster file
-(it then warns), if no folder that goes on [can still name its group](damaged-headers-hide-a-regrouping.md), if the note is not copied, or if copies of the folders went on and the originals are started again. The
+(it then warns), if the note is not copied, or if copies of the folders went on and the originals are started again. The
 manual says to empty such folders. Workers could carry the number too, but finished streams are served without workers, so
-the two would have to wait for a worker's disk after every ordinary stop.
+the two would have to wait for a worker's disk after every ordinary stop. Their [memory of write counters](known-2-disk-put-back-unseen.md)
+does not help: the two folders are behind none, and a change of coordinators restarts the workers.
 
 With [`distrust_restarts`](known-2-disk-put-back-unseen.md) the two wait after every stop, and so here too.
 

@@ -13,5 +13,6 @@ Rank 1, partly fixed.
 **Cost.** None.
 
 **Left.** A line that 0.12.0 wrote does not show that its stream had a key. So it cannot bar the key under another model, or in another group if its own holds no other earlier key.
+Its id is a hash of the key and of the prompt as the old model's tokenizer made it, so once that model is gone nothing links a retry to it.
 
 **Test.** `KeyClaims.AnErasureWithNoMarkIsFoundByTheIdThatAnEarlierReleaseGave`.

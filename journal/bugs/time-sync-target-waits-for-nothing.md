@@ -4,9 +4,12 @@ Rank 2, partly fixed.
 
 Found by a review of the code, by a model. `After=time-sync.target` waits for nothing unless a wait service is enabled.
 
-Nodes now start after `moehub-clock.service`, which runs systemd's own wait once for each boot. It gives up after two
-minutes, because a host with no time server would otherwise never serve. So a host that cannot set its clock by then
-still starts with a wrong one, and one that is never marked as synchronised starts two minutes late.
+Nodes now start after `moehub-clock.service`, which runs systemd's own wait once for each boot. At first it gave up after two
+minutes, so a power cut that also took the time server started nodes on wrong clocks. Now a host that has ever set its clock
+waits without limit. That costs its service until the time server is back, or an operator runs `systemctl stop moehub-clock`.
+
+A host that has never set its clock still starts after two minutes. It may have no time server, and then no wait would tell
+it more than it knows.
 
 Test: `test_a_node_starts_after_a_unit_that_waits_for_the_clock` in `tests/cluster/operator_tools/test_units.py`. `test_a_node_does_not_start_on_a_clock_that_was_never_set`
-is expected to fail. Both read the unit files; no boot was tried.
+is expected to fail. `test_a_host_that_has_ever_set_its_clock_waits_for_it_without_a_limit` runs the unit's command with a stand-in for the wait; no boot was tried.

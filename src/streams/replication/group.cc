@@ -156,7 +156,9 @@ void ReplicaGroup::look_for_former_group() {
   for (const Peer& peer : peers_) {
     if (peer.status.former) seen.push_back(*peer.status.former);
   }
-  if (holds_former_streams(*former(), seen)) stop_awaiting_former_group();
+  const auto remembers_it = [](const Peer& peer) { return peer.status.your_write_counter > 0; };
+  const bool was_this_group = former()->members.empty() && std::ranges::any_of(peers_, remembers_it);
+  if (was_this_group || holds_former_streams(*former(), seen)) stop_awaiting_former_group();
 }
 
 void ReplicaGroup::stop_awaiting_former_group() {
@@ -173,6 +175,11 @@ std::string ReplicaGroup::why_disk_waits() const {
            "with this coordinator's name";
   }
   if (!awaits_former_group()) return {};
+  if (former()->members.empty()) {
+    return "damage hides which group wrote the data folder, and no running coordinator remembers it; start "
+           "the others, or go on with what is left by `moehub declare-lost --accept-loss` with this "
+           "coordinator's name";
+  }
   return fmt::format(
       "the data folder was written by a group of {} with other coordinators, and too few of that group's "
       "folders are here to hold every stream; start the others, or go on without them by `moehub "
@@ -270,13 +277,15 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
   Peer& peer = peers_[to];
   peer.owed_status = false;
   const bool greeted = (greeted_ & only(to)) != 0;
+  // Or after a restart the peers would seem to have known this disk before its damage.
+  const bool is_nameless = awaits_former_group() && former()->members.empty();
   transport_.send(Address::of(node(to)),
                   MemberStatus{.members = standing_.members,
                                .boot = boot_,
                                .session = peer.session,
                                .echo = peer.status.session,
                                .hears_you = peer.heard_at != 0 && now - peer.heard_at <= kSilence,
-                               .write_counter = greeted ? durable_counter_ : 0,
+                               .write_counter = greeted && !is_nameless ? durable_counter_ : 0,
                                .your_write_counter = standing_.write_counters[to],
                                .disk_intact = greeted && standing_.disk == DiskState::kIntact,
                                .clock = time_.reading_for(to),
@@ -385,6 +394,11 @@ uint64_t ReplicaGroup::boots_mark() const {
 
 MemberSet ReplicaGroup::restored_peers() const {
   return live_peers() & select([&](Seat member) { return peers_[member].status.restored; });
+}
+
+void ReplicaGroup::begin_restore() {
+  for (Standing* standing : {&standing_, &former_standing_}) standing->provenance->restored = true;
+  standing_changed_ = true;
 }
 
 void ReplicaGroup::end_restore() {

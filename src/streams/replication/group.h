@@ -106,7 +106,7 @@ class ReplicaGroup {
   // Until end_restore(), this member only asks for records, and tells of none. See homecoming.h.
   bool is_restored() const { return standing_.provenance->restored; }
   MemberSet restored_peers() const;
-  void begin_restore() { standing_changed_ = standing_.provenance->restored = true; }
+  void begin_restore();
   void end_restore();
   // Its disk was suspect, and has become intact since this start.
   bool has_recovered() const { return recovered_; }

@@ -27,6 +27,8 @@ Standing blank_standing(std::vector<NodeId> members, NodeId self) {
 
 Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
                                  uint64_t place, uint64_t takeover) {
+  const bool is_nameless = stored && stored->members.empty();
+  if (is_nameless) stored.reset();
   if (stored && stored->members == blank.members && stored->self != blank.self) {
     // A damaged store may have held a peer's file.
     if (!salvaged) return fail("the data folder belongs to another coordinator");
@@ -34,6 +36,8 @@ Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> 
   }
   Standing standing = stored.value_or(blank);
   if (!stored) standing.provenance = Provenance{place};
+  // Any group may have written it. A lone member has been told to go on before it salvages.
+  if (is_nameless && blank.members.size() > 1) standing.provenance->former = FormerGroup{.self = blank.self};
   const bool copied = std::exchange(standing.provenance->place, place) != place;
   if (copied && !salvaged) {
     MOEHUB_PROBE("records.disk_copied");

@@ -85,14 +85,15 @@ class StoreWithSpareNames final : public Store {
   }
 
   void supply_lost_header(Entries& page, size_t limit) const {
-    if (!names_ || page.empty() || page.front().key != kSalvagedKey) return;
+    if (page.empty() || page.front().key != kSalvagedKey) return;
     const std::string key = key_of(KeyKind::kHeader);
     auto place = std::ranges::lower_bound(page, key, {}, &Entry::key);
     if (place != page.end() && place->key == key) {
       if (StoredHeader header; decode_entry(*place, header)) return;
       place = page.erase(place);
     }
-    page.insert(place, entry_of(key, StoredHeader{blank_standing(names_->members, names_->self)}));
+    const Names names = names_.value_or(Names());
+    page.insert(place, entry_of(key, StoredHeader{blank_standing(names.members, names.self)}));
     if (page.size() > limit) page.pop_back();
   }
 

@@ -12,7 +12,7 @@
 namespace moehub {
 
 // Copies the members' names from each header into a file beside `folder`. If a salvage leaves no header, a
-// scan finds one with only those names.
+// scan finds one with only those names, or with none if the file is lost too.
 std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std::filesystem::path& folder);
 
 // By that file. Empty if it is missing or damaged.

@@ -98,7 +98,10 @@ def test_a_lone_salvage_writes_the_note_since_damage_may_hide_a_former_group(sta
 
 
 @pytest.mark.parametrize("restored", [False, True])
-def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(start_cluster, restored):
+@pytest.mark.parametrize("names_are_lost", [False, True])
+def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(
+    start_cluster, restored, names_are_lost
+):
     cluster = start_cluster(workers=2, rtt_ms=2)
     cluster.wait_calm()
     kept, *replaced = cluster.coordinators
@@ -107,6 +110,8 @@ def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(star
     def destroy_store():
         for file in (kept.data_dir / "records").iterdir():
             file.write_text("nonsense")
+        if names_are_lost:
+            (kept.data_dir / "members").write_text("nonsense")
 
     kept.kill()
     destroy_store()
@@ -129,7 +134,8 @@ def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(star
         )
     for node in cluster.nodes:
         node.restart()
-    wait_until(lambda: kept.healthy() or "other coordinators" in health(kept), "it to ask")
+    reason = "damage hides" if names_are_lost else "other coordinators"
+    wait_until(lambda: kept.healthy() or reason in health(kept), "it to ask")
     wait_until(lambda: health(replaced[0]), "a new one to listen")
     assert replaced[0].resume(stream.stream_id).status == 503
     moehub("declare-lost", "--accept-loss", "--config", config, kept.name)

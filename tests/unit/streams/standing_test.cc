@@ -1,7 +1,5 @@
 // When a disk may be relied on: after a declaration of loss, a copy, or a change of the group's members.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -289,14 +287,21 @@ TEST_F(Regrouping, AMinorityOfTheFormerDisksWaitsForTheOperator) {
   EXPECT_EQ(open(*group[1]), OpenFailure::kNoSuchStream);
 }
 
-// Expected to fail: this disk has no spare copy of the names, so nothing is left of the former group.
-TEST_F(Regrouping, AMinorityWhoseHeadersAreDamagedShouldWaitToo) {
+// As a salvage leaves it if the spare copy of the names is lost too.
+TEST_F(Regrouping, AMinorityWhoseHeadersAreDamagedWaitsToo) {
   c_.crash();
-  c_.disk.bad_keys = {key_of(KeyKind::kHeader)};
+  c_.disk.contents[Store::kSalvagedKey] = {};
+  c_.disk.contents[key_of(KeyKind::kHeader)] = tagged::encode(StoredHeader{blank_standing({}, 0)});
   const auto group = regroup({{3, &c_}, {8, nullptr}, {9, nullptr}});
   wait();
-  const bool calls_it_unknown = open(*group[1], kFinished) == OpenFailure::kNoSuchStream;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(calls_it_unknown), "calls_it_unknown");
+  restart(*group[0]);
+  wait();
+  EXPECT_EQ(open(*group[1], kFinished), OpenFailure::kUnavailable);
+  EXPECT_THAT((*group[0])->health().store_error, testing::HasSubstr("--accept-loss"));
+  EXPECT_TRUE((*group[0])->may_leave_disks_out());
+  ASSERT_TRUE((*group[0])->declare_lost(group[0]->node, true));
+  wait();
+  for (const auto& member : group) EXPECT_TRUE(member->replica().health().current);
 }
 
 TEST_F(Regrouping, OneOfThreeGoesOnAloneOnlyWhenToldAndMayThenGrow) {
