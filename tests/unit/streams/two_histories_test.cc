@@ -1,5 +1,7 @@
 // A backup has a keyed stream. Then every disk is lost, and the empty group serves a retry of that key.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 
@@ -145,6 +147,26 @@ TEST_F(TwoHistories, AnErasureThatWasMadeWithASmallerMarginSparesNothing) {
       .erasures = {{kId, 0, b_->view(kId).value().request.deadline_wall + kRetention + 9 * kSecond}}};
   restart_all([&] { restore(a_, backup_, logged); });
   for (const auto& member : members_) EXPECT_FALSE((*member)->holds(kId));
+}
+
+// This is open: journal/bugs/restore-of-an-expired-copy-deletes-a-live-retry.md.
+TEST_F(TwoHistories, ARetryThatDoesNotOutlastTheBackupsErasureShouldBeKept) {
+  serve({40, Fate::kErased});
+  back_up_and_lose_every_disk();
+  serve({10, Fate::kRunning});
+  restore_backup(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(b_->holds(kId)), "holds");
+}
+
+// This is open: journal/bugs/restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md.
+TEST_F(TwoHistories, AnErasureThatWasLoggedWithoutItsKeyShouldBarItUnderAnotherModel) {
+  back_up_and_lose_every_disk();
+  const Logged logged{.erasures = {{kId, 0, b_->wall() + kRetention}}};
+  restart_all([&] { restore(a_, backup_, logged); });
+  FindOutcome found;
+  a_->find_keyed({.id = {2, 2}, .digest = 7, .epoch = 3}, [&](const FindOutcome& given) { found = given; });
+  ASSERT_TRUE(network_.run_until([&] { return found.answered; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.id, kId), "found");
 }
 
 TEST_F(TwoHistories, MembersThatWereAllRestoredDoNotWaitForEachOther) {
