@@ -264,6 +264,8 @@ void RecordTable::erase_attempt(const StreamId& id, const EndedEntry& entry, Mic
 }
 
 bool RecordTable::expire() {
+  // What a backup's copy left would cover a retry that only the peers hold.
+  if (group_.is_restored()) return false;
   const bool more = expire_ended() || erasures_.forget_lapsed(kExpiriesPerTurn);
   if (time_.wall() == 0) return more;
   if (!more) expire_unfinished();
