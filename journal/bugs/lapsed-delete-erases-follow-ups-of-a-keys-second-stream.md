@@ -8,8 +8,8 @@ Rank 1, fixed.
 
 **Cause.** An erasure covered follow-ups of any date, until the member's own time had passed its lapse. Merging had the same fault: an old erasure lent its hold on follow-ups to a later one of `follow_ups=keep`.
 
-**Fix.** It covers only follow-ups that were created before its lapse. A member that knows an erasure to have lapsed does not merge it with one that has not.
+**Fix.** It covers only follow-ups that were created before its lapse. A merge keeps that date in a new field, `follow_ups_before_wall`. A member that knows an erasure to have lapsed does not merge it with one that has not.
 
-**Cost.** None.
+**Cost.** 16 bytes of memory for each erasure. Its hash differs from 0.12.0's, so a start during the upgrade lists all erasures.
 
 **Test.** `SecondLives.KeepTheirFollowUps*`.

@@ -110,6 +110,8 @@ struct Erasure {
   // With kErasedUnseen: it also covers the owner's records that have `id` among their sources.
   bool with_follow_ups = false;
   bool of_unknown_id = false;  // so it counts against its owner's limit, even with the follow-ups
+  // Set if a later DELETE, which kept the follow-ups, has prolonged it.
+  std::optional<Micros> follow_ups_before_wall;
 
   static Erasure of_owner(OwnerId owner, Micros cut_off_wall) {
     return {.owner = owner, .lapses_wall = kNever, .cause = Cause::kOwnerErased, .before_wall = cut_off_wall};
@@ -117,6 +119,10 @@ struct Erasure {
 
   bool is_of_a_record() const { return cause == Cause::kErased || cause == Cause::kExpired; }
   bool is_about(Micros created_wall) const { return created_wall < std::min(lapses_wall, before_wall); }
+  // It covers the follow-ups that were created before this.
+  Micros end_of_follow_ups() const {
+    return with_follow_ups ? follow_ups_before_wall.value_or(lapses_wall) : 0;
+  }
   // Otherwise its key may have been sent again elsewhere, and it says nothing of that attempt.
   bool is_about_every_attempt() const { return before_wall == kNever || key.digest == 0; }
 };

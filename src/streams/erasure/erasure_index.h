@@ -17,14 +17,18 @@ inline bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
   const bool gains = gains_key || other.lapses_wall > known.lapses_wall || other.cause < known.cause ||
                      other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
-                     other.had_ended > known.had_ended || other.with_follow_ups > known.with_follow_ups ||
+                     other.had_ended > known.had_ended ||
+                     other.end_of_follow_ups() > known.end_of_follow_ups() ||
                      other.of_unknown_id > known.of_unknown_id;
+  const Micros end_of_follow_ups = std::max(known.end_of_follow_ups(), other.end_of_follow_ups());
   known.lapses_wall = std::max(known.lapses_wall, other.lapses_wall);
   known.cause = std::min(known.cause, other.cause);
   known.before_wall = std::max(known.before_wall, other.before_wall);
   known.expired_wall = std::min(known.expired_wall, other.expired_wall);
   known.had_ended |= other.had_ended;
   known.with_follow_ups |= other.with_follow_ups;
+  known.follow_ups_before_wall.reset();
+  if (end_of_follow_ups < known.end_of_follow_ups()) known.follow_ups_before_wall = end_of_follow_ups;
   known.of_unknown_id |= other.of_unknown_id;
   if (gains_key) known.key = other.key;
   return gains;

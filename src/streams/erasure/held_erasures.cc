@@ -43,7 +43,7 @@ const Erasure* HeldErasures::find_over(const StreamId& id, OwnerId owner, Micros
   }
   for (const StreamId& source : sources) {
     const Erasure* erasure = find_stored({source, owner, 0, Cause::kErasedUnseen});
-    if (erasure != nullptr && erasure->with_follow_ups && erasure->is_about(created_wall)) return erasure;
+    if (erasure != nullptr && created_wall < erasure->end_of_follow_ups()) return erasure;
   }
   return nullptr;
 }

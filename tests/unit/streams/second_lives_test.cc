@@ -129,5 +129,14 @@ TEST_F(SecondLives, KeepTheirFollowUpsWhenAMemberReturnsWithTheFirstOnesErasure)
   for (const auto& member : members_) EXPECT_EQ(open(*member, kFollowUp), std::nullopt);
 }
 
+TEST_F(SecondLives, KeepTheirFollowUpsIfOnlyTheFirstOnesDeleteTookThem) {
+  follow_the_second_stream_without_c();
+  wait(kDeadline + kSecond);
+  delete_alone(kId);
+  wait();
+  start_c_while_nobody_knows_the_time();
+  for (const auto& member : members_) EXPECT_EQ(open(*member, kFollowUp), std::nullopt);
+}
+
 }  // namespace
 }  // namespace moehub

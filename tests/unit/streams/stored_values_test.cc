@@ -131,6 +131,10 @@ TEST(StoredValues, ErasureOfAnUnknownId) {
   expect_stored_as(Erasure{.id = kId, .of_unknown_id = true}, "0a04086510665001");
 }
 
+TEST(StoredValues, ErasureThatOutlastsItsFollowUps) {
+  expect_stored_as(Erasure{.id = kId, .follow_ups_before_wall = 2}, "0a04086510665802");
+}
+
 TEST(StoredValues, Pledge) { expect_stored_as(SavedPledge{kId, 2, 3}, "0a040865106610021803"); }
 
 TEST(StoredValues, Bar) { expect_stored_as(DeleteTicket{kId, 2, 3, 4, 5}, "0a04086510661002180320042805"); }
@@ -189,7 +193,7 @@ TEST(StoredValues, EveryFieldHasACase) {
               ElementsAre(18, 6, 4, 10, 2, 2));
   EXPECT_THAT((field_counts<Framing, Framing::Mark>()), ElementsAre(2, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
-  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 10, 3, 3));
+  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 11, 3, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
               ElementsAre(2, 7, 6, 4, 2));
