@@ -7,6 +7,9 @@ namespace {
 
 // Then the lane's own links get another try.
 constexpr Micros kPassOnFor = 5 * kSecond;
+// In one round of questions, which is about 1 MB. Streams that do not fit get no word, so their readers
+// pause.
+constexpr size_t kMostSources = 65'536;
 
 }  // namespace
 
@@ -24,11 +27,17 @@ void ErasureWatch::ask_about(const std::map<StreamId, HeldStream>& held, const G
                              Micros now) {
   std::erase_if(streams_, [&](const auto& entry) { return !held.contains(entry.first); });
   std::map<GroupId, std::vector<HeldStream>> by_group;
-  for (const auto& [id, stream] : held) by_group[id.group()].push_back(stream);
+  size_t sources = 0;
+  for (const auto& [id, stream] : held) {
+    if (!stream.sources.empty() && sources >= kMostSources) continue;
+    sources += stream.sources.size();
+    by_group[id.group()].push_back(stream);
+  }
   for (auto& [group, its_streams] : by_group) {
     const std::vector<NodeId> coordinators = coordinators_of(group, table);
     bool unanswered = false;
-    for (const auto& [id, owner, created_wall] : its_streams) {
+    for (const HeldStream& stream : its_streams) {
+      const StreamId& id = stream.id;
       unanswered |= streams_.contains(id) && kept_at(id) < asked_at_;
       streams_[id].majority = coordinators.size() / 2 + 1;
     }
@@ -47,6 +56,9 @@ std::set<StreamId> ErasureWatch::on_answer(const FoundErased& answer) {
     Micros& latest = found->second.kept_at[answer.speaker];
     latest = std::max(latest, answer.asked_at);
   }
+  for (const StreamId& id : answer.lacked) {
+    if (const auto found = streams_.find(id); found != streams_.end()) found->second.is_lacked = true;
+  }
   std::set<StreamId> erased;
   for (const StreamId& id : answer.ids) {
     const auto found = streams_.find(id);
@@ -55,6 +67,11 @@ std::set<StreamId> ErasureWatch::on_answer(const FoundErased& answer) {
     if (found->second.erased_by.size() >= found->second.majority) erased.insert(id);
   }
   return erased;
+}
+
+bool ErasureWatch::may_have_expired(const StreamId& id) const {
+  const auto found = streams_.find(id);
+  return found != streams_.end() && found->second.is_lacked;
 }
 
 Micros ErasureWatch::kept_at(const StreamId& id) const {

@@ -21,12 +21,15 @@ class ErasureWatch {
   std::set<StreamId> on_answer(const FoundErased& answer);
   // The latest time at which a majority had no erasure of it, or 0.
   Micros kept_at(const StreamId& id) const;
+  // Then only its sources show whether it has been erased with one of them.
+  bool may_have_expired(const StreamId& id) const;
 
  private:
   struct Answers {
     size_t majority = 1;
     std::map<NodeId, Micros> kept_at;
     std::set<NodeId> erased_by;
+    bool is_lacked = false;
   };
 
   std::vector<NodeId> coordinators_of(GroupId group, const GroupTable& table) const;

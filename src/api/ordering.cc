@@ -161,6 +161,7 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
           }
           add_what_the_body_lacks(order, ordering->reading.caller->holder(), ordering->request);
           // Only a response has sources, and it has one choice.
+          order.choices.at(0).sources_read = ordering->sources.read();
           const ApiResult<> submitted =
               ordering->sources.give_to(order.choices.at(0).request)
                   .and_then([&] { return fit_to_groups(order, readers_.table()); })

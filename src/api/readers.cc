@@ -96,7 +96,8 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
                   .idempotent = choice.idempotent,
                   .up_to_date = reading.form == Form::kSnapshot,
                   .key = {choice.digest, choice.catalogue},
-                  .last_token = reading.ends_with_its_list ? LastToken::kHeldBack : LastToken::kAtOnce};
+                  .last_token = reading.ends_with_its_list ? LastToken::kHeldBack : LastToken::kAtOnce,
+                  .sources_read = choice.sources_read};
     submit.age = submit.request.queued_for + reading.exchange->waited();
     OpenRequest& request = add(std::move(reading), std::move(submit),
                                {std::move(choice.unmarked), choice.key_hash, choice.only_joins});
@@ -156,10 +157,11 @@ void Readers::look_up(const Reading& clients, const Submit& submit, const KeyClu
   errand.send();
 }
 
-void Readers::respond(Reading reading, const HttpResponse& response, Micros created_wall) {
+void Readers::respond(Reading reading, const HttpResponse& response, Micros created_wall,
+                      std::vector<StreamId> sources) {
   if (response.body.size() <= kBytesThatASocketTakes) return reading.exchange->respond(response);
   OpenRequest& request = add(std::move(reading), std::nullopt);
-  request.lease().note_created(created_wall);
+  request.lease().note_created(created_wall, std::move(sources));
   request.reply().give(response);
 }
 

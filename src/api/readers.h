@@ -41,7 +41,8 @@ class Readers final : public Actor, private RelayListener {
   void erase(Reading reading, Erase order);
   // For an answer that may be large, and that the client can simply ask for again.
   // `created_wall` is that of the stream that it shows, if any.
-  void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
+  void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever,
+               std::vector<StreamId> sources = {});
   std::vector<GroupId> groups() const;
   // Whether groups() leaves none out.
   bool knows_all_groups() const { return relay_.table().is_whole_for(clock_.now()); }

@@ -33,6 +33,7 @@ void Sources::add(const Mention& mention, const Request& earlier) {
   mentioned_.push_back(mention.stream);
   if (!earlier.cache_salt.empty()) salts_.insert(earlier.cache_salt);
   oldest_wall_ = std::min(oldest_wall_, earlier.created_wall);
+  shortest_deadline_ = std::min(shortest_deadline_, earlier.deadline_wall - earlier.created_wall);
   if (mention.part == Mention::Part::kEverything) earlier_turns_ = earlier.sources;
   if (mention.part == Mention::Part::kTurn && behind_items_.size() <= kUsualMostSources)
     behind_items_.insert(earlier.sources.begin(), earlier.sources.end());
@@ -40,6 +41,10 @@ void Sources::add(const Mention& mention, const Request& earlier) {
   for (const StreamId& source : earlier.sources) {
     if (behind_answers_.size() < kUsualMostSources) behind_answers_.insert(source);
   }
+}
+
+SourcesRead Sources::read() const {
+  return {static_cast<uint32_t>(std::set(mentioned_.begin(), mentioned_.end()).size()), shortest_deadline_};
 }
 
 ApiResult<> Sources::give_to(Request& request) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "api/shapes/conversation.h"
+#include "protocol/sources_read.h"
 
 namespace moehub {
 
@@ -15,6 +16,7 @@ class Sources {
   void add(const Mention& mention, const Request& earlier);
   // Call after naming it, once it has its prompt.
   ApiResult<> give_to(Request& request) const;
+  SourcesRead read() const;
 
  private:
   std::vector<StreamId> mentioned_;
@@ -24,6 +26,7 @@ class Sources {
   std::vector<StreamId> earlier_turns_;  // the sources of the previous response
   std::set<std::string> salts_;          // of those mentioned
   Micros oldest_wall_ = kNever;          // of those mentioned
+  Micros shortest_deadline_ = kNever;    // likewise
 };
 
 }  // namespace moehub

@@ -103,14 +103,15 @@ ApiResult<> ApiServer::get_input_items(Call& call) {
       if (!saved) return front_->send_error(*exchange, saved.error());
       const size_t bytes = encoded_bytes(saved->request);
       const Micros created_wall = saved->request.created_wall;
+      std::vector<StreamId> sources = saved->request.sources;
       offload(
           exchange, caller->owner(), bytes,
           [page, id, tokenizer = saved->tokenizer, request = std::move(saved->request)] {
             return list_input_items(id, request, page, *tokenizer);
           },
-          [this, id, exchange, caller, created_wall](std::string body) {
+          [this, id, exchange, caller, created_wall, sources = std::move(sources)](std::string body) {
             readers_.respond({.id = id, .exchange = exchange, .caller = caller}, {.body = std::move(body)},
-                             created_wall);
+                             created_wall, sources);
           });
     };
     readers_.attach(std::move(reading));

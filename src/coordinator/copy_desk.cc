@@ -12,19 +12,28 @@ namespace {
 // Every coordinator of a group that has this one asks before it copies.
 constexpr uint32_t kFormatWithCopyMarks = 6;
 
-bool needs_mark(const StreamId& source, OwnerId owner, const Replica& replica, const GroupTable& table) {
-  if (source.group() == table.home || replica.is_copied(owner, source)) return false;
-  // A DELETE of a removed group's stream excuses no group.
-  return table.find(source.group()) != nullptr || table.whole_at == 0;
+std::span<const StreamId> sources_read_for(const Submit& submit) {
+  const std::span sources(submit.request.sources);
+  return sources.first(std::min<size_t>(submit.sources_read.count, sources.size()));
+}
+
+std::set<StreamId> sources_to_mark(const Submit& submit, const Replica& replica, const GroupTable& table) {
+  const auto is_foreign = [&](const StreamId& source) { return source.group() != table.home; };
+  // What comes from another group may be of a key's second stream, and the copies here of its first.
+  const bool imports = std::ranges::any_of(sources_read_for(submit), is_foreign);
+  std::set<StreamId> sources;
+  for (const StreamId& source : submit.request.sources) {
+    if (!is_foreign(source) || (!imports && replica.is_copied(submit.request.owner, source))) continue;
+    // A DELETE of a removed group's stream excuses no group.
+    if (table.find(source.group()) != nullptr || table.whole_at == 0) sources.insert(source);
+  }
+  return sources;
 }
 
 }  // namespace
 
 void CopyDesk::on_submit(Address from, Submit& submit) {
-  std::set<StreamId> unmarked;
-  for (const StreamId& source : submit.request.sources) {
-    if (needs_mark(source, submit.request.owner, replica_, table_)) unmarked.insert(source);
-  }
+  std::set<StreamId> unmarked = sources_to_mark(submit, replica_, table_);
   // One with no date is sure to be sent back.
   if (unmarked.empty() || submit.sent_wall == 0) return pass_on_(from, submit);
   MOEHUB_PROBE("admission.asked_to_copy");
@@ -73,7 +82,9 @@ void CopyDesk::on_link_down(Address lane) {
 void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
   const CopyMarks* marks = replica_.copy_marks();
   if (marks == nullptr || replica_.was_cut_off(ask.owner, ask.copies_from_wall, ask.age)) return;
-  CopyMarked answer{ask.number};
+  // A mark that a slow clock had dated could be forgotten at once.
+  if (replica_.health().time_unknown || replica_.may_outwait_erasures(ask.age)) return;
+  CopyMarked answer{.number = ask.number, .group = table_.home};
   std::vector<LedgerRow> rows;
   for (const StreamId& source : ask.sources) {
     if (source.group() != table_.home && !replica_.is_copied(ask.owner, source)) continue;
@@ -97,16 +108,24 @@ void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
 void CopyDesk::on_marked(const CopyMarked& answer) {
   const auto found = held_.find(answer.number);
   if (found == held_.end()) return;
-  if (!answer.doomed.empty()) {
-    MOEHUB_PROBE("admission.source_was_doomed");
-    found->second.is_doomed = true;
-    return replica_.erase_follow_ups(found->second.submit.request.owner, answer.doomed,
-                                     [this, number = answer.number](EraseOutcome outcome) {
-                                       if (outcome.saved) release(number);
-                                     });
+  Held& held = found->second;
+  if (!answer.doomed.empty()) return deny(answer.number, held);
+  const std::span read = sources_read_for(held.submit);
+  for (const StreamId& source : answer.marked) {
+    if (source.group() == answer.group || std::ranges::count(read, source) == 0) held.unmarked.erase(source);
   }
-  for (const StreamId& source : answer.marked) found->second.unmarked.erase(source);
-  if (found->second.unmarked.empty()) release(answer.number);
+  if (held.unmarked.empty() && !held.is_doomed) release(answer.number);
+}
+
+// A new erasure of the source's follow-ups would also cover those of its key's next stream.
+void CopyDesk::deny(uint64_t number, Held& held) {
+  MOEHUB_PROBE("admission.source_was_doomed");
+  held.is_doomed = true;
+  replica_.deny(held.submit.request.owner, held.submit.id, [this, number](EraseOutcome outcome) {
+    if (!outcome.saved || !held_.contains(number)) return;
+    const ReaderKey key = held_.extract(number).mapped().key;
+    transport_.send(key.lane, Refused{key.reader, Refusal::kNotFound, "an earlier turn has been erased"});
+  });
 }
 
 void CopyDesk::release(uint64_t number) {
@@ -120,22 +139,25 @@ bool CopyDesk::predates_marks(const StreamId& source, Micros read_at) const {
          table_.is_whole_for(read_at) && !table_.all_have_reached(kFormatWithCopyMarks);
 }
 
+void CopyDesk::release_those_that_need_no_marks() {
+  std::vector<uint64_t> free;
+  for (auto& [number, held] : held_) {
+    // This member may only now have got the earlier follow-up for which the marks were made.
+    const std::set<StreamId> needed = sources_to_mark(held.submit, replica_, table_);
+    std::erase_if(held.unmarked, [&](const StreamId& source) {
+      return !needed.contains(source) || predates_marks(source, held.came_at);
+    });
+    if (held.unmarked.empty() && !held.is_doomed) free.push_back(number);
+  }
+  for (const uint64_t number : free) release(number);
+}
+
 void CopyDesk::tick() {
   for (const GroupNews& news : table_.groups) {
     if (news.store_format >= kFormatWithCopyMarks) keep_marks_.insert(news.group);
   }
   note_formats();
-  // This member may only now have got the earlier follow-up for which the marks were made.
-  std::vector<CopyMarked> needless;
-  for (const auto& [number, held] : held_) {
-    CopyMarked answer{number};
-    std::ranges::copy_if(held.unmarked, std::back_inserter(answer.marked), [&](const StreamId& source) {
-      return !needs_mark(source, held.submit.request.owner, replica_, table_) ||
-             (!held.is_doomed && predates_marks(source, held.came_at));
-    });
-    needless.push_back(std::move(answer));
-  }
-  for (const CopyMarked& answer : needless) on_marked(answer);
+  release_those_that_need_no_marks();
   std::erase_if(held_, [this](const auto& entry) {
     const Held& held = entry.second;
     if (clock_.now() < held.came_at + kHoldTime) return false;

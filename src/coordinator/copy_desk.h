@@ -40,14 +40,16 @@ class CopyDesk {
     std::set<StreamId> unmarked;
     Micros came_at = 0;
     size_t turn = 0;
-    bool is_doomed = false;  // so it waits for its erasure to be saved
+    bool is_doomed = false;  // so it waits for its denial to be saved
   };
 
   void ask(uint64_t number, Held& held);
   void on_asked(Address from, const AskToCopy& ask);
   void on_marked(const CopyMarked& answer);
+  void deny(uint64_t number, Held& held);
   void release(uint64_t number);
   bool predates_marks(const StreamId& source, Micros read_at) const;
+  void release_those_that_need_no_marks();
   void note_formats();
 
   const Clock& clock_;

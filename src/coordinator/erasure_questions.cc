@@ -10,10 +10,11 @@ namespace {
 std::optional<FoundErased> answer_to(const AskWhichErased& question, Replica& replica, NodeId self) {
   if (replica.health().catching_up) return std::nullopt;
   FoundErased answer{.asked_at = question.asked_at, .speaker = self};
-  for (const auto& [id, owner, created_wall] : question.streams) {
-    const Erased erased = replica.answer_lane_about(id, owner, created_wall);
+  for (const auto& [id, owner, created_wall, sources] : question.streams) {
+    const Erased erased = replica.answer_lane_about(id, owner, created_wall, sources);
     if (erased == Erased::kOnDisk) answer.ids.push_back(id);
     if (erased == Erased::kNo) answer.kept.push_back(id);
+    if (erased == Erased::kNo && !replica.holds(id)) answer.lacked.push_back(id);
   }
   return answer;
 }

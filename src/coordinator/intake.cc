@@ -50,6 +50,13 @@ const Request& request_of(Reader& reader) { return unsaved_of(reader).submit.req
 
 uint32_t prompt_length_of(Reader& reader) { return request_of(reader).generation.prompt.size(); }
 
+// Its lane may have been frozen, or have a longer deadline. Nobody can have named a new random id.
+bool may_have_outwaited_an_erasure(const Submit& submit, const Replica& replica) {
+  if ((!submit.idempotent || submit.only_copy) && submit.request.sources.empty()) return false;
+  return replica.may_outwait_erasures(submit.age) ||
+         submit.age > std::max(submit.sources_read.shortest_deadline, kLongestHoldUp);
+}
+
 bool is_being_created(const Stream* stream) {
   return stream != nullptr && stream->creating && !stream->opened;
 }
@@ -92,7 +99,11 @@ void Intake::on_submit(Address from, Submit& submit) {
   // One that is sure to be sent back must not queue first.
   if (submit.sent_wall == 0 || (submit.only_copy && submit.boots_mark != replica_.boots_mark()))
     return readers_.send_back(reader.key);
-  for (Micros* told : {&submit.queued_for, &submit.request.queued_for, &submit.age})
+  if (may_have_outwaited_an_erasure(submit, replica_))
+    return readers_.refuse(reader, Refusal::kUnavailable,
+                           "the request has waited for longer than `deadline_s`");
+  submit.age = std::max<Micros>(submit.age, 0);
+  for (Micros* told : {&submit.queued_for, &submit.request.queued_for})
     *told = std::clamp<Micros>(*told, 0, options_.settings.deadline + options_.settings.queue_timeout);
   const Micros queued = reader.precedence.flex
                             ? 0

@@ -47,6 +47,7 @@ struct CopyMarked {
   uint64_t number = 0;
   std::vector<StreamId> marked;  // those that are the sender's, or that it holds a follow-up of
   std::vector<StreamId> doomed;  // by a DELETE, which may have done without the receiver
+  GroupId group = 0;             // the sender's
 };
 
 // Whether a DELETE may do without the groups that have not answered it.

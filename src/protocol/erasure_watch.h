@@ -17,7 +17,8 @@ constexpr Micros kErasureHoldBack = kSecond;
 struct HeldStream {
   StreamId id;
   OwnerId owner = 0;
-  Micros created_wall = kNever;  // if it is known
+  Micros created_wall = kNever;   // if it is known
+  std::vector<StreamId> sources;  // only once a coordinator has lacked its record
 };
 
 struct AskWhichErased {
@@ -33,7 +34,8 @@ struct FoundErased {
   std::vector<StreamId> ids;
   std::vector<StreamId> kept;
   Micros asked_at = 0;
-  NodeId speaker = 0;  // the sender, or the peer whose answer it passes back
+  NodeId speaker = 0;            // the sender, or the peer whose answer it passes back
+  std::vector<StreamId> lacked;  // those of `kept` of which it holds no record
 };
 
 // These two go between the coordinators of a group.

@@ -12,6 +12,7 @@
 #include "protocol/actor.h"
 #include "protocol/deletion.h"
 #include "protocol/key_mark.h"
+#include "protocol/sources_read.h"
 
 namespace moehub {
 
@@ -45,6 +46,7 @@ struct Submit {
   bool may_displace_mirrors = false;
   Micros age = 0;  // from its arrival at the cluster until `sent_wall`
   LastToken last_token = LastToken::kAtOnce;
+  SourcesRead sources_read;
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.

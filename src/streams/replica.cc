@@ -57,10 +57,15 @@ class Replica::Parts final : private RecordTable::Observer {
   }
 
   Erased how_far_erased(const HeldStream& stream) const {
-    const auto& [id, owner, created_wall] = stream;
-    if (is_erased(id)) return table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kPerhaps;
-    const Erased unseen =
-        table.holds(id) ? Erased::kNo : table.erasures().how_far_erased_unseen(id, owner, created_wall);
+    const auto& [id, owner, created_wall, sources] = stream;
+    // A member whose time lags may still have the erasure of the key's earlier stream.
+    const std::optional<Erasure> erasure = table.erasure_of(id);
+    const bool is_later = erasure && created_wall != kNever && created_wall >= erasure->lapses_wall;
+    if (is_erased(id) && !is_later)
+      return table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kPerhaps;
+    const Erased unseen = table.holds(id)
+                              ? Erased::kNo
+                              : table.erasures().how_far_erased_unseen(id, owner, created_wall, sources);
     const bool may_have_forgotten =
         group.disk() == DiskState::kBehind && created_wall < group.wall() - group.time().time_seen_to_pass();
     return unseen == Erased::kNo && may_have_forgotten ? Erased::kPerhaps : unseen;
@@ -205,9 +210,11 @@ Erased Replica::how_far_erased(const StreamId& id, OwnerId owner, Micros created
   return parts_->how_far_erased({id, owner, created_wall});
 }
 
-Erased Replica::answer_lane_about(const StreamId& id, OwnerId owner, Micros created_wall) {
-  const Erased erased = how_far_erased(id, owner, created_wall);
-  if (erased == Erased::kNo) parts_->leases.grant({id, owner, created_wall});
+Erased Replica::answer_lane_about(const StreamId& id, OwnerId owner, Micros created_wall,
+                                  std::vector<StreamId> sources) {
+  const HeldStream stream{id, owner, created_wall, std::move(sources)};
+  const Erased erased = parts_->how_far_erased(stream);
+  if (erased == Erased::kNo) parts_->leases.grant(stream);
   return erased;
 }
 
@@ -278,6 +285,10 @@ bool Replica::was_cut_off(OwnerId owner, Micros copies_from_wall, Micros age) co
   return copies_from_wall != 0 &&
          parts_->table.pledges().is_overtaken(
              {.sent_wall = wall() - age, .owner = owner, .copies_from_wall = copies_from_wall});
+}
+
+bool Replica::may_outwait_erasures(Micros age) const {
+  return age > later_by(options_.longest_deadline, options_.retention);
 }
 
 bool Replica::are_follow_ups_erased(OwnerId owner, const StreamId& source) const {

@@ -190,7 +190,8 @@ class Replica : public Actor {
   // Likewise for a stream that was read earlier, even if it had expired before it was erased.
   Erased how_far_erased(const StreamId& id, OwnerId owner, Micros created_wall) const;
   // The same for an API lane, which goes on sending the stream if this says kNo.
-  Erased answer_lane_about(const StreamId& id, OwnerId owner, Micros created_wall);
+  Erased answer_lane_about(const StreamId& id, OwnerId owner, Micros created_wall,
+                           std::vector<StreamId> sources = {});
   // Whether a request of the owner with this id would get kNoSuchStream, or no answer.
   bool is_gone(const StreamId& id, OwnerId owner) const;
   // Empty unless `id` is opened.
@@ -230,6 +231,8 @@ class Replica : public Actor {
   CopyMarks* copy_marks();
   // Whether `moehub erase` has come between a request of this age and the stream that it copies.
   bool was_cut_off(OwnerId owner, Micros copies_from_wall, Micros age) const;
+  // Whether an erasure or a 404 that came after a request of this age may have lapsed before it is saved.
+  bool may_outwait_erasures(Micros age) const;
   bool are_follow_ups_erased(OwnerId owner, const StreamId& source) const;
   // By any record that this member holds.
   bool is_copied(OwnerId owner, const StreamId& source) const;

@@ -42,7 +42,9 @@ std::optional<HeldStream> Lease::look(Micros now) {
   const bool is_in_step = trip_.is_under_way() && !awaits_word() && !reading.exchange->backed_up();
   if (is_in_step || !shows_a_stream()) return std::nullopt;
   pause_unless_held(now);
-  return HeldStream{reading.id, reading.caller->owner(), created_wall_};
+  HeldStream held{reading.id, reading.caller->owner(), created_wall_};
+  if (lane_.erasures.may_have_expired(reading.id)) held.sources = sources_;
+  return held;
 }
 
 void Lease::settle_doubt(Micros now) {

@@ -22,7 +22,10 @@ class Lease {
   Lease(const RequestLane& lane, const Trip& trip, Reply& reply, Agenda::Item& item, Micros now)
       : lane_(lane), trip_(trip), reply_(reply), item_(item), vouched_at_(now) {}
 
-  void note_created(Micros created_wall) { created_wall_ = created_wall; }
+  void note_created(Micros created_wall, std::vector<StreamId> sources) {
+    created_wall_ = created_wall;
+    sources_ = std::move(sources);
+  }
   // A coordinator has sent some of the stream, after `as_of`.
   void renew(Micros as_of, Micros now) {
     vouched_at_ = as_of;
@@ -63,7 +66,8 @@ class Lease {
   Reply& reply_;
   Agenda::Item& item_;
   Micros vouched_at_;
-  Micros created_wall_ = kNever;  // of its stream, once that is known
+  Micros created_wall_ = kNever;   // of its stream, once that is known
+  std::vector<StreamId> sources_;  // likewise
   Micros doubted_at_ = kNever;
   std::shared_ptr<void> pause_;  // of what is worded already
   Micros paused_at_ = kNever;

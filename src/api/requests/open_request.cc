@@ -89,7 +89,7 @@ void OpenRequest::on_opened(Opened opened, Micros as_of) {
   }
   const Micros now = lane_.clock.now();
   lease_.renew(as_of, now);
-  lease_.note_created(opened.request.created_wall);
+  lease_.note_created(opened.request.created_wall, opened.request.sources);
   slot_.on_opened(opened);
   reply_.on_opened(std::move(opened), now);
   if (list_) list_->on_opened(*this);

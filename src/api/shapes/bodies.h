@@ -13,6 +13,7 @@
 #include "api/shapes/presentation.h"
 #include "base/request.h"
 #include "protocol/key_search.h"
+#include "protocol/sources_read.h"
 
 namespace moehub {
 
@@ -27,6 +28,7 @@ struct Submission {
   uint64_t key_hash = 0;    // chooses its group
   bool only_joins = false;  // an earlier attempt's stream, since it has no request that could be saved
   uint32_t catalogue = 0;   // the digest of the one that chose its model
+  SourcesRead sources_read;
 };
 
 // What one POST asks for.

@@ -34,11 +34,11 @@ uint64_t CopyMarks::version_of(const std::string& name) const {
 LedgerRow CopyMarks::row_for(GroupId group, const StreamId& source, Micros wall) const {
   const std::string name = std::to_string(group);
   if (const auto marks = marks_.find(group); marks != marks_.end()) {
-    const auto earlier = marks->second.lower_bound({source, 0});
+    const auto earlier = marks->second.lower_bound({source, static_cast<uint64_t>(wall)});
     if (earlier != marks->second.end() && earlier->first == source)
       return {{RowKind::kCopied, name, earlier->second, source}};
   }
-  return {{RowKind::kCopied, name, std::max<uint64_t>(wall, version_of(name)), source}};
+  return {{RowKind::kCopied, name, std::max<uint64_t>(wall + reused_for_, version_of(name)), source}};
 }
 
 bool CopyMarks::may_have_gone_elsewhere(const ExcuseQuery& query) const {

@@ -10,10 +10,12 @@
 namespace moehub {
 
 // The rows of the ledger that say which other groups may hold follow-ups of which streams. A mark's serial is
-// its time. A group's whole row stands for marks on every stream that was created before its version.
+// a time until which it stands for new copies too, since by then a key may have made another stream with that
+// id. A group's whole row stands for marks on every stream that was created before its version.
 class CopyMarks {
  public:
-  CopyMarks(LedgerCopy& ledger, Micros max_clock_skew) : ledger_(ledger), margin_(2 * max_clock_skew) {}
+  CopyMarks(LedgerCopy& ledger, Micros max_clock_skew, Micros reused_for)
+      : ledger_(ledger), margin_(2 * max_clock_skew), reused_for_(reused_for) {}
 
   // Call once the ledger has been read.
   void load();
@@ -34,6 +36,7 @@ class CopyMarks {
 
   LedgerCopy& ledger_;
   const Micros margin_;  // between two groups' times
+  const Micros reused_for_;
   std::map<GroupId, absl::btree_set<std::pair<StreamId, uint64_t>>>
       marks_;  // for each group that has any row
 };

@@ -42,10 +42,15 @@ const Erasure* HeldErasures::find_over(const StreamId& id, OwnerId owner, Micros
     if (erasure != nullptr && covers(*erasure, created_wall, ended)) return erasure;
   }
   for (const StreamId& source : sources) {
-    const Erasure* erasure = find_stored({source, owner, 0, Cause::kErasedUnseen});
-    if (erasure != nullptr && created_wall < erasure->end_of_follow_ups()) return erasure;
+    if (const Erasure* erasure = find_over_follow_up(source, owner, created_wall)) return erasure;
   }
   return nullptr;
+}
+
+const Erasure* HeldErasures::find_over_follow_up(const StreamId& source, OwnerId owner,
+                                                 Micros created_wall) const {
+  const Erasure* erasure = find_stored({source, owner, 0, Cause::kErasedUnseen});
+  return erasure != nullptr && created_wall < erasure->end_of_follow_ups() ? erasure : nullptr;
 }
 
 Micros HeldErasures::lapsed_at(const StreamId& id, OwnerId owner) const {
@@ -63,7 +68,8 @@ bool HeldErasures::is_spent(const Erasure& erasure) const {
   return time_.has_passed(later_by(erasure.lapses_wall, has_random_id ? 0 : kept_after_lapse_));
 }
 
-Erased HeldErasures::how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const {
+Erased HeldErasures::how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall,
+                                           std::span<const StreamId> sources) const {
   Erased erased = Erased::kNo;
   for (const Erasure& like :
        {Erasure{id, owner, 0, Cause::kErasedUnseen}, Erasure{{}, owner, 0, Cause::kOwnerErased}}) {
@@ -71,6 +77,10 @@ Erased HeldErasures::how_far_erased_unseen(const StreamId& id, OwnerId owner, Mi
     if (erasure == nullptr || !erasure->is_about(created_wall)) continue;
     if (is_on_disk(like)) return Erased::kOnDisk;
     erased = Erased::kPerhaps;
+  }
+  for (const StreamId& source : sources) {
+    if (const Erasure* erasure = find_over_follow_up(source, owner, created_wall))
+      erased = std::max(erased, is_on_disk(*erasure) ? Erased::kOnDisk : Erased::kPerhaps);
   }
   return erased;
 }

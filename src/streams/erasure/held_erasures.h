@@ -35,8 +35,9 @@ class HeldErasures {
                            std::span<const StreamId> sources) const;
   // The earliest date of a new stream with this id that no lapsed erasure covers.
   Micros lapsed_at(const StreamId& id, OwnerId owner) const;
-  // By the erasures that need no copy: of an id that was not found, or of all of an owner's.
-  Erased how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const;
+  // By the erasures that need no copy: of an id that was not found, of a source, or of all of an owner's.
+  Erased how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall,
+                               std::span<const StreamId> sources) const;
   // False if it is new, and its owner has too many of ids that were not found.
   bool has_room_for(const Erasure& unseen) const;
 
@@ -52,6 +53,7 @@ class HeldErasures {
   void change_old_retention(Micros from, Micros to);
 
  private:
+  const Erasure* find_over_follow_up(const StreamId& source, OwnerId owner, Micros created_wall) const;
   bool is_spent(const Erasure& erasure) const;
   void index(const Erasure& erasure, uint64_t commit);
   void unindex(const Erasure& like);

@@ -88,7 +88,7 @@ class RecordTable final : public HeldRecords {
   HeldErasures erasures_;
   Pledges pledges_;
   Bars bars_{ledger(), clock_};
-  CopyMarks copy_marks_{ledger(), options_.max_clock_skew};
+  CopyMarks copy_marks_{ledger(), options_.max_clock_skew, options_.retention / 2};
   AttemptMarks attempt_marks_;
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
