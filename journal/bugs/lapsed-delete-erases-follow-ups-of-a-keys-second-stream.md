@@ -10,6 +10,8 @@ Rank 1, fixed.
 
 **Fix.** It covers only follow-ups that were created before its lapse. A merge keeps that date in a new field, `follow_ups_before_wall`. A member that knows an erasure to have lapsed does not merge it with one that has not.
 
+That alone spared follow-ups that clocks had dated far ahead, as `test_turns_that_0_9_0_saved_are_found_too` showed. So an erasure now also lasts past the date of every follow-up that is held.
+
 **Cost.** 16 bytes of memory for each erasure. Its hash differs from 0.12.0's, so a start during the upgrade lists all erasures.
 
 **Test.** `SecondLives.KeepTheirFollowUps*`.

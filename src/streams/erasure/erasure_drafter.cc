@@ -3,8 +3,21 @@
 #include <algorithm>
 
 namespace moehub {
+namespace {
 
 using Cause = Erasure::Cause;
+
+// Clocks that were once ahead may have dated one past the time for which an erasure would last.
+Micros date_of_latest_follow_up(const RecordTable& table, OwnerId owner, const StreamId& source) {
+  Micros wall = 0;
+  for (const StreamId& id : table.follow_ups_of(owner, {&source, 1})) {
+    if (const std::optional<EndedEntry> held = table.entry_held(id))
+      wall = std::max(wall, held->created_wall);
+  }
+  return wall;
+}
+
+}  // namespace
 
 Erasable ErasureDrafter::list(const AskErasable& ask) {
   // A disk that only seems intact may be an old copy, and a record that it left out would never be erased.
@@ -17,7 +30,11 @@ Erasable ErasureDrafter::list(const AskErasable& ask) {
   if (ask.aim == EraseAim::kDenial) promise_denial(ask, listed);
   if (ask.aim == EraseAim::kOwner) listed.erasures = for_page_of(ask.owner, ask.before_wall, ask.after);
   // Each member finds what those erasures cover, so nothing can be left out.
-  if (ask.aim == EraseAim::kFollowUps) listed.trusted = true;
+  if (ask.aim == EraseAim::kFollowUps) {
+    listed.trusted = true;
+    listed.last_expiry_wall =
+        std::max(listed.last_expiry_wall, date_of_latest_follow_up(table_, ask.owner, ask.id));
+  }
   return listed;
 }
 
@@ -81,6 +98,8 @@ std::vector<Erasure> ErasureDrafter::for_page_of(OwnerId owner, Micros before_wa
 
 Erasure ErasureDrafter::for_unseen(const StreamId& id, OwnerId owner, Cause cause,
                                    Micros last_expiry_wall) const {
+  if (cause == Cause::kErasedUnseen)
+    last_expiry_wall = std::max(last_expiry_wall, date_of_latest_follow_up(table_, owner, id));
   return {id, owner, outlasting_every_copy(last_expiry_wall), cause};
 }
 
