@@ -5,29 +5,28 @@ Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
-| 1 | Open | [A body that joined another's stream by its id alone starts a second stream after a switch](body-that-joined-by-its-id-is-lost-at-a-switch.md) |
-| 1 | Open | [A host's clock that jumps can vouch for itself, and misdate requests](one-hosts-clock-jump-vouches-for-itself.md) |
-| 1 | Open | [A restore misses a gap in the logs that ends at a restart](restore-misses-a-gap-that-ends-at-a-restart.md) |
-| 1 | Open | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |
 | 1 | Partly fixed | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
-| 1 | Partly fixed | [A deleted request whose outcome was unknown ran once keys had moved](delete-of-unknown-outcome-lapses-when-keys-move.md) |
+| 1 | Partly fixed | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Partly fixed | [`uri`, `hostname` and `email` forbade everyday values](formats-forbid-everyday-urls-and-host-names.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](known-6-restore-undoes-erasure-and-cancel.md) |
-| 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
-| 1 | Partly fixed | [A restore cut a retry down to a cancel in the backup](restore-cuts-delivered-tokens-to-the-backups-cancel.md) |
 | 1 | Partly fixed | [A backup's expired copy deleted the running retry of its key](restore-of-an-expired-copy-deletes-a-live-retry.md) |
 | 1 | Partly fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
 | 1 | Partly fixed | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
 | 1 | Partly fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
+| 1 | Fixed | [A group that was new or down counted as not upgraded, and changed the others' answers](absent-group-counts-as-not-upgraded.md) |
 | 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](accept-loss-is-not-wired-up.md) |
 | 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](backup-of-linked-records-holds-no-streams.md) |
 | 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](backup-taken-from-coordinator-that-lacks-streams.md) |
 | 1 | Fixed | [`moehub batch` deleted a whole last answer that had no line feed](batch-deletes-whole-last-answer-without-line-feed.md) |
+| 1 | Fixed | [A batch went back to a spent key, and got another answer and another charge](batch-goes-back-to-a-spent-key-and-is-charged-again.md) |
 | 1 | Fixed | [`moehub batch` lost every later answer once its output had been edited](batch-loses-answers-after-its-output-is-edited.md) |
 | 1 | Fixed | [`moehub batch` passed off old answers for new requests](batch-passes-off-old-answers-for-new-requests.md) |
 | 1 | Fixed | [`moehub batch` rounded long integers in a body](batch-rounds-long-integers-in-a-body.md) |
+| 1 | Fixed | [`moehub batch` took a failed or cancelled response for an answer](batch-takes-a-failed-response-for-an-answer.md) |
 | 1 | Fixed | [A batch with `store: false` that stayed stopped for a minute was charged twice](batch-with-store-false-is-charged-twice.md) |
+| 1 | Fixed | [A computed prompt was free if its stream was cancelled at no tokens](begun-prompt-is-free-after-a-cancel-at-no-tokens.md) |
+| 1 | Fixed | [A body that joined another's stream by its id alone started a second stream after a switch](body-that-joined-by-its-id-is-lost-at-a-switch.md) |
 | 1 | Fixed | [A call was delivered whole with `{}`, and the arguments that the model wrote vanished](call-gets-empty-arguments-that-the-model-never-meant.md) |
 | 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](certify-overwrites-operators-own-key.md) |
 | 1 | Fixed | [The last step of a change deleted streams that were still within their life](change-of-cut-drops-streams-that-can-be-resumed.md) |
@@ -41,6 +40,8 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [During a group's removal, a `DELETE` succeeded while other nodes served the text](delete-during-group-removal-confirms-nothing.md) |
 | 1 | Fixed | [A `DELETE` answered 409 although it had erased the stream](delete-gives-409-though-it-erased.md) |
 | 1 | Fixed | [`DELETE` missed a follow-up that had joined an earlier stream by its key](delete-misses-follow-up-that-joined-by-key.md) |
+| 1 | Fixed | [A deleted request whose outcome was unknown ran once keys had moved](delete-of-unknown-outcome-lapses-when-keys-move.md) |
+| 1 | Fixed | [A DELETE of a key's second stream left a follow-up in a silent group](delete-skips-silent-group-after-a-key-is-used-again.md) |
 | 1 | Fixed | [A `DELETE` of a stream whose readers waited for room aborted the coordinator](delete-with-readers-waiting-for-room-crashes-coordinator.md) |
 | 1 | Fixed | [A 404 while a coordinator was away read freed memory](denial-reads-a-freed-reader.md) |
 | 1 | Fixed | [A disk stall expired an answer before it was ever readable](disk-stall-expires-an-answer-before-it-is-saved.md) |
@@ -58,9 +59,12 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A keyed request's first attempt could delete its running retry in two more ways](first-attempt-of-a-key-deletes-its-retry-in-two-more-ways.md) |
 | 1 | Fixed | [In a group of five, clocks that were wrong one after another made a running stream expire](five-clocks-agree-one-after-another.md) |
 | 1 | Fixed | [One flipped bit in a key's name let it read and delete another user's streams](flipped-bit-in-a-name-gives-anothers-streams.md) |
+| 1 | Fixed | [A follow-up at a gateway with a longer deadline outwaited a DELETE](follow-up-at-gateway-with-longer-deadline-outwaits-a-delete.md) |
+| 1 | Fixed | [A follow-up cached a salted conversation without its salt](follow-up-is-cached-without-its-salt.md) |
 | 1 | Fixed | [A follow-up lost all of an answer before a quoted `</think>`](follow-up-loses-answer-before-a-quoted-think-tag.md) |
 | 1 | Fixed | [A follow-up split a continued message into two turns](follow-up-splits-a-continued-message.md) |
 | 1 | Fixed | [A `format` beside `anyOf`, `allOf`, `$ref` or `enum` was silently dropped](format-beside-anyof-or-ref-is-silently-dropped.md) |
+| 1 | Fixed | [A coordinator that woke from a long freeze saved a queued follow-up of erased text](frozen-nodes-queued-follow-up-saves-erased-text.md) |
 | 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](gateway-request-replayed-after-expiry.md) |
 | 1 | Fixed | [GLM's string argument `3.10` reached the client as a number](glm-string-argument-arrives-as-a-number.md) |
@@ -86,6 +90,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [Lowering `deadline_s` let an ended stream run again](known-8-lowered-deadline-shortens-tombstone.md) |
 | 1 | Fixed | [declare-lost gave up delivered tokens, and did not say so](known-9-declare-lost-gives-up-tokens.md) |
 | 1 | Fixed | [A lapsed declare-lost came back, and delivered tokens were lost](lapsed-declare-lost-returns-and-cuts-delivered-tokens.md) |
+| 1 | Fixed | [A lapsed DELETE erased the follow-ups of its key's second stream](lapsed-delete-erases-follow-ups-of-a-keys-second-stream.md) |
 | 1 | Fixed | [One saved request aborted every coordinator, again after each restart](large-request-aborts-node.md) |
 | 1 | Fixed | [After a crash during a large write, an intact store counted as damaged](large-write-makes-intact-store-count-as-damaged.md) |
 | 1 | Fixed | [An unconfirmed `moehub erase` that took effect late erased streams begun after it](late-erase-covers-later-streams.md) |
@@ -93,12 +98,14 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [With `n` and logprobs, later choices streamed their first reasoning token twice](later-choices-stream-first-reasoning-token-twice.md) |
 | 1 | Fixed | [One long prompt took a worker to nearly twice its `memory`](long-prompt-doubles-worker-memory.md) |
 | 1 | Fixed | [Six megabytes of requests took four gigabytes, and stopped other users](many-choices-exhaust-memory.md) |
+| 1 | Fixed | [After a miscomputation and a split, two readers got different tokens for one index](minority-delivers-its-own-version-of-a-token.md) |
 | 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](new-end-token-changes-finished-streams.md) |
 | 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](new-folders-parents-not-synced.md) |
 | 1 | Fixed | [Gateways of two releases started two streams for one key](old-and-new-gateway-start-two-streams-for-one-key.md) |
 | 1 | Fixed | [A node whose file lacked a group said "gone" and "erased" for it](old-cluster-file-says-404-for-an-added-groups-stream.md) |
 | 1 | Fixed | [A finished `moehub erase` later erased the key's new streams](old-erase-command-erases-later-streams.md) |
 | 1 | Fixed | [A folder from 0.7.0 took users' text for a token that only `special_tokens_map.json` made special](old-folder-takes-text-for-a-token-of-the-special-tokens-map.md) |
+| 1 | Fixed | [A host's clock that jumped vouched for itself, and misdated requests](one-hosts-clock-jump-vouches-for-itself.md) |
 | 1 | Fixed | [One coordinator's clock jump deleted finished streams on all three](one-jumping-clock-deletes-streams-everywhere.md) |
 | 1 | Fixed | [One coordinator's clock jump ended every running stream](one-jumping-clock-ends-every-running-stream.md) |
 | 1 | Fixed | [A `DELETE` that no majority saved gave open readers `stream_not_found`, and the stream lived on](open-reader-told-404-by-unconfirmed-delete.md) |
@@ -108,25 +115,34 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A reasoning item with only its id was silently dropped](reasoning-item-sent-by-id-is-silently-dropped.md) |
 | 1 | Fixed | [After a change of cut, `group remove` handed the name and the default to another model](remove-hands-name-to-another-model.md) |
 | 1 | Fixed | [The last step of a change unlisted a model whose streams another group kept](remove-unlists-a-model-whose-streams-another-group-keeps.md) |
+| 1 | Fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
 | 1 | Fixed | [A removed group took its usage with it](removed-group-takes-its-usage-along.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](renaming-coordinators-loses-saved-streams.md) |
 | 1 | Fixed | [A keyed retry whose `text.format` was spelt otherwise started a second response](respelt-text-format-starts-second-response.md) |
 | 1 | Fixed | [A restart forgot a pledge, and a late denial dropped an acknowledged request](restart-forgets-a-pledge.md) |
 | 1 | Fixed | [A restarted coordinator took the time of a peer whose machine had been suspended](restarted-coordinator-takes-suspended-peers-time.md) |
+| 1 | Fixed | [After going back, a restore skipped keyed streams' erasures](restore-after-going-back-skips-keyed-erasures.md) |
 | 1 | Fixed | [A removed group's logs passed for the restored group's](restore-counts-a-removed-groups-logs.md) |
+| 1 | Fixed | [A restore counted logs by today's size of the group](restore-counts-logs-by-todays-group-size.md) |
+| 1 | Fixed | [A restore cut a retry down to a cancel in the backup](restore-cuts-delivered-tokens-to-the-backups-cancel.md) |
 | 1 | Fixed | [A restore replaced a key's second stream with its expired first one](restore-deletes-second-stream-of-a-key.md) |
 | 1 | Fixed | [`moehub restore --logs` deleted a stream whose id had once got a 404](restore-deletes-stream-once-denied.md) |
 | 1 | Fixed | [A restore left out its own cluster's lines from after a change of secret](restore-drops-own-lines-from-after-a-change-of-secret.md) |
 | 1 | Fixed | [A restore after a change of model lost the removed group's usage](restore-loses-a-removed-groups-usage.md) |
+| 1 | Fixed | [A restore missed a gap in the logs that ends at a restart](restore-misses-a-gap-that-ends-at-a-restart.md) |
 | 1 | Fixed | [Restoring a backup of 0.7.0 gave its streams the retention of the day of the restore](restore-redates-streams-of-old-backup.md) |
 | 1 | Fixed | [A restore silently skipped collected log lines that were long or escaped](restore-skips-long-or-escaped-json-log-lines.md) |
+| 1 | Fixed | [A restore spared a deleted stream after a margin was raised](restore-spares-a-deleted-stream-after-a-margin-is-raised.md) |
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
 | 1 | Fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
+| 1 | Fixed | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |
 | 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](resumed-scored-prompts-abort-coordinator.md) |
+| 1 | Fixed | [A retry that came just as its key's erasure lapsed was acknowledged and then lost](retry-as-an-erasure-lapses-is-acknowledged-and-lost.md) |
 | 1 | Fixed | [A keyed retry at a node that lacked an added group started a second stream](retry-at-node-that-lacks-added-group-starts-second-stream.md) |
 | 1 | Fixed | [After a switch, a retry at a node that lacked the new group got the old model's answer](retry-at-node-that-lacks-the-group-starts-second-stream.md) |
 | 1 | Fixed | [After an upgrade from 0.10.0, a retry whose model name had become an alias got a second answer](retry-of-0-10-stream-by-an-alias-gets-another-answer.md) |
 | 1 | Fixed | [After an upgrade from 0.7.0, a retry with a field that 0.7.0 ignored started a second stream](retry-of-0-7-stream-with-an-ignored-field-starts-a-second.md) |
+| 1 | Fixed | [A coordinator that had been cut off gave one key a second stream](returning-coordinator-says-its-group-holds-no-keys.md) |
 | 1 | Fixed | [A node that missed a push hid a group whose number had been used before](reused-group-number-hides-group-from-delete.md) |
 | 1 | Fixed | [A revoked admin's key made itself valid again](revoked-admin-key-undoes-its-own-revocation.md) |
 | 1 | Fixed | [A salvage that lost the retention of older streams made them expire early everywhere](salvage-loses-old-retention.md) |
@@ -146,6 +162,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [`group switch` handed the old model's name, and the default, to a third model](switch-hands-name-to-third-model.md) |
 | 1 | Fixed | [`text_offset` was wrong after a byte that is no character](text-offset-drifts-after-stray-byte.md) |
 | 1 | Fixed | [Tools' results that came in another order went to the wrong calls](tool-results-go-to-the-wrong-calls.md) |
+| 1 | Fixed | [A restore skipped an erasure that followed a torn line](torn-log-line-hides-an-erasure.md) |
 | 1 | Fixed | [`truncation: auto` left no room for the answer](truncation-auto-leaves-no-room-for-answer.md) |
 | 1 | Fixed | [Two streams with one id and different prompts could share cache rows](two-streams-of-one-id-share-rows.md) |
 | 1 | Fixed | [A salvage never read what lay between two bad blocks](two-wrong-bits-cost-every-stream-between.md) |
@@ -153,6 +170,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [After a `DELETE` that failed, its coordinator said 404 while the others served the stream](unconfirmed-delete-gives-404-while-stream-lives.md) |
 | 1 | Fixed | [A refused list was charged in full if no coordinator heard of the refusal](unheard-refusal-of-a-list-is-charged.md) |
 | 1 | Fixed | [One limited key could use up a node's memory with answers that it never read](unread-answers-exhaust-memory.md) |
+| 1 | Fixed | [A `store: false` batch that 0.12.0 began was charged twice after the upgrade](unstored-batch-is-charged-twice-across-the-upgrade.md) |
 | 1 | Fixed | [`moehub up` on a copied folder ran on the original's data](up-on-copied-folder-uses-the-originals-data.md) |
 | 1 | Fixed | [After an upgrade, a coordinator that had been away deleted a live stream everywhere](upgrade-deletes-stream-of-reused-key.md) |
 | 1 | Fixed | [The upgrade forgot every erasure, because GCC 12 dropped half of each id](upgrade-forgets-every-erasure.md) |
@@ -168,22 +186,22 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A coordinator that started with a wrong clock dated the requests that it passed on](wrong-clock-dates-requests-that-it-passes-on.md) |
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
-| 2 | Open | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
-| 2 | Open | [A keyed retry of a running list gets 404 once its shortest choice has expired](keyed-list-retry-gets-404-once-its-shortest-choice-expires.md) |
-| 2 | Open | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
-| 2 | Open | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
-| 2 | Open | [Failures under sanitizers are untraced](untraced-failures-under-sanitizers.md) |
-| 2 | Open | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
-| 2 | Partly fixed | [Damage to every header in a regrouping hides the former group](damaged-headers-hide-a-regrouping.md) |
+| 2 | Partly fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
+| 2 | Partly fixed | [A batch never erased the earlier streams of a `store: false` request](batch-leaves-an-unstored-requests-earlier-streams.md) |
+| 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
-| 2 | Partly fixed | [A coordinator with slow links to one part's holders failed a gateway's requests](gateway-waits-on-coordinator-that-is-slow-to-one-part.md) |
 | 2 | Partly fixed | [During an upgrade, a GLM stream that was resumed at 0.12.0 gave a broken call](glm-call-breaks-when-resumed-at-an-old-node.md) |
 | 2 | Partly fixed | [A keyed list could not be finished while `group remove` waited for it](keyed-list-cannot-finish-while-remove-waits-for-it.md) |
 | 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
+| 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
 | 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
+| 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
 | 2 | Partly fixed | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
+| 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
+| 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
 | 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](attention-drops-the-tail-of-a-long-context.md) |
+| 2 | Fixed | [A background request was sent again for a minute, even after its client had left](background-request-is-sent-on-after-its-client-left.md) |
 | 2 | Fixed | [Closed connections stayed counted while their background streams ran](background-stream-keeps-connection-counted.md) |
 | 2 | Fixed | [The manual's backup packed an old folder if `data_dir` was not named after its node](backup-packs-stale-folder-when-data-dir-differs.md) |
 | 2 | Fixed | [`cache_salt` was ignored](cache-salt-is-ignored.md) |
@@ -198,7 +216,9 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A failed `moehub erase` on a fast clock could date a stray request past a later 404](cut-off-dates-a-stray-request-past-its-404.md) |
 | 2 | Fixed | [While the first coordinator was cut off from the workers, no restarted worker loaded](cut-off-first-coordinator-blocks-worker-placement.md) |
 | 2 | Fixed | [A runner that was cut off from the experts trapped every request whose prefix it kept](cut-off-runner-with-prefix-traps-requests.md) |
+| 2 | Fixed | [A damaged time in `cluster-marks` let any logs pass](damaged-cluster-marks-let-rotated-logs-pass.md) |
 | 2 | Fixed | [A damaged disk let a slow reader go on with an erased stream](damaged-disk-lets-slow-reader-read-erased-stream.md) |
+| 2 | Fixed | [Damage to every header in a regrouping hides the former group](damaged-headers-hide-a-regrouping.md) |
 | 2 | Fixed | [After a change of `key_groups`, one dead group stopped every keyed request for ever](dead-group-refuses-every-keyed-request-for-ever.md) |
 | 2 | Fixed | [A coordinator that was declared lost and returned undid a 404](declared-lost-coordinator-undoes-a-404.md) |
 | 2 | Fixed | [A definition called `properties` or `enum` confused the schemas' digest](definition-named-like-a-keyword-confuses-the-schemas-digest.md) |
@@ -214,6 +234,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [With wide layers and several threads, an erased prompt stayed in a worker's memory](erased-prompt-stays-in-team-scratch.md) |
 | 2 | Fixed | [An erased prompt could still be read from a worker's memory after five minutes](erased-prompt-stays-in-worker-memory.md) |
 | 2 | Fixed | [Erased text stayed on disk, with no warning, when the store was larger than the free space](erased-text-stays-when-store-exceeds-free-space.md) |
+| 2 | Fixed | [While a key's many streams were erased, everybody's new requests got 429](erasing-many-streams-refuses-new-requests.md) |
 | 2 | Fixed | [The example client died with its coordinator unless the SDK was recent](example-client-dies-with-older-sdk.md) |
 | 2 | Fixed | [A checkpoint that could not be deleted once stayed until its worker restarted](failed-unlink-keeps-erased-checkpoints-for-ever.md) |
 | 2 | Fixed | [Some fields that would change the answer were ignored](fields-that-change-the-answer-are-ignored.md) |
@@ -222,7 +243,10 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A flex request got neither an answer nor an error from a group that computed nothing](flex-request-gets-silence-from-a-group-that-seems-idle.md) |
 | 2 | Fixed | [One flipped bit in one copy of the keys file revoked a key everywhere](flipped-bit-in-one-keys-file-revokes-key-everywhere.md) |
 | 2 | Fixed | [With GLM, a follow-up doubled the space at which a message was continued](follow-up-doubles-space-of-a-continued-message.md) |
+| 2 | Fixed | [During the upgrade, a follow-up got 503 if its parent's group still ran 0.12.0](follow-up-gets-503-while-its-parents-group-is-old.md) |
 | 2 | Fixed | [A follow-up included a cancelled answer's held text](follow-up-includes-held-text-of-a-reasoning-model.md) |
+| 2 | Fixed | [A follow-up lacked the turns that an earlier request had truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
+| 2 | Fixed | [A follow-up put the answer inside the user's message](follow-up-puts-the-answer-in-the-users-message.md) |
 | 2 | Fixed | [A gateway that woke from a freeze gave its readers the rest of an erased stream](frozen-gateway-delivers-erased-stream.md) |
 | 2 | Fixed | [With full caches, a healthy cluster acknowledged requests and then reported a stall](full-cache-acknowledges-then-stalls.md) |
 | 2 | Fixed | [A healthy cluster whose caches were full failed requests as `stalled` instead of giving 429](full-cache-gives-stalled-not-429.md) |
@@ -234,6 +258,8 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A gateway that reached two split groups refused one's model](gateway-loses-a-model-when-groups-are-cut-apart.md) |
 | 2 | Fixed | [A gateway retried a waiting attempt until it passed its final 404](gateway-retries-a-waiting-attempt-past-its-final-404.md) |
 | 2 | Fixed | [Through a gateway, every stream was treated as if it had an Idempotency-Key](gateway-streams-uncancellable-after-restart.md) |
+| 2 | Fixed | [A gateway took a keyed request from one coordinator to the next for over a minute](gateway-takes-a-keyed-request-round-for-minutes.md) |
+| 2 | Fixed | [A coordinator with slow links to one part's holders failed a gateway's requests](gateway-waits-on-coordinator-that-is-slow-to-one-part.md) |
 | 2 | Fixed | [A gateway that reached only one coordinator could not give a slow client a large answer](gateway-with-one-link-cuts-slow-readers.md) |
 | 2 | Fixed | [Going back to 0.11.0 silently dropped removed groups from the usage](going-back-hides-removed-groups-usage.md) |
 | 2 | Fixed | [`group remove` went ahead while a coordinator still sent requests to the old model](group-remove-ignores-a-coordinator-that-missed-the-switch.md) |
@@ -251,6 +277,8 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A coordinator forgot a former key holder that it had only heard of](key-holders-heard-by-gossip-are-forgotten.md) |
 | 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](key-revoke-hangs-beside-running-node.md) |
 | 2 | Fixed | [`moehub key set` took away the admin and monitor roles](key-set-strips-admin-and-monitor.md) |
+| 2 | Fixed | [Two bodies with one key that differed in an integer past 64 bits shared a stream](key-with-another-long-integer-gets-first-schemas-answer.md) |
+| 2 | Fixed | [A keyed retry of a running list gets 404 once its shortest choice has expired](keyed-list-retry-gets-404-once-its-shortest-choice-expires.md) |
 | 2 | Fixed | [A keyed retry at two empty coordinators undid a cancel, and read an erased stream](keyed-retry-at-two-empty-coordinators-undoes-cancel.md) |
 | 2 | Fixed | [A keyed stream was charged twice when a member with a later date returned](keyed-stream-is-charged-twice.md) |
 | 2 | Fixed | [A key's second stream vouched for its erased first one](keys-second-stream-vouches-for-its-first.md) |
@@ -306,6 +334,8 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [An unfinished record that was dated past its own expiry never went, and blocked catching up](record-dated-past-its-expiry-never-goes.md) |
 | 2 | Fixed | [A reference to an answer outlives the erasure that takes that answer](reference-to-an-answer-outlives-its-erasure.md) |
 | 2 | Fixed | [Keyed background requests that were refused kept their key's slots, and locked its user out](refused-background-requests-keep-slots.md) |
+| 2 | Fixed | [`group remove --and-saved-streams` went by today's `retention_s`](remove-goes-by-todays-retention.md) |
+| 2 | Fixed | [Removing a model's last group did not wait for streams that a sibling group computed](remove-of-a-models-second-group-does-not-wait.md) |
 | 2 | Fixed | [Removing a group moved the other groups' Idempotency-Keys](removing-a-group-moves-other-groups-keys.md) |
 | 2 | Fixed | [Renaming a coordinator silently reset its usage counts](renamed-coordinator-loses-usage-counts.md) |
 | 2 | Fixed | [Repair failed if the records folder was a mount point, and stranded erased text if it was a link](repair-breaks-on-linked-or-mounted-records.md) |
@@ -325,6 +355,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [The restore failed on new disks](restore-script-fails-on-new-disks.md) |
 | 2 | Fixed | [A restore took an earlier cluster's log lines, and locked every key out](restore-takes-an-earlier-installs-log-lines.md) |
 | 2 | Fixed | [After a restore, a logged cancel lost to the deadline or to a repeated cancel](restored-cancel-loses-to-deadline-or-second-cancel.md) |
+| 2 | Fixed | [Results with a name but no id were swapped](results-with-only-a-name-are-swapped.md) |
 | 2 | Fixed | [A response's resumable error could have too low a `sequence_number`](resumable-error-numbered-before-cursor.md) |
 | 2 | Fixed | [A streamed list of unequal prompts overfilled an idle cluster's caches, and stalled](resumed-choices-overfill-caches-and-stall.md) |
 | 2 | Fixed | [After a restart of every node, a retry skipped a former key holder that was not back yet](retry-misses-former-key-holder-that-starts-late.md) |
@@ -364,6 +395,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A template's date is `unknown` with most kinds of `Idempotency-Key`](template-date-depends-on-key.md) |
 | 2 | Fixed | [A chat template's `sep_token` or `eot_token` was printed as nothing](template-loses-named-special-tokens.md) |
 | 2 | Fixed | [With GLM, a message's text parts gained line breaks](text-parts-gain-line-breaks.md) |
+| 2 | Fixed | [Truncation dropped the developer's message after the user's last turn](truncation-drops-the-current-turns-developer-message.md) |
 | 2 | Fixed | [`truncation: auto` failed if a developer's message followed each result](truncation-fails-when-a-reminder-follows-each-result.md) |
 | 2 | Fixed | [During an upgrade, a keyed retry at a node of the other release got 503](two-releases-refuse-each-others-keys.md) |
 | 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](up-keys-hides-saved-streams.md) |
@@ -373,7 +405,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [The store's upkeep could wait for ever for a write stall, and so block reopening and stopping](upkeep-waits-out-write-stalls.md) |
 | 2 | Fixed | [`moehub usage` counted one coordinator three times, and the others not at all](usage-counts-one-coordinator-three-times.md) |
 | 2 | Fixed | [On a slow link the vote between a key's attempts never ended](vote-between-attempts-never-ends-on-a-slow-link.md) |
-| 2 | Partly fixed | [An attempt that had been waiting began after a final 404 for its id](waiting-attempt-begins-after-final-404.md) |
+| 2 | Fixed | [An attempt that had been waiting began after a final 404 for its id](waiting-attempt-begins-after-final-404.md) |
 | 2 | Fixed | [`group add` gave 429 to flex requests that were waiting in line](waiting-flex-requests-get-429-at-group-add.md) |
 | 2 | Fixed | [A waiting follow-up saved erased text again just after `moehub erase`](waiting-follow-up-outlives-moehub-erase.md) |
 | 2 | Fixed | [A reader that waited for later tokens was not told of a cancel](waiting-reader-is-not-told-of-cancel.md) |
@@ -382,15 +414,16 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
+| 3 | Open | [A batch refuses a body that is nested as deeply as the API allows](batch-refuses-a-body-at-the-limit-of-depth.md) |
+| 3 | Open | [After 0.12.0 removed a group, the first upgraded coordinator refuses keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
-| 3 | Open | [A coordinator that wakes counts old prompts as new, and keys under their rate get 429](frozen-counter-charges-old-prompts-again.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
-| 3 | Open | [`multipleOf: 999` with a bound is refused as too large](multiple-under-1000-with-a-bound-is-too-large.md) |
 | 3 | Open | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
-| 3 | Open | [After a switch, a keyed retry waits for the slot that its own stream holds](retry-after-a-switch-waits-for-its-own-streams-slot.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
-| 3 | Open | [A reader that is behind can get erased text for two seconds](slow-reader-outlasts-an-erasure.md) |
+| 3 | Open | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
+| 3 | Partly fixed | [A keyed request that a draining coordinator refused waited 28 s at the next one](keyed-retry-after-a-drain-waits-28-s.md) |
+| 3 | Partly fixed | [A key's limits do not hold across a split or a restart of all its counters](limits-are-counted-in-memory.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
 | 3 | Partly fixed | [`multipleOf: 1000`, or two URLs, was too large](small-schemas-are-refused-as-too-large.md) |
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
@@ -406,15 +439,18 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A new certificate authority could not be rolled in](changing-the-authority-cannot-be-rolled.md) |
 | 3 | Fixed | [`make chat` died on input that was not UTF-8](chat-dies-on-input-that-is-not-utf8.md) |
 | 3 | Fixed | [The manual said that choice `i` of a list of prompts uses `seed + i`](choices-of-a-prompt-list-share-a-seed.md) |
+| 3 | Fixed | [Commands that edit the cluster file dropped its comments](commands-drop-the-cluster-files-comments.md) |
 | 3 | Fixed | [A new key whose table was commented out in one copy was refused for good](commented-out-new-key-is-dead-for-good.md) |
 | 3 | Fixed | [After `moehub erase`, a new request at a coordinator with a slow clock got 404](confirmed-erase-refuses-later-request.md) |
 | 3 | Fixed | [A coordinator's death failed the flex requests that waited through a gateway](coordinator-death-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [A coordinator's pause of 2 s failed every request that waited at it](coordinator-pause-fails-waiting-flex-requests.md) |
+| 3 | Fixed | [A coordinator that was wiped in mid-upgrade marked its lines alone](coordinator-wiped-in-mid-upgrade-marks-its-lines.md) |
 | 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](crash-looping-worker-gets-no-spare.md) |
 | 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](cursor-past-cancelled-stream-ignored.md) |
 | 3 | Fixed | [A coordinator that is cut off gains time from each jump of its monotonic clock](cut-off-coordinator-gains-time-from-jumps.md) |
 | 3 | Fixed | [A coordinator that was cut off with its site kept its readers waiting](cut-off-site-keeps-its-readers.md) |
 | 3 | Fixed | [A declaration without a ticket took effect however long it had waited](declaration-without-ticket-has-no-time-limit.md) |
+| 3 | Fixed | [A `DELETE` that had erased its stream answered `unavailable`](delete-that-erased-says-unavailable.md) |
 | 3 | Fixed | [Every `DELETE` got 503 for 7 s after a group was removed](delete-waits-for-a-removed-group.md) |
 | 3 | Fixed | [After a change of model, `drain` and `wait` denied that the spares existed](drain-and-wait-deny-spares-after-a-change-of-model.md) |
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
@@ -433,8 +469,11 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [When flex streams paused for people, a gateway failed the flex requests that waited](flex-pause-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |
 | 3 | Fixed | [Flex requests waited on in a group that computed nothing](flex-waits-on-in-a-stalled-group.md) |
+| 3 | Fixed | [Gossip that was on its way undid `group forget`](forget-is-undone-by-late-gossip.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
+| 3 | Fixed | [A `format` beside a `pattern` was dropped](format-beside-a-pattern-is-silently-dropped.md) |
 | 3 | Fixed | [A fresh checkout could not download a model](fresh-checkout-cannot-download-models.md) |
+| 3 | Fixed | [A coordinator that wakes counts old prompts as new, and keys under their rate get 429](frozen-counter-charges-old-prompts-again.md) |
 | 3 | Fixed | [A coordinator with a full disk made workers drop the rows of kept streams](full-disk-coordinator-makes-workers-drop-kept-prefixes.md) |
 | 3 | Fixed | [Workers with room for exactly two copies did not restore a part that had lost its last](full-workers-do-not-restore-a-lost-part.md) |
 | 3 | Fixed | [Four gaps that rewriting the request path showed](gaps-that-the-request-stages-showed.md) |
@@ -445,6 +484,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A gateway preferred a stale `gateway-secret` to the cluster's new secret](gateway-prefers-stale-secret.md) |
 | 3 | Fixed | [A gateway with a right clock took one coordinator's wrong one](gateway-with-right-clock-takes-a-coordinators-wrong-one.md) |
 | 3 | Fixed | [A gateway with a wrong clock saved its own time as each stream's `created`](gateway-with-wrong-clock-dates-streams.md) |
+| 3 | Fixed | [A blank line between GLM's arguments swallowed the next one](glm-blank-line-swallows-the-next-argument.md) |
 | 3 | Fixed | [GLM's history dropped arguments that were not strict JSON](glm-history-drops-arguments-that-are-not-json.md) |
 | 3 | Fixed | [gpt-oss could be imported without `<\|call\|>` as an end token](gpt-oss-imports-without-its-call-as-an-end-token.md) |
 | 3 | Fixed | [A marker inside a gpt-oss body shifted a response's logprobs](gpt-oss-marker-in-a-body-shifts-logprobs.md) |
@@ -459,10 +499,12 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [An idle cluster refused a long streamed list on every try](idle-cluster-never-serves-a-long-list.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [`moehub init` took an inventory's heading for a host](init-takes-a-heading-for-a-host.md) |
+| 3 | Fixed | [`/input_items` left out a message's calls and reasoning](input-items-leave-out-a-messages-calls-and-reasoning.md) |
 | 3 | Fixed | [With a user's key, `key add` gave away a former name with no warning](key-add-with-users-key-reuses-name-silently.md) |
 | 3 | Fixed | [Commands reported success when their output was lost](key-is-lost-when-output-fails.md) |
 | 3 | Fixed | [A key's limits held on each node, not in the cluster](key-limits-are-for-each-node.md) |
 | 3 | Fixed | [Keys' limits doubled at a node that had missed a `group add`](key-limits-double-at-node-that-lacks-the-group.md) |
+| 3 | Fixed | [A key that was renamed by hand under 0.12.0 was revoked after the upgrade](key-renamed-by-hand-dies-at-the-upgrade.md) |
 | 3 | Fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](key-that-0-7-0-erased-runs-again-under-another-model.md) |
 | 3 | Fixed | [A keyed retry with several choices kept streams computing past `--max-streams`](keyed-list-retry-escapes-max-streams.md) |
 | 3 | Fixed | [After a change of model, keyed requests got 503 for a missing group that never held a key](keyed-requests-wait-for-group-that-never-held-keys.md) |
@@ -473,6 +515,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A healthy cluster could give `stalled` when `threads` or `speed` was overstated](known-17-overstated-speed-gives-stalled.md) |
 | 3 | Fixed | [A coordinator that was cut off only from its peers kept its readers for 30 s](known-18-cut-off-from-peers-keeps-readers.md) |
 | 3 | Fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
+| 3 | Fixed | [A lagging coordinator refused a conversation that had passed through a dead group](lagging-coordinator-waits-for-a-needless-mark.md) |
 | 3 | Fixed | [A worker with lagging links kept getting streams back](lagging-worker-keeps-getting-streams-back.md) |
 | 3 | Fixed | [With a large `keep_alive_s`, a relayed reader could get `stalled` during a replay that was getting on](large-keep-alive-gives-false-stalled.md) |
 | 3 | Fixed | [A worker with several spans kept too little room for the long request that was first in line](large-request-starved-with-several-spans.md) |
@@ -483,15 +526,19 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A limited key's unread background stream held up its coordinator's drain](limited-keys-background-stream-blocks-drain.md) |
 | 3 | Fixed | [A limited key's resumed stream computed for twice `reader_grace_s` after its reader had left](limited-keys-resumed-stream-computes-twice-the-grace.md) |
 | 3 | Fixed | [A link never changed its AES-GCM key](link-never-changes-its-key.md) |
+| 3 | Fixed | [A list that might be charged was told only `unavailable`](list-that-may-be-charged-says-unavailable.md) |
 | 3 | Fixed | [A reasoning model's conversation ended for good in a 413](long-chain-of-a-reasoning-model-ends-in-413.md) |
 | 3 | Fixed | [`--max-streams` was escaped by hanging up and polling](max-streams-bypassed-by-polling.md) |
 | 3 | Fixed | [`--max-streams` was still escaped by resuming and hanging up](max-streams-escaped-by-polling-the-resume-route.md) |
 | 3 | Fixed | [`--max-streams` refused a client that was within its limit](max-streams-refuses-sequential-client.md) |
 | 3 | Fixed | [The steps for changing the model called `machine` by ssh](model-change-calls-racks-by-ssh.md) |
+| 3 | Fixed | [`multipleOf: 999` with a bound was refused as too large](multiple-under-1000-with-a-bound-is-too-large.md) |
 | 3 | Fixed | [Making a plain added token an end token makes finished streams `wrong_model`](new-end-token-makes-same-tokenizer-wrong-model.md) |
 | 3 | Fixed | [New keys got 409 for longer than the manual said, after an upgrade and a change of model](new-keys-get-409-after-the-advised-wait.md) |
 | 3 | Fixed | [`plan --write` with a new layout overwrote the operator's `hub_lanes`](new-layout-overwrites-hub-lanes.md) |
+| 3 | Fixed | [A null in `chat_template_kwargs` turned GLM's reasoning off](null-template-variable-turns-glms-reasoning-off.md) |
 | 3 | Fixed | [An operator's numbered log file in the records folder made a coordinator repair its store for ever](numbered-log-file-makes-repair-loop-for-ever.md) |
+| 3 | Fixed | [An open object with `"properties": {}` could only be empty](object-with-empty-properties-is-always-empty.md) |
 | 3 | Fixed | [Counts that 0.9.0 had restored were added again](old-backup-is-counted-twice.md) |
 | 3 | Fixed | [An old model folder refused harmless chats if its template refuses an empty turn](old-folder-check-empties-assistant-turns.md) |
 | 3 | Fixed | [An old model folder refused the model's own `reasoning_content`](old-folder-refuses-assistants-reasoning-content.md) |
@@ -499,6 +546,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A name that only an old usage file knew was free just after the upgrade](old-name-was-free-until-its-usage-was-imported.md) |
 | 3 | Fixed | [One key's large request kept other keys' small ones out of `max_readers_mib`](one-large-request-takes-all-readers-room.md) |
 | 3 | Fixed | [One read error made a node ignore an edit of the cluster file](one-read-error-drops-an-edit-of-the-cluster-file.md) |
+| 3 | Fixed | [One coordinator with a delay of a second gave limited keys 503 at the others](one-slow-coordinator-gives-limited-keys-503.md) |
 | 3 | Fixed | [One slow disk of three delayed cancels by seconds](one-slow-disk-delays-cancels.md) |
 | 3 | Fixed | [`moehub erase` and `drain` failed while the first coordinator was cut off](operator-commands-fail-while-first-coordinator-is-cut-off.md) |
 | 3 | Fixed | [In an outage, commands tried the secret only if the node listed the admin's key](outage-commands-never-try-the-secret.md) |
@@ -522,13 +570,16 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Replays that queued at one runner paused for seconds, and could end in `stalled`](queued-replays-stall.md) |
 | 3 | Fixed | [A read while the clocks disagreed blocked a stream's retry and `DELETE`](read-at-unknown-time-blocks-retry-and-delete.md) |
 | 3 | Fixed | [A read beside a keyed request makes both get 503](read-beside-keyed-post-gives-both-503.md) |
+| 3 | Fixed | [A reader that was behind on an expired follow-up outlasted `follow_ups=erase`](reader-of-expired-follow-up-outlasts-erasure.md) |
 | 3 | Fixed | [Reads of unknown ids used up the room that `DELETE` needs](reads-of-unknown-ids-block-deletes.md) |
+| 3 | Fixed | [The simulator's recovery drill took a barred follow-up for a lost one](recovery-drill-leaves-a-deletes-bar-standing.md) |
 | 3 | Fixed | [A refused call to large experts was repeated only after 5 s](refused-call-waits-five-seconds.md) |
 | 3 | Fixed | [Resumes that got a 400 kept more streams computing than `--max-streams` allows](refused-resumes-compute-past-max-streams.md) |
 | 3 | Fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](refused-streamed-list-is-charged.md) |
 | 3 | Fixed | [A gateway could make a relay remember any number of addresses](relay-remembers-every-address.md) |
 | 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](repair-deletes-operators-files-beside-records.md) |
 | 3 | Fixed | [A request that was sent back or moved lost its turn, and could queue for 10 s again](request-that-is-sent-again-queues-anew.md) |
+| 3 | Fixed | [A retry was refused while its first attempt was about to be saved](request-that-only-joins-ignores-a-claim.md) |
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](response-drops-name-after-instructions.md) |
 | 3 | Fixed | [A response refused a message's `name` that its template never read](response-refuses-name-that-template-never-reads.md) |
 | 3 | Fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
@@ -540,6 +591,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [With one host dead, the manual's restore stopped the live coordinators and then gave up](restore-with-a-dead-host-stops-the-others.md) |
 | 3 | Fixed | [After `moehub erase` and a restore, the key of an erased stream ran again](restored-erase-command-lets-keyed-retry-run-again.md) |
 | 3 | Fixed | [After a 404, a keyed retry beside a slow clock got `outcome_unknown` for 6 s](retry-after-404-refused-with-slow-clock.md) |
+| 3 | Fixed | [After a switch, a keyed retry waits for the slot that its own stream holds](retry-after-a-switch-waits-for-its-own-streams-slot.md) |
 | 3 | Fixed | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
 | 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
 | 3 | Fixed | [A revoked key's usage was listed under a hash](revoked-keys-usage-loses-its-name.md) |
@@ -551,6 +603,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
 | 3 | Fixed | [A slow peer turned 404 into 503](slow-peer-turns-404-into-503.md) |
+| 3 | Fixed | [A reader that was behind could get erased text for two seconds](slow-reader-outlasts-an-erasure.md) |
 | 3 | Fixed | [An idle group with few planned streams and no queue refused flex requests for good](spare-flex-place-rounded-away.md) |
 | 3 | Fixed | [A spare in a holder's rack was never given back](spare-in-a-holders-rack-is-never-given-back.md) |
 | 3 | Fixed | [A group with fewer machines than `min_copies` never gave a spare back](spare-never-given-back-with-fewer-racks-than-copies.md) |
@@ -558,10 +611,12 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A group with full workers never gave a spare back](spare-never-given-back.md) |
 | 3 | Fixed | [A spare stayed claimed by a group that had been removed](spare-stays-with-removed-group.md) |
 | 3 | Fixed | [After a stall, a background stream no longer counted against `--max-streams`](stall-frees-background-streams-slot.md) |
+| 3 | Fixed | [A coordinator that had just started gave a gateway's limited key 503](starting-counter-refuses-a-gateways-key.md) |
 | 3 | Fixed | [The status did not notice cluster files that differed in their nodes](status-misses-cluster-files-with-other-nodes.md) |
 | 3 | Fixed | [A runner that began to lag a little paused its streams for seconds](step-stays-at-a-runner-that-lags-a-little.md) |
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
 | 3 | Fixed | [A stream paused for seconds at a lagging runner that alone had its last rows](stream-stays-at-a-laggard-for-its-rows.md) |
+| 3 | Fixed | [`strict` beside `function` was ignored](strict-beside-function-is-ignored.md) |
 | 3 | Fixed | [`truncation: auto` dropped nothing in an agent's loop](truncation-auto-fails-in-an-agent-loop.md) |
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](two-ups-keep-the-same-port.md) |
@@ -579,6 +634,6 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Usage counts could be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
 | 3 | Fixed | [A flex list that waited in line stayed with the old model](waiting-flex-list-stays-with-the-old-model.md) |
 | 3 | Fixed | [A request's separate waits could add up to silence](waits-add-up-to-silence.md) |
+| 3 | Fixed | [A withdrawn choice could be freed while it asked for a grace](withdrawn-choice-is-freed-while-it-asks-for-a-grace.md) |
 | 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](woken-gateway-sends-erased-answer.md) |
 | 3 | Fixed | [A worker whose checkpoint disk hung did not stop](worker-with-hung-disk-never-exits.md) |
-| 3 | Fixed | [The simulator's recovery drill took a barred follow-up for a lost one](recovery-drill-leaves-a-deletes-bar-standing.md) |
