@@ -5,16 +5,16 @@ Each [bug's entry](bugs/README.md) gives its own cost in availability and format
 ## 0.13.0
 
 `bench/demo.py build/moehub --seconds 6` ran three times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. The short requests add `--seconds 4 --traffic keyed --prompt-tokens 50 --max-tokens 50`.
-0.13.0 is 2204553f here, a few small fixes before the release. No request failed, and the 32 answers that each run checked matched the reference.
+0.13.0 is b9d1c5f9 here, a few small fixes before the release. No request failed, and the 32 answers that each run checked matched the reference.
 
 | Load | Build | Tokens/s | p99 gap, ms | Median first token, ms | p99 first token, ms |
 |---|---|---|---|---|---|
-| The main job | 0.12.0 | 44,047 to 46,583 | 12.5 to 13.1 | 94 to 100 | 189 to 203 |
-| | 0.13.0 | 46,543 to 50,578 | 13.0 to 13.1 | 102 to 116 | 246 to 303 |
-| Short keyed requests | 0.12.0 | 47,915 to 51,448 | 17.8 to 19.6 | 63 to 70 | 119 to 154 |
-| | 0.13.0 | 49,151 to 52,917 | 16.9 to 20.2 | 75 to 77 | 140 to 146 |
+| The main job | 0.12.0 | 41,785 to 44,061 | 12.5 to 13.9 | 96 to 107 | 202 to 287 |
+| | 0.13.0 | 39,936 to 44,809 | 13.7 to 14.3 | 95 to 102 | 166 to 178 |
+| Short keyed requests | 0.12.0 | 43,877 to 48,296 | 15.7 to 18.6 | 63 to 69 | 134 to 153 |
+| | 0.13.0 | 43,593 to 47,684 | 18.6 to 20.0 | 77 to 86 | 159 to 181 |
 
-The rate did not fall. The median first token is about a tenth later, and the main job's p99 a fifth. No fix was timed by itself. Lists, follow-ups, erasures and gateways were not timed.
+The rates overlap, with the main job's median 3% lower, and its p99 gap 4% longer. A keyed request's first token is about 19 ms later, partly since its attempt is saved first. No fix was timed by itself. Lists, follow-ups, erasures and gateways were not timed.
 
 ## 0.8.0 and 0.9.0
 

@@ -1,6 +1,6 @@
 # A gateway could act as any user or admin, and have a request saved that aborts nodes
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 This was a known limit, which a model's review of the documents listed. It was reproduced with an unchanged gateway that had a
 keys file of its own: with a forged key it read and erased a user's stream, and drained a worker. The bad requests were

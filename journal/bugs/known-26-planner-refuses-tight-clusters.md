@@ -1,6 +1,6 @@
 # The planner refused a few tight clusters that would fit
 
-Rank 3, fixed.
+Rank 3, partly fixed.
 
 A known issue, from [trials of placement](../placement.md). A seeded test refused 82 of 3,191 small groups that fit.
 

@@ -1,6 +1,6 @@
 # After three coordinators became one and then three again, the two old folders passed for an intact majority
 
-Rank 1, fixed by a note, and without the note by a setting.
+Rank 1, partly fixed.
 
 A check by a model found it. The two served a stream that the lone one had erased, ran a cancelled one to its end, and
 let `declare-lost` give up the lone one's disk without `--accept-loss`.

@@ -1,6 +1,6 @@
 # A worker's restart dropped a shared prefix once its first stream had gone
 
-Rank 3, fixed.
+Rank 3, partly fixed.
 
 A model that tested the stores found it. Two kept streams contained the blocks, and the files had them, but a fourth request got no cached
 tokens.

@@ -1,6 +1,6 @@
 # A restore took another cluster's backup
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 **Found by** a model that tested the operator's tools on real processes.
 

@@ -25,8 +25,11 @@ using Places = std::map<size_t, Place>;
 void add_places(const toml::table& table, const std::string& name, Places& places) {
   for (const auto& [key, value] : table) {
     const auto add_inner = [&, kind = key.str()](const toml::table& inner) {
-      const std::string inner_name = fmt::format("{} {} {} {}", kind, inner["name"].value_or(""),
-                                                 inner["path"].value_or(""), inner["number"].value_or(0));
+      std::string inner_name(kind);
+      for (const char* naming : {"name", "path"}) {
+        if (const auto* text = inner[naming].as_string()) inner_name += ' ' + text->get();
+      }
+      if (const auto* number = inner["number"].as_integer()) inner_name += fmt::format(" {}", number->get());
       places.emplace(inner.source().begin.line, Place{inner_name, ""});
       add_places(inner, inner_name, places);
     };
@@ -83,6 +86,19 @@ std::vector<std::string> lines_of(std::string_view text) {
   return boost::split(lines, text, boost::is_any_of("\n"));
 }
 
+// The one that it is beside or above, unless it ends a table with no empty line between.
+std::pair<size_t, Place> place_of_comment(size_t line, const Places& places,
+                                          const std::vector<std::string>& lines) {
+  if (places.empty()) return {};
+  const auto next = places.lower_bound(line);
+  if (next == places.end()) return *places.rbegin();
+  if (next == places.begin() || next->first == line || !next->second.key.empty()) return *next;
+  for (size_t between = std::prev(next)->first + 1; between < line; ++between) {
+    if (boost::trim_copy(lines[between - 1]).empty()) return *next;
+  }
+  return *std::prev(next);
+}
+
 }  // namespace
 
 std::string with_comments_of(std::string_view replaced, std::string_view text) {
@@ -90,28 +106,33 @@ std::string with_comments_of(std::string_view replaced, std::string_view text) {
   const std::vector<std::string> old_lines = lines_of(replaced);
   const std::vector<std::string> lines = lines_of(text);
   std::map<Place, size_t> line_of{{Place(), 1}};
-  for (const auto& [line, place] : places_in(text)) line_of.emplace(place, line);
+  std::map<std::string, size_t> line_after;  // by table
+  for (const auto& [line, place] : places_in(text)) {
+    line_of.emplace(place, line);
+    line_after[place.table] = line + 1;
+  }
 
   std::map<size_t, std::string> above;
   std::map<size_t, std::string> beside;
+  std::map<std::string, std::string> of_gone_tables;
   for (const auto& [old_line, comment] : comments_in(replaced)) {
-    const auto next = old_places.lower_bound(old_line);
-    if (next == old_places.end()) {
-      above[lines.size()] += comment + '\n';
-      continue;
-    }
-    const bool is_beside = next->first == old_line;
-    if (const auto kept = line_of.find(next->second); kept == line_of.end()) {
-      const auto header = line_of.find({next->second.table, ""});
-      above[header == line_of.end() ? lines.size() : header->second + 1] +=
-          (is_beside ? "# " + boost::trim_copy(old_lines[old_line - 1]) : comment) + '\n';
-    } else if (is_beside && !beside.contains(kept->second) &&
+    const auto [line, place] = place_of_comment(old_line, old_places, old_lines);
+    const std::string alone =
+        (line == old_line ? "# " + boost::trim_copy(old_lines[line - 1]) : comment) + '\n';
+    const auto kept = line_of.find(place);
+    if (!line_after.contains(place.table)) {
+      of_gone_tables[place.table] += alone;
+    } else if (line < old_line || kept == line_of.end()) {
+      above[line_after[place.table]] += alone;
+    } else if (line == old_line && !beside.contains(kept->second) &&
                lines[kept->second - 1].size() + comment.size() < kMaxLineBytes) {
       beside[kept->second] = ' ' + comment;
     } else {
       above[kept->second] += comment + '\n';
     }
   }
+  for (const auto& [table, comments] : of_gone_tables)
+    above[lines.size()] += fmt::format("\n# Of {:?}, which is gone:\n{}", table, comments);
 
   std::string out;
   for (size_t line = 1; line < lines.size(); ++line)

@@ -98,6 +98,7 @@ class Clients:
         if choices.random() < 0.2:
             answer.read(10).close()
             length = self.until_answered(lambda node: node.cancel(stream_id)).json()["length"]
+            assert length >= len(answer.tokens)
         else:
             length = len(self.cluster.finish(answer))
         self.got.append((len(body["prompt"]), length))

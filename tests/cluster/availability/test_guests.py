@@ -60,9 +60,7 @@ class Client:
             assert (retry.stream_id, retry.read().tokens) == (answer.stream_id, answer.tokens)
             assert answer.tokens == self.cluster.expected(completion(seed, max_tokens=len(answer.tokens)))
         used = json.loads(moehub("usage", "--dir", self.cluster.dir, "--json").stdout)["total"]
-        # One that was cancelled before its first token counts only if its prompt had been begun.
-        assert 0 <= len(self.lengths) - used["requests"] <= self.lengths.count(0)
-        assert used["prompt_tokens"] == 20 * used["requests"]
+        assert (used["requests"], used["prompt_tokens"]) == (len(self.lengths), 20 * len(self.lengths))
         assert used["completion_tokens"] == sum(self.lengths)
         for node in self.cluster.serving():
             wait_until(lambda node=node: node.status()["guest_streams"] == 0, "the guests to leave")

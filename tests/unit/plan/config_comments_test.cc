@@ -58,13 +58,15 @@ TEST_F(ClusterFileComments, StayByTheirKeysAndTables) {
     text.insert(text.find(old) + old.size(), more);
   };
   add_after("7200", " # for the audit");
-  add_after("7001", " # loud fan\n# rack two");
+  add_after("7001", " # loud fan\n\n# rack two");
+  add_after(":8000\"", "\n# threads = 4");
   add_after("\"w1\"", " # on loan");
   const std::string edited = after_an_edit("# Ask first\n" + text);
   EXPECT_THAT(edited, testing::StartsWith("# Ask first\nversion = 1\n"));
   EXPECT_THAT(edited, HasSubstr("[settings]\n# retention_s = 7200 # for the audit\n"));
+  EXPECT_THAT(edited, HasSubstr("data_dir = \"c0\"\n# threads = 4\n"));
   EXPECT_THAT(edited, HasSubstr("# rack two\n[[node]]\nname = \"w1\" # on loan\n"));
-  EXPECT_THAT(edited, testing::EndsWith("# link = 7001 # loud fan\n"));
+  EXPECT_THAT(edited, testing::EndsWith("# Of \"node w0\", which is gone:\n# link = 7001 # loud fan\n"));
 }
 
 TEST_F(ClusterFileComments, AreEachKeptOnceWhereverTheyStand) {
