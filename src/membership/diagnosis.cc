@@ -194,6 +194,7 @@ std::vector<std::string> find_risks(const GroupView& view) {
       risks.push_back(name + (member.refusal.empty() ? " is down" : " is refused: " + member.refusal));
       continue;
     }
+    if (member.overdue) risks.push_back(name + " is silent, and is waited for because its host was busy");
     if (!worker.fault.empty()) risks.push_back(fmt::format("{} cannot load: {}", name, worker.fault));
     if (const CoordinatorState& state = member.report.coordinator; !state.disk_fault.empty()) {
       risks.push_back(fmt::format("the disk of {}: {}", name, state.disk_fault));

@@ -139,6 +139,7 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
     const Micros timeout = config_.settings.silence_timeout;
     if (now - member->last_answer > timeout && now - report.answers > timeout / 2) note_hold_up(*member, now);
     member->last_answer = now;
+    member->overdue = false;
     member->word.answered_call_of = report.answers;
     member->echoes.push_back(Member::Echo::of(now - report.answers, report.wall, wall));
     if (member->echoes.size() > Member::kEchoesKept) member->echoes.pop_front();
@@ -149,7 +150,7 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
 
 void GroupView::lose(Member& member, const char* why) {
   spdlog::warn("{} is down: {}", member.config.name, why);
-  member.live = false;
+  member.live = member.overdue = false;
   changed_ = true;
 }
 
@@ -170,8 +171,9 @@ void GroupView::tick(Micros now, Micros overslept) {
     member.last_answer = std::min(now, member.last_answer + overslept);
     member.last_available = std::min(now, member.last_available + overslept);
     member.last_progress = std::min(now, member.last_progress + overslept);
-    if (member.live && member.id != self_ && now - member.last_answer > config_.settings.silence_timeout &&
-        !is_waited_for(member, now)) {
+    member.overdue =
+        member.live && member.id != self_ && now - member.last_answer > config_.settings.silence_timeout;
+    if (member.overdue && !is_waited_for(member, now)) {
       MOEHUB_PROBE("membership.silent");
       lose(member, "it has fallen silent");
     }
@@ -341,7 +343,8 @@ std::string GroupView::why_needed(const Member& member, const std::vector<NodeId
   if (config_.is_standby(group_) && std::ranges::none_of(members_, computes)) return {};
   std::vector<PartId> last_copies = member.report.worker.loaded;
   for (const Holder& other : roster_.holders) {
-    if (remains(other.node))
+    const Member* keeper = find(other.node);
+    if (remains(other.node) && keeper != nullptr && !keeper->overdue)
       std::erase_if(last_copies, [&](PartId part) { return holds(other.parts, part); });
   }
   if (last_copies.empty()) return {};

@@ -48,6 +48,7 @@ struct Member {
   // It has come back from a silence that was taken for its death, though it was only held up.
   std::optional<Micros> held_up_at;
   Micros longest_hold_up = 0;  // of those that soon followed another
+  bool overdue = false;        // it is live only because its host may be busy, so its copies are in doubt
 
   bool is_worker() const { return config.role == Role::kWorker; }
   // It can be counted on to go on serving.

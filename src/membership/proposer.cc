@@ -300,7 +300,8 @@ void Proposer::send_assignments(bool resend) {
     for (const PartId part : member.report.worker.loaded) {
       const auto confirms = [&](const Member& other) {
         const WorkerState& worker = other.report.worker;
-        return worker.plan == plan_ && holds(worker.assigned, part) && holds(worker.loaded, part);
+        return !other.overdue && worker.plan == plan_ && holds(worker.assigned, part) &&
+               holds(worker.loaded, part);
       };
       if (!holds(target.parts, part) && others_that(member, confirms) >= keepers_needed(member))
         released.push_back(part);

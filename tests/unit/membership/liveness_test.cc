@@ -145,6 +145,28 @@ TEST_F(Liveness, APartsLastHolderIsWaitedForWhileItsHostIsBusy) {
   EXPECT_TRUE(is_lost_in_a_pause_of(3 * kSecond / 2));
 }
 
+TEST_F(Liveness, ACopyOnASilentWorkerThatIsWaitedForMakesNoOtherSafeToStop) {
+  const auto hold_up_all_but = [&](std::string_view awake) {
+    for (const NodeConfig* worker : config.workers(0)) {
+      if (worker->name != awake) network.pause(worker->id());
+    }
+    network.run_for(3 * kSecond);
+  };
+  const auto resume_all = [&] {
+    for (const NodeConfig* worker : config.workers(0)) network.resume(worker->id());
+    network.run_for(kSecond / 2);
+  };
+  for (int turn = 0; turn < 2; ++turn) {
+    hold_up_all_but("");
+    resume_all();
+  }
+  hold_up_all_but("w1");
+  ASSERT_EQ(membership().missing_coverage(), "");
+  EXPECT_EQ(status_of("w1")["safe_to_stop"], false);
+  resume_all();
+  EXPECT_EQ(status_of("w1")["safe_to_stop"], true);
+}
+
 TEST_F(Liveness, ACoordinatorLagsOnlyWhileAPeerThatServesIsFarQuicker) {
   const auto laggards = [&] {
     return std::ranges::count_if(std::array{"c0", "c1", "c2"},
