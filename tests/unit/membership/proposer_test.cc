@@ -289,16 +289,25 @@ TEST(Proposer, TheMixedLayoutCoversTwoHundredSmallWorkersAndTellsItsRunners) {
   EXPECT_EQ(told, runners);
 }
 
-void inflict_a_fault(SimulatedGroup& group) {
+struct Outages {
+  std::set<std::string> paused;
+  std::map<std::string, Micros> covered_at;
+  Micros excused_until = 0;
+};
+
+void inflict_a_fault(SimulatedGroup& group, std::set<std::string>& paused) {
   auto& random = group.network.random();
   const NodeConfig& node = group.config.nodes[random() % group.config.nodes.size()];
   switch (random() % 6) {
     case 0:
     case 1:
+      if (group.running(node.name)) paused.erase(node.name);
       return group.running(node.name) ? group.crash(node.name) : group.start(node.name);
     case 2:
+      paused.insert(node.name);
       return group.network.pause(node.id());
     case 3:
+      paused.erase(node.name);
       return group.network.resume(node.id());
     case 4:
       return group.network.cut_one_way(group.config.nodes[random() % 3].id(), node.id());
@@ -307,16 +316,19 @@ void inflict_a_fault(SimulatedGroup& group) {
   }
 }
 
-// A second copy may make way only after some coordinator has lacked a part for 25 s.
-void run_and_time_outages(SimulatedGroup& group, Micros duration, std::map<std::string, Micros>& covered_at) {
+// A second copy may make way only just after a coordinator that is awake has lacked a part for 25 s.
+void run_and_time_outages(SimulatedGroup& group, Micros duration, Outages& outages) {
   for (; duration > 0; duration -= kSecond / 10) {
     group.network.run_for(std::min(duration, kSecond / 10));
     for (const char* name : {"c0", "c1", "c2"}) {
       const Micros now = group.network.now();
-      Micros& since = covered_at.try_emplace(name, now).first->second;
-      if (!group.running(name) || group.membership(name).missing_coverage().empty()) since = now;
-      if (now - since >= 25 * kSecond - kSecond / 10) group.copies_left_by_a_drop = 1;
+      Micros& since = outages.covered_at.try_emplace(name, now).first->second;
+      if (!group.running(name) || outages.paused.contains(name) ||
+          group.membership(name).missing_coverage().empty())
+        since = now;
+      if (now - since >= 25 * kSecond - kSecond / 10) outages.excused_until = now + 5 * kSecond;
     }
+    group.copies_left_by_a_drop = group.network.now() < outages.excused_until ? 1 : 2;
   }
 }
 
@@ -326,17 +338,19 @@ TEST(Proposer, RandomFaultsNeverOverfillAWorkerAndEndInAStablePlacement) {
     const bool spans = seed % 2 == 1;
     SimulatedGroup group(fernhollow_cluster(spans ? LayoutKind::kSpans : LayoutKind::kPerLayer), seed);
     group.start_all();
-    std::map<std::string, Micros> covered_at;
+    Outages outages;
     for (int fault = 0; fault < 40; ++fault) {
-      inflict_a_fault(group);
-      run_and_time_outages(group, group.network.random()() % (4 * kSecond), covered_at);
+      inflict_a_fault(group, outages.paused);
+      run_and_time_outages(group, group.network.random()() % (4 * kSecond), outages);
     }
     group.network.heal();
     for (const NodeConfig& node : group.config.nodes) {
       if (!group.running(node.name)) group.start(node.name);
       group.network.resume(node.id());
     }
-    group.network.run_for(10 * kSecond);
+    outages.paused.clear();
+    run_and_time_outages(group, 10 * kSecond, outages);
+    group.copies_left_by_a_drop = 2;
     EXPECT_THAT(group.copies(), Each(Ge(2)));
     EXPECT_EQ(group.hub_roster("c1").holders, group.hub_roster("c0").holders);
     for (const NodeConfig* worker : group.config.workers(0)) {
