@@ -179,6 +179,12 @@ void Driving::start(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   if (drive.number == 0 || !record) return;
   MOEHUB_CHECK(drive.number >> 56 == 0);
+  if (const std::optional<TokenMade> last = held_token(stream); last && wait_for_last_token(stream) == 0) {
+    if (std::exchange(stream.has_reserved_room, false)) hosts_.give_up_room(stream.id);
+    stop_hub(stream);
+    held_tokens_.erase(stream.id);
+    return replica_.append(stream.id, last->index, last->token, last->finish);
+  }
   const Request& request = record->request;
   const bool is_placed = hosts_.place(Hosts::Purpose::kTokens, stream.id, request, record->saved);
   stream.slot.hold(admissions_, !hosts_.is_away(stream.id));
@@ -237,6 +243,27 @@ Micros Driving::wait_for_last_token(Stream& stream) const {
   return std::max<Micros>(record->request.deadline_wall - replica_.wall() - time_to_compute_again, 0);
 }
 
+std::optional<TokenMade> Driving::held_token(const Stream& stream) const {
+  const auto held = held_tokens_.find(stream.id);
+  if (held == held_tokens_.end()) return {};
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  if (!record || record->request.created_wall != held->second.created_wall ||
+      record->saved.size() != held->second.made.index)
+    return {};
+  return held->second.made;
+}
+
+Micros Driving::keep_holding_back(Stream& stream) {
+  const Micros wait = held_token(stream) ? wait_for_last_token(stream) : 0;
+  if (wait > 0) stop(stream);
+  return wait;
+}
+
+void Driving::forget_overdue_tokens() {
+  std::erase_if(held_tokens_,
+                [wall = replica_.wall()](const auto& it) { return it.second.deadline_wall < wall; });
+}
+
 Micros Driving::on_token(Stream& stream, const TokenMade& made) {
   Drive& drive = stream.drive;
   // A start that has been replaced may even be that of another stream with the same key.
@@ -247,6 +274,8 @@ Micros Driving::on_token(Stream& stream, const TokenMade& made) {
     hosts_.note_finished(stream.id);
     if (const Micros wait = wait_for_last_token(stream); wait > 0) {
       MOEHUB_PROBE("driving.last_token_held_back");
+      if (const std::optional<RecordView> record = replica_.view(stream.id))
+        held_tokens_[stream.id] = {made, record->request.created_wall, record->request.deadline_wall};
       stop(stream);
       return wait;
     }
@@ -274,6 +303,7 @@ void Driving::on_saved(Stream& stream) {
 
 // Two coordinators may each bring one ending about, and then both log it.
 void Driving::on_ended(const Stream& stream, const RecordView& record) {
+  held_tokens_.erase(stream.id);
   const bool ended_here = record.ending == Finish::kCancelled  ? stream.cancelled_here
                           : record.ending == Finish::kDeadline ? stream.overdue
                                                                : stream.drive.number != 0;

@@ -28,9 +28,12 @@ class Driving {
   void start_again(Stream& stream);
   void on_lack_of_room(const Stream& stream);
 
-  // Returns 0, unless it is a last token that is dropped as LastToken says. Then the stream has stopped, and
-  // can wait for that long.
+  // Returns 0, unless it is a last token that is held back as LastToken says. Then the stream has stopped,
+  // and can wait for that long.
   Micros on_token(Stream& stream, const TokenMade& made);
+  // Likewise, for readers that come to a stream whose last token is held back here already.
+  Micros keep_holding_back(Stream& stream);
+  void forget_overdue_tokens();
   // After stream.saved has grown.
   void on_saved(Stream& stream);
   void on_ended(const Stream& stream, const RecordView& record);
@@ -51,6 +54,12 @@ class Driving {
   const CoordinatorState& totals() const { return totals_; }
 
  private:
+  struct HeldToken {
+    TokenMade made;
+    Micros created_wall = 0;  // tells its stream from a later one with the same id
+    Micros deadline_wall = 0;
+  };
+
   Micros review_as_driver(Stream& stream, bool background);
   Micros review_as_follower(Stream& stream, const RecordView& record);
   Micros take_over(Stream& stream, const RecordView& found);
@@ -60,6 +69,8 @@ class Driving {
   void lose(Stream& stream, uint64_t number);
   void stop_hub(Stream& stream);
   Micros wait_for_last_token(Stream& stream) const;
+  // Empty unless it is all that the stream lacks.
+  std::optional<TokenMade> held_token(const Stream& stream) const;
 
   const StreamOptions& options_;
   const Condition& condition_;
@@ -70,6 +81,7 @@ class Driving {
   Hosts& hosts_;
   const NodeId self_;
   std::map<NodeId, Micros> fit_until_;
+  std::map<StreamId, HeldToken> held_tokens_;  // so that no context is computed again for them
   bool drain_over_ = false;
   CoordinatorState totals_;
 };

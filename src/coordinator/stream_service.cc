@@ -164,7 +164,10 @@ void StreamService::on_hub_message(const Envelope& envelope) {
     replica_.expect(made_.tokens);
     for (const TokenMade& made : made_.tokens) {
       if (Stream* stream = streams_.find_opened(made.id)) {
-        if (const Micros wait = driving_.on_token(*stream, made); wait > 0) on_held_back(*stream, wait);
+        if (const Micros wait = driving_.on_token(*stream, made); wait > 0) {
+          on_held_back(*stream, wait);
+          streams_.review_soon(*stream);
+        }
       } else if (guests_.on_token(made)) {
         intake_.note_room();
       }
@@ -228,7 +231,6 @@ void StreamService::on_held_back(Stream& stream, Micros wait) {
         Refused{.reader = reader->key.reader, .why = Refusal::kStalled, .last_token_can_wait = wait});
     readers_.detach(reader->key, /*with_grace=*/false);
   }
-  streams_.review_soon(stream);
 }
 
 void StreamService::note_computing(Stream& stream) {
@@ -410,7 +412,9 @@ void StreamService::review(Stream& stream) {
     replica_.end(stream.id, Finish::kDeadline);
   }
   readers_.time_out(stream, drain_over());
-  Micros next = driving_.review(stream);
+  const Micros wait = driving_.keep_holding_back(stream);
+  if (wait > 0) on_held_back(stream, wait);
+  Micros next = wait > 0 ? kNever : driving_.review(stream);
   if (stream.overdue || !stream.readers.empty()) next = std::min(next, clock_.now() + kTickInterval);
   if (next == kNever) return close(stream);
   streams_.schedule(stream, std::max(next, clock_.now() + 1));
@@ -435,6 +439,7 @@ void StreamService::tick() {
 
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;
+  driving_.forget_overdue_tokens();
   unfinished_.reset();
   if (condition_.has_majority && !condition_.broken && !condition_.draining) adopt_and_expire();
 }

@@ -1,6 +1,7 @@
 """The choices of an unstreamed list with an Idempotency-Key are kept until it can be answered."""
 
 import os
+import random
 import re
 import signal
 import time
@@ -48,6 +49,47 @@ def test_choices_that_wait_for_their_last_tokens_leave_room_for_the_rest(start_c
     assert [it | {"stream_id": ""} for it in unstored.json()["choices"]] == [
         it | {"stream_id": ""} for it in stored.json()["choices"]
     ]
+
+
+@pytest.mark.parametrize(
+    "retry_at",
+    [
+        None,
+        0,
+        pytest.param(1, marks=pytest.mark.xfail(reason="only its driver has a last token", strict=False)),
+    ],
+)
+def test_prompts_that_outgrow_the_kept_blocks_are_computed_once(start_cluster, retry_at):
+    cluster = start_cluster(
+        workers=2,
+        coordinators=3 if retry_at else 1,
+        rtt_ms=30,
+        set=["prefix_memory_mib=1", "checkpoint_disk_mib=1", "max_running_streams=4"],
+    )
+    cluster.wait_calm()
+    node, draw = cluster.coordinators[0], random.Random(1)
+    prompts = [draw.choices(range(30, 99), k=2000) for _ in range(60)]
+    body, tokens = (
+        {"prompt": prompts, "max_tokens": 1, "store": False, "stream": False},
+        sum(map(len, prompts)),
+    )
+
+    def rows():
+        found = re.search(
+            r"^moehub_group_prompt_tokens_total\S* (\S+)", node.get("/metrics").text(), re.MULTILINE
+        )
+        return float(found[1])
+
+    asked = node.send_only(body, headers=KEY)
+    if retry_at is not None:
+        wait_until(lambda: rows() >= 0.5 * tokens, "half of the prompts")
+        asked.close()
+        asked = cluster.coordinators[retry_at].send_only(body, headers=KEY)
+    response = Response(asked)
+    assert response.status == 200, response.text()
+    wait_until(lambda: rows() >= tokens, "the count")
+    time.sleep(1.5)  # Any more rows are in the next reports.
+    assert rows() < 1.2 * tokens
 
 
 def test_a_drain_lets_such_a_list_finish(start_cluster):
