@@ -28,8 +28,8 @@ LedgerRow row_of(const KeyFact& fact) {
 class LedgerKeyHost final : public KeyHost {
  public:
   LedgerKeyHost(Coordinator& coordinator, Membership& membership, const std::vector<OldUsage>& old_usage,
-                bool cluster_may_be_new)
-      : coordinator_(coordinator), membership_(membership), cluster_may_be_new_(cluster_may_be_new) {
+                bool keys_were_used)
+      : coordinator_(coordinator), membership_(membership), keys_were_used_(keys_were_used) {
     for (const OldUsage& file : old_usage) {
       for (const auto& account : file.counts.owners) old_owners_.insert(account.owner);
     }
@@ -39,8 +39,9 @@ class LedgerKeyHost final : public KeyHost {
     const ReplicaHealth health = coordinator_.replica().health();
     return {.ready = !health.catching_up,
             .suspect = health.disk_suspect,
-            .is_new = health.disk_new && cluster_may_be_new_,
-            .was_suspect = health.disk_suspect || health.recovered};
+            .is_new = health.disk_new,
+            .was_suspect = health.disk_suspect || health.recovered,
+            .keys_were_used = keys_were_used_};
   }
 
   uint64_t version() const override { return ledger().rows().last_change(RowKind::kKeyFact); }
@@ -81,27 +82,39 @@ class LedgerKeyHost final : public KeyHost {
 
   Coordinator& coordinator_;
   Membership& membership_;
-  const bool cluster_may_be_new_;
+  const bool keys_were_used_;
   std::set<OwnerId> old_owners_;
   std::set<KeyFact> logged_;
 };
 
-// Stored. The name is the owner, and the one count is the time.
+// Stored. The name is the owner, and the counts are the group's time at which the debt is paid, and the debt.
 class LedgerDebtBook final : public DebtBook {
  public:
   explicit LedgerDebtBook(Replica& replica) : replica_(replica) {}
 
-  void save(const std::map<OwnerId, Micros>& paid_until_wall) override {
+  bool is_ready() const override {
+    const ReplicaHealth health = replica_.health();
+    return !health.catching_up && !health.time_unknown;
+  }
+
+  void save(const std::map<OwnerId, Micros>& debts) override {
     std::vector<LedgerRow> rows;
-    for (const auto& [owner, wall] : paid_until_wall) {
+    for (const auto& [owner, debt] : debts) {
       const LedgerRow last = row_for(owner);
-      rows.push_back({.key = last.key, .version = last.version + 1, .counts = {static_cast<uint64_t>(wall)}});
+      rows.push_back(
+          {.key = last.key,
+           .version = last.version + 1,
+           .counts = {static_cast<uint64_t>(replica_.wall() + debt), static_cast<uint64_t>(debt)}});
     }
     replica_.ledger().save(std::move(rows), [](bool) {});
   }
 
-  Micros paid_until_wall(OwnerId owner) const override {
-    return static_cast<Micros>(count_at(row_for(owner), 0));
+  Micros debt_of(OwnerId owner) const override {
+    const LedgerRow row = row_for(owner);
+    const Micros left = static_cast<Micros>(count_at(row, 0)) - replica_.wall();
+    // The group's time may have been set back. After a long step the row's age is unknown.
+    if (left <= 0 || left > 2 * kMostDebt) return 0;
+    return std::min(left, static_cast<Micros>(count_at(row, 1)));
   }
 
  private:
@@ -124,7 +137,7 @@ std::unique_ptr<KeyHost> make_key_host(Coordinator& coordinator, Membership& mem
   // Empty disks cannot tell that by themselves: a peer that has yet to start may have a folder.
   const Result<KeysFile> keys = read_keys_file(keys_file);
   return std::make_unique<LedgerKeyHost>(coordinator, membership, old_usage,
-                                         keys_file.empty() || (keys && keys->unused));
+                                         !keys_file.empty() && (!keys || !keys->unused));
 }
 
 }  // namespace moehub

@@ -82,9 +82,8 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   // Not otherwise, since another lane may have given prompts back after this one last heard.
   if (is_new || !is_warm() || use.wants_sign_of_life || use.is_first || account.may_lack_debt)
     account.paid_until = std::max(account.paid_until, sent_at + use.debt);
-  if (account.may_lack_debt && book_ != nullptr)
-    account.paid_until = std::max(
-        account.paid_until, now + std::min(book_->paid_until_wall(use.owner) - clock_.wall(), kMostDebt));
+  account.awaits_book |= account.may_lack_debt && book_ != nullptr;
+  read_debt(use.owner, account);
   account.may_lack_debt &= !has_asked_the_others;
 
   std::erase_if(holder.granted, [&](const auto& grant) { return !is_awaited(grant.first); });
@@ -169,15 +168,23 @@ void UseCounter::on_lanes_lost(const std::vector<Address>& lanes) {
   }
 }
 
+void UseCounter::read_debt(OwnerId owner, Account& account) {
+  if (!account.awaits_book || !book_->is_ready()) return;
+  account.awaits_book = false;
+  if (const Micros debt = book_->debt_of(owner); debt > 0)
+    account.paid_until = std::max(account.paid_until, clock_.now() + debt);
+}
+
 // A debt that is paid within the period is not worth a write.
 void UseCounter::save_debts() {
   const Micros now = clock_.now();
   std::map<OwnerId, Micros> changed;
   for (auto& [owner, account] : accounts_) {
+    read_debt(owner, account);
     if (std::abs(std::max(account.paid_until, now) - std::max(account.saved_until, now)) < kSavePeriod)
       continue;
     account.saved_until = account.paid_until;
-    changed[owner] = clock_.wall() + debt_of(account);
+    changed[owner] = debt_of(account);
   }
   if (changed.empty()) return;
   book_->save(changed);
@@ -189,7 +196,7 @@ Micros UseCounter::poll() {
   if (now < next_sweep_) return next_sweep_;
   next_sweep_ = now + Awake::kPeriod;
   const bool has_listened = is_warm();
-  if (book_ != nullptr && now >= next_save_) save_debts();
+  if (book_ != nullptr && !accounts_.empty() && now >= next_save_ && book_->is_ready()) save_debts();
   for (auto at = accounts_.begin(); at != accounts_.end();) {
     auto& [owner, account] = *at;
     if (has_listened)

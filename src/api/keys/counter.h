@@ -10,13 +10,14 @@
 
 namespace moehub {
 
-// Keeps the time until which each key's rate is paid, so that it outlasts a restart of all its counters.
+// Keeps each key's debt, which falls as time passes, so that it outlasts a restart of all its counters.
 class DebtBook {
  public:
   virtual ~DebtBook() = default;
-  virtual void save(const std::map<OwnerId, Micros>& paid_until_wall) = 0;
-  // 0 if it has none.
-  virtual Micros paid_until_wall(OwnerId owner) const = 0;
+  // It has been read and knows the time. The others may be called only then.
+  virtual bool is_ready() const = 0;
+  virtual void save(const std::map<OwnerId, Micros>& debts) = 0;
+  virtual Micros debt_of(OwnerId owner) const = 0;
 };
 
 // On a coordinator's control lane: adds up what the cluster's API lanes hold for each key that they tell it
@@ -54,6 +55,7 @@ class UseCounter final : public Actor {
     uint32_t requests_per_minute = 0;
     Micros paid_until = 0;
     Micros saved_until = 0;
+    bool awaits_book = false;
     std::optional<Micros> slots_granted_at;
     Micros contests_prompts_until = 0;  // it has granted some, which another counter may not have heard of
     bool may_lack_debt = false;  // from before this counter started, so it leaves one want to the others
@@ -72,6 +74,7 @@ class UseCounter final : public Actor {
   void settle_waiting(OwnerId owner, Account& account);
   void decide(OwnerId owner, Account& account, Address from, const KeyWant& want);
   static bool has_slots_for(const Account& account, const KeyWant& want);
+  void read_debt(OwnerId owner, Account& account);
   void save_debts();
 
   DebtBook* const book_;

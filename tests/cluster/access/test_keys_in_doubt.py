@@ -28,6 +28,29 @@ def test_added_coordinators_wait_for_the_one_that_knows_of_a_revocation(start_cl
     wait_until(lambda: all(status_at(node, key) == 401 for node in added), "the revocation")
 
 
+def test_two_that_have_served_without_the_third_serve_again_after_a_restart(start_cluster):
+    cluster = start_cluster("--keys", workers=2)
+    two, keys = cluster.coordinators[:2], cluster.dir / "keys.toml"
+    for node in cluster.nodes:
+        node.kill(signal.SIGINT)
+        node.wipe()
+    keys.write_text("unused = true\n" + keys.read_text().replace("unused = true\n", ""))
+    for node in two + cluster.workers:
+        node.restart()
+    cluster.wait_healthy()
+    key, revoked = add_key(keys, "ana"), add_key(keys, "bo")
+    older_keys = keys.read_text()
+    assert "unused" not in older_keys
+    moehub("key", "revoke", "--file", keys, "bo")
+    for node in two:
+        node.kill()
+    keys.write_text(older_keys)
+    for node in two:
+        node.restart()
+    cluster.wait_healthy()
+    assert [(status_at(node, key), status_at(node, revoked)) for node in two] == [(200, 401)] * 2
+
+
 def test_no_command_revokes_a_key_whose_table_was_renamed_by_hand(tmp_path):
     keys = tmp_path / "keys.toml"
     add_key(keys, "anna", "--offline")

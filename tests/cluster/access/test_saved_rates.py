@@ -2,9 +2,11 @@
 
 import time
 
-from harness import moehub
+import pytest
+from harness import moehub, wait_until
+from saved_streams.test_old_disks import restart_with_clock
 
-from access.test_revocations import add_key
+from access.test_revocations import add_key, first_status_at
 
 
 def tokenize(node, key):
@@ -24,3 +26,19 @@ def test_a_rate_outlasts_a_restart_of_its_counters(start_cluster):
     node.restart()
     cluster.wait_healthy()
     assert tokenize(node, key) == 429
+
+
+@pytest.mark.parametrize(("coordinators", "offset"), [(3, "-1h"), (1, "-1h"), (1, "-90")])
+def test_a_slow_clock_spends_no_rate(start_cluster, coordinators, offset):
+    cluster = start_cluster("--keys", workers=2, coordinators=coordinators)
+    node, slow = cluster.coordinators[0], cluster.coordinators[-1]
+    names = [f"user{number}" for number in range(2 * coordinators)]
+    keys = [add_key(cluster.dir / "keys.toml", name, "--requests-per-minute", 10) for name in names]
+    assert {tokenize(node, key) for key in keys} == {200}
+    time.sleep(2)  # for the debts to be saved
+    restart_with_clock(slow, offset)
+    first_status_at(slow, keys[0])
+    wait_until(node.healthy)
+    for _ in range(4):
+        time.sleep(1)
+        assert {tokenize(node, key) for key in keys} == {200}

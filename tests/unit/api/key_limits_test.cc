@@ -13,13 +13,20 @@ namespace {
 using Slots = std::vector<KeyLimits::Slot>;
 
 struct MemoryBook final : DebtBook {
-  void save(const std::map<OwnerId, Micros>& paid_until_wall) override {
-    for (const auto& [owner, wall] : paid_until_wall) walls[owner] = wall;
+  explicit MemoryBook(const SimNetwork& timer) : network(timer) {}
+
+  bool is_ready() const override { return knows_time; }
+  void save(const std::map<OwnerId, Micros>& debts) override {
+    EXPECT_TRUE(knows_time);
+    for (const auto& [owner, debt] : debts) walls[owner] = network.now() + debt;
   }
-  Micros paid_until_wall(OwnerId owner) const override {
-    return is_readable && walls.contains(owner) ? walls.at(owner) : 0;
+  Micros debt_of(OwnerId owner) const override {
+    EXPECT_TRUE(knows_time);
+    return is_readable && walls.contains(owner) ? std::max<Micros>(walls.at(owner) - network.now(), 0) : 0;
   }
 
+  const SimNetwork& network;
+  bool knows_time = true;
   bool is_readable = false;  // so that the other tests show what the messages alone keep
   std::map<OwnerId, Micros> walls;
 };
@@ -115,7 +122,7 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
   }
 
   SimNetwork network_{static_cast<uint64_t>(GetParam())};
-  MemoryBook book_;
+  MemoryBook book_{network_};
   std::map<NodeId, std::optional<UseCounter>> counters_;
   std::deque<KeyLimits> askers_;
   std::vector<std::shared_ptr<Caller>> callers_;
@@ -229,6 +236,23 @@ TEST_P(KeyLimitsTest, PromptsAreNotForgottenWhenTheirNodeAndEveryCounterDie) {
   for (NodeId node = 1; node <= kCoordinators; ++node) start_counter(node);
   network_.run_for(draw(3000) * kMillisecond);
   EXPECT_TRUE(take(1, {}, 1));
+  EXPECT_FALSE(take(1, {}, 1));
+}
+
+TEST_P(KeyLimitsTest, ASavedDebtCountsOnceTheTimeIsKnown) {
+  limit({.requests_per_minute = 3});
+  book_.is_readable = true;
+  EXPECT_TRUE(take(0, {}, 3));
+  network_.run_for(2 * kSecond);
+  network_.crash(kFirstAsker);
+  for (NodeId node = 1; node <= kCoordinators; ++node) network_.crash(node);
+  network_.run_for(kSecond);
+  book_.knows_time = false;
+  for (NodeId node = 1; node <= kCoordinators; ++node) start_counter(node);
+  EXPECT_TRUE(take(1, {}, 1));
+  network_.run_for(2 * kSecond);
+  book_.knows_time = true;
+  network_.run_for(draw(2000) * kMillisecond);
   EXPECT_FALSE(take(1, {}, 1));
 }
 
