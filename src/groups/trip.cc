@@ -20,6 +20,11 @@ void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
   submit.may_displace_mirrors = may_displace_mirrors;
 }
 
+void Trip::limit_age(Micros most, Micros now) {
+  Micros& age = std::get<Submit>(order_).age;
+  age = std::min(most, age + now - std::min(std::exchange(aged_at_, now), now));
+}
+
 void Trip::read_again(OwnerId owner) {
   const Attach* before = std::get_if<Attach>(&order_);
   order_ = Attach{.reader = reader_,

@@ -61,6 +61,8 @@ class Trip {
   // These prepare the next round.
   void wait_in_line() { stage_.enter(RequestStage::kInLine); }
   void note_wait(Micros waited, bool may_displace_mirrors);
+  // Its Submit counts as no older than `most` now, and ages on from there.
+  void limit_age(Micros most, Micros now);
   void read_again(OwnerId owner);
   // It goes on from the tokens that it has had.
   void release_last_token() { std::get<Attach>(order_).last_token = LastToken::kReleased; }

@@ -92,6 +92,15 @@ def test_prompts_that_outgrow_the_kept_blocks_are_computed_once(start_cluster, r
     assert rows() < 1.2 * tokens
 
 
+def test_a_list_may_take_longer_than_a_streams_whole_life(start_cluster):
+    settings = ["deadline_s=15", "retention_s=15", "max_running_streams=1"]
+    cluster = start_cluster(workers=2, coordinators=1, rtt_ms=10, set=settings)
+    body = completion(1, max_tokens=80)  # Fifty of them take 40 s on the wire alone.
+    expected = cluster.reference([body | {"seed": 1 + it} for it in range(50)])
+    asked = cluster.coordinators[0].send_only(body | {"n": 50, "stream": False}, headers=KEY)
+    assert_whole(Response(asked), expected)
+
+
 def test_a_drain_lets_such_a_list_finish(start_cluster):
     cluster = start_cluster(workers=2, rtt_ms=10)
     cluster.wait_calm()
