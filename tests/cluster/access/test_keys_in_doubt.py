@@ -1,5 +1,7 @@
 """Keys whose standing the nodes at hand cannot know."""
 
+import re
+import shutil
 import signal
 
 import pytest
@@ -62,3 +64,28 @@ def test_no_command_revokes_a_key_whose_table_was_renamed_by_hand(tmp_path):
     keys.write_text(renamed.replace("anna", "ana"))
     add_key(keys, "bo", "--offline")
     assert "[keys.ana]" in keys.read_text()
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/restored-group-never-asks-a-group-that-its-file-lacks.md", strict=False
+)
+def test_a_restored_group_names_the_group_that_its_file_lacks(start_cluster):
+    cluster = start_cluster("--keys", groups=2, workers=4, set="key_groups=1")
+    cluster.wait_calm()
+    restored = [node for node in cluster.coordinators if node.status()["group"] == 0]
+    first, config, own = restored[0], cluster.dir / "cluster.toml", cluster.dir / "own.toml"
+    key = add_key(cluster.dir / "keys.toml", "ana")
+    tables = re.split(r"(?m)^(?=\[)", config.read_text())
+    own.write_text("".join(table for table in tables if not re.search(r"(?m)^\s*group = 1$", table)))
+    for node in restored:
+        node.kill(signal.SIGINT)
+    backup = shutil.copytree(first.data_dir, cluster.folder / "backup")
+    for node in restored:
+        node.wipe()
+    moehub("restore", "--config", config, "--name", first.name, "--from", backup, "--accept-undone-erasures")
+    for node in restored:
+        node.argv[node.argv.index("--config") + 1] = str(own)
+        node.restart()
+    first_status_at(first, key)
+    answer = first.get("/v1/models", key=key)
+    assert answer.status == 200 or "group 1" in answer.text()
