@@ -13,5 +13,6 @@ Rank 1, partly fixed.
 The same holds if [only the peers have the retry](restore-cuts-delivered-tokens-to-the-backups-cancel.md).
 
 **What remains.** A retry that does not outlast the backup's erasure, because it has a shorter deadline or retention or came [within the margin](restore-spares-a-deleted-stream-after-a-margin-is-raised.md), is still deleted.
+The case within the margin is a regression from the fix for raised margins. That fix stays, since sparing a deleted stream is worse.
 
 **Tests.** `AnyTwoHistories` and `TwoHistories.WhatExpiryLeftInTheBackupSparesTheRetry`.

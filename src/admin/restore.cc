@@ -150,7 +150,7 @@ Result<uint64_t> check_data_folder(const ClusterConfig& config, const NodeConfig
 
 Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config, const NodeConfig& node,
                                                     const fs::path& backup, const ClusterLogs& logs,
-                                                    bool accept_loss) {
+                                                    MergeTerms terms) {
   WorkingCopy copy(backup);
   if (const auto checked = copy.make_and_check(config, node); !checked)
     return tl::unexpected(checked.error());
@@ -158,8 +158,9 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
   const Result<Descriptor> lock = lock_folder(folder);
   if (!lock) return tl::unexpected(lock.error());
   const fs::path aside = folder / fmt::format("damaged-{}", SystemClock().wall() / kSecond);
+  terms.wall = SystemClock().wall();
   return merge_backup(copy.records(), folder / kRecords, aside, logs, options_of(config, node), node.id(),
-                      {accept_loss})
+                      terms)
       .and_then([&] { return restore_old_usage(backup, folder, node.name); })
       .and_then([&] { return restore_key_holders(backup, folder); })
       .and_then([&] { return restore_cluster_note(backup, folder, logs.marks); })

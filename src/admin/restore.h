@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "plan/cluster_config.h"
 #include "streams/erasure/log_reader.h"
+#include "streams/store/backup.h"
 
 namespace moehub {
 
@@ -31,6 +32,6 @@ Result<uint64_t> check_data_folder(const ClusterConfig& config, const NodeConfig
 Result<std::optional<std::filesystem::path>> restore_data_folder(const ClusterConfig& config,
                                                                  const NodeConfig& node,
                                                                  const std::filesystem::path& backup,
-                                                                 const ClusterLogs& logs, bool accept_loss);
+                                                                 const ClusterLogs& logs, MergeTerms terms);
 
 }  // namespace moehub

@@ -108,7 +108,8 @@ Result<> restore(const ClusterConfig& config, const NodeConfig& node, const Rest
         "or add --accept-undone-erasures if there are no more");
   }
   return as_the_service(arguments.from, node.data_dir, [&](const fs::path& backup) {
-    return restore_data_folder(config, node, backup, *logs, arguments.accept_loss)
+    return restore_data_folder(config, node, backup, *logs,
+                               {arguments.accept_loss, arguments.accept_undone_erasures})
         .map([&](const auto& aside) {
           if (aside)
             fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());

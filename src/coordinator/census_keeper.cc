@@ -3,10 +3,12 @@
 #include <charconv>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "coordinator/closure.h"
 #include "coordinator/removed_groups.h"
 #include "streams/erasure/erasure_log.h"
+#include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_targets.h"
 
@@ -15,21 +17,6 @@ namespace {
 
 // Times in rows are rounded up to this, so that they are not written at every update.
 constexpr Micros kCensusTimeStep = 15 * kSecond;
-
-// Stored in the flat encoding.
-struct CensusRowName {
-  enum Topic : uint8_t { kFact, kBirth, kUnlisted, kPlacement, kTenure };
-
-  Topic topic = kFact;
-  GroupId group = 0;
-  NodeId member = 0;
-};
-
-RowKey key_of(const CensusRowName& name) {
-  Bytes bytes;
-  wire::encode(name, bytes);
-  return {RowKind::kGroupFact, {bytes.begin(), bytes.end()}};
-}
 
 LedgerRow row_of(const GroupFact& fact) {
   return {.key = key_of({CensusRowName::kFact, fact.group}),
@@ -50,12 +37,6 @@ std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
                      row.counts[2] != 0, static_cast<uint32_t>(row.counts[3])});
   }
   return facts;
-}
-
-// The generation in which the group took its streams, or 1 more once that is over. 0 if it is not known yet.
-uint64_t tenure_in(const LedgerCopy& ledger) {
-  static const RowKey key = key_of({CensusRowName::kTenure});
-  return ledger.find(key).value_or(LedgerRow{}).version;
 }
 
 }  // namespace
@@ -115,8 +96,10 @@ void CensusKeeper::note_listings(const GroupTable& table) {
       want_saved(unlisted);
     } else if (replica_.ledger().rows().find(unlisted.key) == unlisted) {
       gossiper_.census().bring_back(fact.group);
-    } else if (row->fresh() && !row->standby) {
-      // The operator has switched back to it, unless this news is from before its removal.
+    } else if (row->fresh() && !row->standby &&
+               (row->birth == fact.birth || row->store_format < kFirstFormatThatCloses)) {
+      // The operator has switched back to it, or it runs 0.12.0 and cannot put itself back. But this news may
+      // be from before its removal.
       const Micros since = in_service_since_[fact.group] =
           earlier.try_emplace(fact.group, clock_.now()).first->second;
       if (clock_.now() - since >= kNewsLife) gossiper_.census().bring_back(fact.group);
@@ -131,20 +114,25 @@ void CensusKeeper::note_own_removal(const GroupTable& table) {
   if (health.format == 0) return;
   const bool has_streams = health.finished_records + health.records_in_memory > 0;
   if (!began_with_streams_) began_with_streams_ = has_streams;
-  // Streams that are older than any such row count as of the first generation.
-  const uint64_t tenure =
-      std::max<uint64_t>(tenure_in(replica_.ledger().rows()), *began_with_streams_ ? 1 : 0);
+  uint64_t tenure = tenure_in(replica_.ledger().rows());
+  // It tells a restore onto an empty folder that the group has begun anew since its backup.
+  if (tenure % 2 == 1 && std::exchange(logged_tenure_, tenure) != tenure) {
+    log_ledger_row(row_of_tenure(tenure));
+    spdlog::info("this group counts again, in generation {}", tenure);
+  }
+  // Streams that are older than any such row are known to be forgotten only while the group is out of the
+  // census.
+  if (tenure == 0 && *began_with_streams_ && !own.exists()) tenure = 1;
   const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() && !has_streams;
-  const RowKey key = key_of({CensusRowName::kTenure});
   // `moehub group remove` has stopped it already, and a switch may yet call that off.
   const bool was_told = !own.exists() && own.birth == birth() && Closure(replica_, clock_).is_stopped();
   if (tenure != 0 && (tenure % 2 == 0 || (own.generation > tenure && !was_told)) && !holds_none)
-    return want_saved({key, tenure + tenure % 2});
+    return want_saved(row_of_tenure(tenure + tenure % 2));
   // A new group's number may have been used before, which only the others can tell it.
   const bool has_met_another = std::ranges::any_of(
       table.groups, [&](const GroupNews& row) { return row.group != table.home && row.fresh(); });
   if (replica_.ledger().complete_as_of() == 0 || (tenure == 0 && !has_met_another)) return;
-  want_saved({key, std::max(tenure, own.generation) | 1});
+  want_saved(row_of_tenure(std::max(tenure, own.generation) | 1));
   if (const uint64_t born = birth(); born != 0 && born != own.birth)
     gossiper_.census().bring_back(table.home);
 }

@@ -41,6 +41,7 @@ class CensusKeeper {
   const uint64_t drawn_birth_;
   std::map<GroupId, Micros> in_service_since_;  // of removed groups
   std::map<GroupId, LedgerRow> logged_;
+  uint64_t logged_tenure_ = 1;
   std::vector<LedgerRow> unsaved_;
   std::optional<bool> began_with_streams_;  // once the disk has been read
   bool is_saving_ = false;

@@ -7,6 +7,7 @@
 
 #include "base/answer_layout.h"
 #include "protocol/driving.h"
+#include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_restore.h"
 #include "streams/records/record_table.h"
 #include "streams/store/rocks_store.h"
@@ -180,8 +181,28 @@ Result<> merge_records(StoppedMember& target, std::vector<Erasure> erasures, std
   });
 }
 
+// The greater tenure stands, so the backup's streams would pass for ones that no erasure has missed.
+Result<> check_tenure(const fs::path& backup, const Logged& logged, StoppedMember& target,
+                      const ReplicaOptions& options, NodeId self) {
+  LedgerRow latest = row_of_tenure(tenure_in(target.table().ledger()));
+  for (const LedgerRow& row : logged.rows) {
+    if (row.key == latest.key) merge_into(latest, row);
+  }
+  if (latest.version == 1 || latest.version % 2 == 0) return {};
+  StoppedMember source(options, self);
+  return open_backup(source, backup).and_then([&]() -> Result<> {
+    if (tenure_in(source.table().ledger()) >= latest.version) return {};
+    return fail(
+        "this group was forgotten or removed after the backup, and has served again since. Streams that were "
+        "erased meanwhile would come back, and no log has those erasures; --accept-undone-erasures restores "
+        "it all the same");
+  });
+}
+
 Result<> merge_ledger(StoppedMember& source, const Logged& logged, StoppedMember& target) {
   for (const LedgerRow& row : logged.rows) target.table().ledger().merge(row);
+  // A backup that names no tenure counts as of the first.
+  target.table().ledger().merge(row_of_tenure(1));
   restore_ledger(source.table(), target.table());
   return target.commit();
 }
@@ -303,6 +324,10 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
     return merge_records(target, erasures, std::move(copies), terms.wall);
   };
   return target.open(folder)
+      .and_then([&] {
+        return terms.accept_undone_erasures ? Result<>()
+                                            : check_tenure(backup, logged, target, options, self);
+      })
       .and_then([&] {
         if (target.table().damage().empty())
           return target.condition()

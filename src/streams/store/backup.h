@@ -17,7 +17,8 @@ Result<uint64_t> check_backup(const std::filesystem::path& backup, const Replica
                               GroupId group);
 
 struct MergeTerms {
-  bool accept_loss = false;  // of what the folder's disk cannot read at present
+  bool accept_loss = false;             // of what the folder's disk cannot read at present
+  bool accept_undone_erasures = false;  // that were made while the group was forgotten
   Micros wall = SystemClock().wall();
 };
 

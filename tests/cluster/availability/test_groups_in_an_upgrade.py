@@ -1,12 +1,14 @@
 """Requests that need two groups, while one of those still runs the last release."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MOEHUB, moehub
+from harness import MOEHUB, moehub, wait_until
 
 from availability import test_rolling_upgrade
-from availability.test_missed_pushes import respond_in, send_keyed
+from availability.test_forgotten_groups import has_stopped
+from availability.test_missed_pushes import Files, lose_second_group, respond_in, send_keyed
 from availability.test_rolling_upgrade import REBUILDS, install
 
 pytestmark = REBUILDS
@@ -39,3 +41,42 @@ def test_a_retry_need_not_wait_for_the_last_releases_drain(start_cluster, last_p
 
     with ThreadPoolExecutor(16) as pool:
         assert set(pool.map(status_of_retry, range(16))) == {200}
+
+
+def forget_and_list_again(start_cluster, last_program):
+    files = Files(
+        start_cluster(program=last_program, groups=2, workers=4, coordinators=1, set="key_groups=1")
+    )
+    (staying,), (returning,) = files.first_group, files.others
+    upgrade(files.cluster, [staying])
+    respond_in(1, returning)
+    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    time.sleep(1)  # for the census to note that the file lacks it
+    files.give(staying, files.whole)
+    wait_until(lambda: len(staying.status()["groups"]) == 2, "it to be listed again")
+    return files.cluster, returning
+
+
+def stops_once_upgraded(cluster, node):
+    install(node, MOEHUB)
+    log = cluster.folder / f"{node.name}-restarted.log"
+    wait_until(lambda: has_stopped(node) or "counts again" in log.read_text(), "it to hear of the census")
+    return has_stopped(node)
+
+
+def test_a_forgotten_group_that_began_anew_keeps_its_streams(start_cluster, last_program):
+    cluster, returning = forget_and_list_again(start_cluster, last_program)
+    returning.wipe()
+    returning.restart()
+    wait_until(returning.healthy)
+    saved = respond_in(1, returning)
+    assert not stops_once_upgraded(cluster, returning)
+    wait_until(returning.healthy)
+    assert returning.get(f"/v1/responses/{saved}").status == 200
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/forgotten-group-returns-with-erased-streams.md", raises=AssertionError
+)
+def test_a_forgotten_group_with_its_old_folders_stops_though_it_is_listed_again(start_cluster, last_program):
+    assert stops_once_upgraded(*forget_and_list_again(start_cluster, last_program))

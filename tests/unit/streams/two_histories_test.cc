@@ -153,6 +153,7 @@ TEST_F(TwoHistories, AnErasureThatWasMadeWithASmallerMarginSparesNothing) {
 TEST_F(TwoHistories, ARetryThatDoesNotOutlastTheBackupsErasureShouldBeKept) {
   serve({40, Fate::kErased});
   back_up_and_lose_every_disk();
+  wait(kRetention / 2);
   serve({10, Fate::kRunning});
   restore_backup(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(b_->holds(kId)), "holds");
@@ -189,6 +190,46 @@ TEST_F(TwoHistories, ARetryThatOnlyThePeersHoldOutlastsAStartWithoutThem) {
     a_.crash();
   });
   expect_everywhere(70, Finish::kNone);
+}
+
+// These are open: journal/bugs/restoring-every-coordinator-still-cuts-a-retry.md.
+class RetryThatOneMemberMissed : public TwoHistories {
+ protected:
+  RetryThatOneMemberMissed() {
+    serve({40, Fate::kCancelled});
+    for (const auto& member : members_) backups_.push_back(member->disk.contents);
+    back_up_and_lose_every_disk();
+    serve({70, Fate::kRunning});
+  }
+
+  void expect_it_to_be_cut() {
+    ASSERT_EQ(open(b_), std::nullopt);
+    wait();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved(b_), 70), "saved");
+  }
+
+  std::vector<DiskContents> backups_;
+};
+
+TEST_F(RetryThatOneMemberMissed, ShouldOutlastARestoreOfEveryMember) {
+  restart_all([&] {
+    a_.disk.contents.clear();
+    for (size_t seat = 0; seat < members_.size(); ++seat) restore(*members_[seat], backups_[seat]);
+  });
+  expect_it_to_be_cut();
+}
+
+TEST_F(RetryThatOneMemberMissed, ShouldOutlastALateStartOfItsLastHolder) {
+  for (const auto& member : members_) member->crash();
+  a_.disk.contents.clear();
+  b_.disk.contents.clear();
+  restore(a_, backup_);
+  a_.start();
+  b_.start();
+  wait(3 * kSecond);
+  c_.start();
+  wait(4 * kSecond);
+  expect_it_to_be_cut();
 }
 
 }  // namespace
