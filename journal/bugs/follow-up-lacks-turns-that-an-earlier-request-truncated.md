@@ -1,18 +1,18 @@
-# A follow-up lacked the turns that an earlier request had truncated
+# A follow-up lacks the turns that an earlier request truncated
 
-Rank 2, fixed.
+Rank 2, open.
 
 **Found by** a tester of clients and connectors, a model, on real processes.
 
 **How it showed.** One turn with `truncation: auto` and a generous limit made the model forget the conversation's start for good.
 
-**Cause.** A response saved only the turns of its prompt.
+**Cause.** A response saves only the turns of its prompt, as in 0.12.0. The tester thought that this might be intended.
 
-**Fix.** It also saves those that it dropped, with their places. They are in the presentation's tail, so the response's keyed id and its
-items' ids stay as they were, and 0.12.0 passes over them. An endless conversation needs a bound: 1 MiB of them, and 4,096 turns in all,
-which is as far back as an erasure is traced.
+**Tried, and undone.** A response also saved up to 1 MiB of the turns that it dropped, and a follow-up got them back. That caused three
+bugs, together worse than this one: [an erasure missed text](delete-misses-text-that-truncation-saved.md),
+[a short follow-up got 400](follow-up-of-a-truncated-response-gets-400.md), and
+[an agent's loop slowed with every turn](truncated-agent-loop-slows-with-every-turn.md).
 
-**Cost.** A truncated response that is stored saves up to 1 MiB more, and its follow-up truncates that again. A follow-up without `auto`
-gets 400 if the whole does not fit.
+**Not tried.** Read the dropped turns from the earlier responses that still have them, and only as far as there is room. That makes no copies.
 
-**Test.** `test_a_follow_up_with_room_has_the_turns_that_were_truncated` in `tests/trained/test_conversations.py`.
+**Test.** `test_a_follow_up_with_room_has_the_turns_that_were_truncated` in `tests/trained/test_conversations.py`, expected to fail.

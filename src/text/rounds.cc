@@ -28,8 +28,13 @@ class UnansweredCalls {
 
   // The first with that id, or with any if none is given. One of that tool goes before the others.
   size_t take(std::optional<std::string_view> id, std::optional<std::string_view> tool) {
+    const size_t number = take_exactly(id, tool);
+    return number != kNone ? number : take_exactly(id, {});
+  }
+
+  size_t take_exactly(std::optional<std::string_view> id, std::optional<std::string_view> tool) {
     const auto found = by_key_.lower_bound({id, tool, 0});
-    if (found == by_key_.end() || *found > Key{id, tool, kNone}) return tool ? take(id, {}) : kNone;
+    if (found == by_key_.end() || *found > Key{id, tool, kNone}) return kNone;
     const size_t number = std::get<size_t>(*found);
     for (const Key& key : keys_of(number)) by_key_.erase(key);
     calls_.erase(number);
@@ -60,6 +65,11 @@ Parsed<std::vector<MatchedResult>> in_order_of_calls(std::span<Turn> results, Un
   for (Turn& result : results) {
     const std::string& id = result.details.answered_call;
     answers.push_back({id.empty() ? kNone : calls.take(id, result.details.name), std::move(result)});
+  }
+  for (auto& [call, result] : answers) {
+    const std::optional<std::string>& name = result.details.name;
+    if (call != kNone || !name) continue;
+    call = result.details.answered_call.empty() ? calls.take_exactly({}, name) : calls.take_exactly("", name);
   }
   for (auto& [call, result] : answers) {
     if (call != kNone) continue;

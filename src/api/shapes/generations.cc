@@ -17,10 +17,6 @@ using nlohmann::json;
 // Templates drop earlier turns' reasoning, so the context does not bound what is saved of them. The rest is
 // left for the prompt's ids, and for the answer, which a follow-up adds.
 constexpr size_t kMostBytesAfterTruncation = kMaxRequestBytes / 2;
-// Every response of an endless conversation saves this much beyond its prompt.
-constexpr size_t kMostDroppedBytes = 1 << 20;
-// An erasure must find every copy, and a follow-up lists no more responses than this as its sources.
-constexpr size_t kMostTurnsWithDropped = 4096;
 
 Parsed<ParsedBody> parse_rest(const json& body, ChatPrompt prompt, const Served& served, FieldNames names) {
   return parse_generation(body, std::move(prompt.tokens), std::move(prompt.rules), served.tokenizer,
@@ -54,23 +50,6 @@ void trim_as_the_prompt_does(std::string& text, std::span<const Token> prompt, c
     text.resize(jinja::without_spaces(text, false, true).size());
 }
 
-// The first truncation from `first` on that is not too long, or else `last`.
-size_t longest_that_fits(size_t first, size_t last, const auto& is_too_long) {
-  std::vector<size_t> candidates(last - first + 1);
-  std::iota(candidates.begin(), candidates.end(), first);
-  return *std::partition_point(candidates.begin(), candidates.end() - 1, is_too_long);
-}
-
-std::vector<DroppedTurn> dropped_turns_to_save(const Truncations& truncations, size_t chosen) {
-  const size_t most_bytes =
-      std::min(bytes_of(truncations.at(chosen)) + kMostDroppedBytes, kMostBytesAfterTruncation);
-  const auto is_too_long = [&](size_t each) {
-    const std::vector<Turn> turns = truncations.at(each);
-    return turns.size() > kMostTurnsWithDropped || bytes_of(turns) > most_bytes;
-  };
-  return truncations.dropped(longest_that_fits(0, chosen, is_too_long), chosen);
-}
-
 Parsed<ParsedBody> parse_response(const json& body, const Served& served, const Recalled& recalled) {
   const Parsed<std::vector<Turn>> all = conversation_of(body, recalled, served.tokenizer);
   if (!all) return tl::unexpected(all.error());
@@ -95,13 +74,11 @@ Parsed<ParsedBody> parse_response(const json& body, const Served& served, const 
   };
   Parsed<ParsedBody> whole = parse(0);
   if (!truncates(body) || truncations.count() == 1 || !lacks_room(whole)) return whole;
+  std::vector<size_t> shorter(truncations.count() - 1);
+  std::iota(shorter.begin(), shorter.end(), 1);
   // The shortest is taken even if it leaves less room.
-  const size_t chosen =
-      longest_that_fits(1, truncations.count() - 1, [&](size_t each) { return lacks_room(parse(each)); });
-  Parsed<ParsedBody> parsed = parse(chosen);
-  if (parsed && body.value("store", json()) != false)
-    parsed->presentation.dropped = dropped_turns_to_save(truncations, chosen);
-  return parsed;
+  return parse(*std::partition_point(shorter.begin(), shorter.end() - 1,
+                                     [&](size_t each) { return lacks_room(parse(each)); }));
 }
 
 Parsed<ParsedBody> parse_by_shape(Shape shape, const json& body, const Served& served,

@@ -36,7 +36,6 @@ struct Tail {
   std::vector<TurnDetails> details;  // one for each turn, or none
   std::optional<bool> last_turn_goes_on;
   std::optional<uint64_t> schemas_digest;
-  std::vector<DroppedTurn> dropped;
 };
 
 struct Saved {
@@ -61,13 +60,10 @@ bool is_sound(const Tail& tail, size_t turns) {
     return are_text(details.name.value_or(""), details.reasoning.value_or(""), details.answered_call) &&
            std::ranges::all_of(details.calls, is_sound_call);
   };
-  const auto is_sound_turn = [&](const DroppedTurn& turn) {
-    return are_text(turn.role, turn.content) && are_sound(turn.details);
-  };
   const AnswerFormat format = tail.format.value_or(AnswerFormat());
   return (tail.details.empty() || tail.details.size() == turns) &&
-         std::ranges::all_of(tail.details, are_sound) && std::ranges::all_of(tail.dropped, is_sound_turn) &&
-         format.calls <= CallSyntax::kHarmony && format.start <= AnswerFormat::Start::kInText &&
+         std::ranges::all_of(tail.details, are_sound) && format.calls <= CallSyntax::kHarmony &&
+         format.start <= AnswerFormat::Start::kInText &&
          std::ranges::all_of(format.markers, [&](const auto& marker) { return are_text(marker.name); });
 }
 
@@ -97,7 +93,7 @@ std::string Presentation::encode() const {
 }
 
 std::string Presentation::encode_rest(const MadeWith& made_with) const {
-  Tail tail{.format = format, .dropped = dropped};
+  Tail tail{format};
   if (last_turn_goes_on) tail.last_turn_goes_on = true;
   if (schemas_digest != 0) tail.schemas_digest = schemas_digest;
   if (turns && std::ranges::any_of(*turns, [](const Turn& turn) { return turn.details != TurnDetails(); })) {
@@ -115,7 +111,6 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
                             std::nullopt, std::move(head.echoed), head.created};
   presentation.last_turn_goes_on = tail.last_turn_goes_on.value_or(false);
   presentation.schemas_digest = tail.schemas_digest.value_or(0);
-  presentation.dropped = std::move(tail.dropped);
   presentation.format = std::move(tail.format);
   if (!head.turns) return presentation;
   tail.details.resize(head.turns->size());

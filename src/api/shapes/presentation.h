@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "api/shapes/made_with.h"
-#include "api/shapes/truncation.h"
 #include "text/chat_prompt.h"
 
 namespace moehub {
@@ -31,7 +30,6 @@ struct Presentation {
   bool last_turn_goes_on = false;      // in the answer
   uint64_t schemas_digest =
       0;  // with an Idempotency-Key: digest_of_schemas() of its body. 0.12.0 and earlier saved none
-  std::vector<DroppedTurn> dropped;  // by truncation, for a follow-up that has room for them
 
   // What a keyed id is hashed from, so it has only what every release had: no format, and no turn's details.
   std::string encode() const;

@@ -36,31 +36,4 @@ std::vector<Turn> Truncations::at(size_t index) const {
   return kept;
 }
 
-std::vector<DroppedTurn> Truncations::dropped(size_t longer, size_t index) const {
-  std::vector<DroppedTurn> turns;
-  uint32_t kept = 0;
-  for (size_t i = 0; i < items_.size(); ++i) {
-    if (keeps(index, i)) {
-      ++kept;
-    } else if (keeps(longer, i)) {
-      turns.push_back({kept, items_[i].role, items_[i].content, items_[i].details});
-    }
-  }
-  return turns;
-}
-
-std::vector<Turn> with_dropped_turns(std::vector<Turn> kept, std::vector<DroppedTurn> dropped) {
-  std::vector<Turn> all;
-  size_t taken = 0;
-  const auto take_up_to = [&](size_t count) {
-    while (taken < std::min(count, kept.size())) all.push_back(std::move(kept[taken++]));
-  };
-  for (auto& [kept_before, role, content, details] : dropped) {
-    take_up_to(kept_before);
-    all.push_back({std::move(role), std::move(content), std::move(details)});
-  }
-  take_up_to(kept.size());
-  return all;
-}
-
 }  // namespace moehub

@@ -9,14 +9,6 @@
 
 namespace moehub {
 
-// It is saved, in the tagged encoding.
-struct DroppedTurn {
-  uint32_t kept_before = 0;  // how many of the turns before it the prompt has
-  std::string role;
-  std::string content;
-  TurnDetails details;
-};
-
 // It keeps the leading system messages, and never parts a result from its call. First whole exchanges go,
 // since templates expect a conversation to begin with the user. Then the rounds of calls after the user's
 // last turn go, but for the last round. System messages straight after that turn stay with it.
@@ -28,8 +20,6 @@ class Truncations {
   size_t count() const { return starts_.size(); }
   // The first has all the items, and each has fewer than the one before.
   std::vector<Turn> at(size_t index) const;
-  // What at(longer) has beyond at(index).
-  std::vector<DroppedTurn> dropped(size_t longer, size_t index) const;
 
  private:
   bool keeps(size_t index, size_t item) const;
@@ -39,7 +29,5 @@ class Truncations {
   size_t end_of_question_ = 0;
   std::vector<size_t> starts_;  // of the items that are kept to the end
 };
-
-std::vector<Turn> with_dropped_turns(std::vector<Turn> kept, std::vector<DroppedTurn> dropped);
 
 }  // namespace moehub
