@@ -17,6 +17,9 @@ SAMPLES = {
     "hostname": ["2.example", "a-1.test", "2-.example"],
 }
 TEXTS = [json.dumps(text) for texts in SAMPLES.values() for text in texts]
+LONG_URLS = [json.dumps("https://a.example/2/".ljust(length, "b")) for length in (300, 301)]
+NO_URL = '"https://a.example/2/b c"'
+TEXTS += [*LONG_URLS, NO_URL]
 CITY = '{"city": "Oslo"}'
 CALL = ["<tool_call>", '{"name": "a", "arguments": ', CITY]
 # As libraries write them beside the format.
@@ -60,12 +63,44 @@ def test_a_pattern_stands_in_for_a_format_that_is_unknown_or_contradicts_it(allo
     assert allows(schema, '"12:30"') and not allows(schema, '"2 b"')
 
 
+def test_so_it_does_for_a_format_that_is_too_long(allows):
+    schema = {"format": "time", "pattern": r"\d\d:\d\d"}
+    allowed = [allows(schema | {"maxLength": longest}, '"12:30"') for longest in (5, 8, len("12:30:00Z"))]
+    assert allowed == [True, True, False]
+
+
 @pytest.mark.parametrize(
     ("name", "pattern", "longest"),
     [("email", EMAIL, 254), ("uri", "^https://", 2083), ("hostname", r"\.example$", 253)],
 )
 def test_usual_pairs_fit(allows, name, pattern, longest):
     assert allows({"format": name, "pattern": pattern, "maxLength": longest}, json.dumps(SAMPLES[name][0]))
+
+
+@pytest.mark.parametrize("pattern", ["^https?://.+", r"^https://a\.example/[^/]+/[^/]+$"])
+def test_a_long_url_has_its_format_its_pattern_and_its_length(allows, pattern):
+    for longest in (300, 500, 2048):
+        schema = {"format": "uri", "pattern": pattern, "maxLength": longest}
+        texts = [*LONG_URLS, NO_URL, '"urn:a-1"']
+        assert [allows(schema, text) for text in texts] == [True, longest > 300, False, False]
+
+
+STILL_TOO_LARGE = pytest.mark.xfail(strict=True, reason="url-with-pattern-and-length-is-now-too-large")
+
+
+@pytest.mark.parametrize(
+    ("name", "pattern", "longest", "count"),
+    [
+        ("uri", "https?://.*", 255, 1),
+        ("email", r".+@.+\..+", 254, 1),
+        ("email", r"^\S+@\S+\.\S+$", 254, 2),
+        pytest.param("uri", r"\.pdf$", 2083, 1, marks=STILL_TOO_LARGE),
+        pytest.param("uri", "https?://.*", 254, 2, marks=STILL_TOO_LARGE),
+    ],
+)
+def test_loose_patterns_fit_beside_a_format(allows, name, pattern, longest, count):
+    field = {"type": "string", "format": name, "pattern": pattern, "maxLength": longest}
+    assert allows({"properties": {"city": {"type": "string"}} | dict.fromkeys("abcd"[:count], field)}, CITY)
 
 
 def test_an_object_that_names_no_properties_may_have_any(allows):

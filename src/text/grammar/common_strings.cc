@@ -1,6 +1,6 @@
 // The product of two patterns' automata.
 
-#include <algorithm>
+#include <deque>
 #include <map>
 #include <set>
 
@@ -41,7 +41,8 @@ class Successors {
 
 }  // namespace
 
-std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& work) const {
+std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& work,
+                                               std::optional<uint64_t> most) const {
   using Pair = std::pair<uint32_t, uint32_t>;
   Pattern common{.nodes = {}, .longest = longest};
   std::map<Pair, uint32_t> class_ids;
@@ -58,9 +59,10 @@ std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& wor
   Successors theirs(other, work);
   // In the order of our own nodes, which keeps the early ones first.
   std::map<Pair, std::vector<Pair>> links{{{kStart, kStart}, {}}, {{kEnd, kEnd}, {}}};
-  for (std::vector<Pair> waiting{{kStart, kStart}}; !waiting.empty();) {
-    const Pair from = waiting.back();
-    waiting.pop_back();
+  bool has_a_string = false;
+  for (std::deque<std::pair<Pair, uint64_t>> waiting{{Pair{kStart, kStart}, 0}}; !waiting.empty();
+       waiting.pop_front()) {
+    const auto [from, shortest] = waiting.front();
     for (const uint32_t our : ours.of(from.first)) {
       for (const uint32_t their : theirs.of(from.second)) {
         work.spend(2);
@@ -68,12 +70,12 @@ std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& wor
           continue;
         work.spend(32);
         links[from].emplace_back(our, their);
-        if (links.try_emplace({our, their}).second) waiting.emplace_back(our, their);
+        if (links.try_emplace({our, their}).second) waiting.emplace_back(Pair{our, their}, shortest + 1);
+        has_a_string |= our == kEnd && shortest <= most.value_or(shortest);
       }
     }
   }
-  const auto ends = [](const auto& link) { return std::ranges::count(link.second, Pair{kEnd, kEnd}) > 0; };
-  if (std::ranges::none_of(links, ends)) return {};
+  if (!has_a_string) return {};
   std::map<Pair, uint32_t> ids;
   for (const auto& [pair, next] : links) {
     ids.emplace(pair, ids.size());

@@ -30,10 +30,13 @@ struct Pattern {
   uint32_t add_node();
   void link(uint32_t from, uint32_t to) { nodes[from].next.push_back(to); }
 
-  // These two spend the sketch's work.
+  // These three spend the sketch's work.
   bool matches(std::string_view text, Sketch& work) const;
-  // Empty if no string is in both.
-  std::optional<Pattern> in_common_with(const Pattern& other, Sketch& work) const;
+  // Empty if no string of at most `most` characters is in both.
+  std::optional<Pattern> in_common_with(const Pattern& other, Sketch& work,
+                                        std::optional<uint64_t> most = {}) const;
+  // The same strings, for a limit on the length, which repeats nodes. Only for a result of in_common_with().
+  Pattern cheapest_to_repeat(Sketch& work) const;
 
   std::vector<Characters> classes;
   std::vector<Node> nodes{2};

@@ -30,6 +30,8 @@ constexpr std::string_view kNotInKey = "<";
 constexpr std::string_view kNotInValue = "</arg_";
 
 constexpr uint64_t kLongestUnsharedString = 255;
+// Up to this length, minimizing a pattern takes more work than it saves.
+constexpr uint64_t kLongestUnminimizedString = 48;
 
 // What a value may be, and how it is spelt.
 struct ValueSlot {
@@ -238,8 +240,10 @@ class SchemaWriter {
       sketch_.spend(16 * pattern.text().size());
       Pattern given = paid_for(parsed(pattern));
       const std::optional<Pattern> known = known_format(slot, length.most);
+      std::optional<Pattern> both = known ? known->in_common_with(given, sketch_, length.most) : std::nullopt;
       // Generators also use a pattern to say what they mean by a format, such as a `time` with no zone.
-      return known ? known->in_common_with(given, sketch_).value_or(given) : std::move(given);
+      if (!both) return given;
+      return length.most > kLongestUnminimizedString ? both->cheapest_to_repeat(sketch_) : std::move(*both);
     }
     if (slot.format == nullptr) return paid_for(Pattern::parse("^[^]*$"));
     std::optional<Pattern> known = known_format(slot, length.most);
