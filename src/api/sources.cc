@@ -61,15 +61,17 @@ ApiResult<> Sources::give_to(Request& request) const {
   };
   std::ranges::for_each(mentioned_, take);
   std::ranges::for_each(behind_items_, take);
-  std::ranges::for_each(behind_answers_, take);
   // Each response adds at least two turns. Of those further back, truncation leaves only the first system
   // messages and the last turn of the user's.
   const size_t most = std::max(kUsualMostSources, request.generation.prompt.size() / 2);
   const bool cuts = earlier_turns_.size() > most + kOldestSourcesKept && ends_with_the_user(request);
-  for (size_t index = 0; index < earlier_turns_.size(); ++index) {
-    if (!cuts || index < most || index >= earlier_turns_.size() - kOldestSourcesKept)
-      take(earlier_turns_[index]);
+  const auto oldest = earlier_turns_.end() - std::min(earlier_turns_.size(), kOldestSourcesKept);
+  std::for_each(earlier_turns_.begin(), cuts ? earlier_turns_.begin() + most : oldest, take);
+  // None of their text is copied, so they stand where a follow-up cuts first.
+  for (const StreamId& id : behind_answers_) {
+    if (std::find(oldest, earlier_turns_.end(), id) == earlier_turns_.end()) take(id);
   }
+  std::for_each(oldest, earlier_turns_.end(), take);
   if (request.cache_salt.empty()) request.cache_salt = salt_for_all(salts_);
   if (!mentioned_.empty()) request.created_wall = oldest_wall_;
   return {};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "api/shapes/presentation.h"
 #include "api/sources.h"
@@ -187,6 +188,31 @@ TEST(Sources, BehindAnswersAreBoundedToo) {
   Request request;
   ASSERT_TRUE(sources.give_to(request));
   EXPECT_EQ(request.sources.size(), 2 + 4096);
+}
+
+// Each of 60 turns refers to the end of another conversation of 100.
+size_t turns_unlisted_after_references_to(Mention::Part part) {
+  Request last;
+  for (uint64_t number = 1; number <= 60; ++number) {
+    Sources sources;
+    sources.add({.stream = turn(0, number)}, last);
+    sources.add({.stream = turn(0, number * 1000), .part = part}, with_sources(number * 1000 + 1, 99));
+    last = {};
+    EXPECT_TRUE(sources.give_to(last));
+  }
+  size_t unlisted = 0;
+  for (uint64_t number = 1; number <= 60; ++number)
+    unlisted += std::ranges::count(last.sources, turn(0, number)) == 0;
+  return unlisted;
+}
+
+TEST(Sources, BehindAnswersPushOutNoTurn) {
+  EXPECT_EQ(turns_unlisted_after_references_to(Mention::Part::kAnswer), 0);
+}
+
+// Expected to fail: references-push-a-conversations-turns-out-of-its-sources.
+TEST(Sources, BehindItemsPushOutNoTurn) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(turns_unlisted_after_references_to(Mention::Part::kTurn), 0), "unlisted");
 }
 
 TEST(Sources, BehindTooManyItemsAreRefused) {
