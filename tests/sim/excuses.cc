@@ -117,8 +117,10 @@ bool Clients::has_hidden_erasure(const User& user) const {
     return erasure.id == user.id ||
            (erasure.with_follow_ups && std::ranges::count(user.sources, erasure.id) > 0);
   };
+  const Micros began = user.sources.empty() ? user.began : users_.at(user.sources.back()).began;
   return std::ranges::any_of(cluster_.coordinators, [&](const SimNode* node) {
-    return node->damaged_unseen_at != 0 && std::ranges::any_of(node->lost_erasures, covers_it);
+    return node->damaged_unseen_at != 0 && node->damaged_unseen_at >= began &&
+           std::ranges::any_of(node->lost_erasures, covers_it);
   });
 }
 

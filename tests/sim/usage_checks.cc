@@ -79,6 +79,7 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   if (user.submitted && user.idempotent && cluster_.scenario.short_retention) {
     lives += (cluster_.network.now() - user.began + time_error(cluster_)) /
              (cluster_.scenario.config.settings.deadline + kShortRetention);
+    lives = std::min<uint64_t>(lives, 10);
   }
   const bool has_length = is_certain && lives == 1 && told.ending != Finish::kNone;
   const UsageCounts most{
