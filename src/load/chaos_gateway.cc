@@ -101,6 +101,8 @@ void lose_site_behind_gateway(ChaosStage& stage) {
 
 void roll_behind_gateway(ChaosStage& stage) {
   NodeList nodes = stage.cluster.everyone();
+  // One coordinator is left to finish_upgrade, so that faults until then can meet a group of both programs.
+  std::erase(nodes, stage.cluster.coordinators().back());
   std::ranges::shuffle(nodes, stage.random);
   // It may stop part-way, so that later faults meet both programs.
   nodes.resize(1 + stage.random() % nodes.size());
