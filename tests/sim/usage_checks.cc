@@ -54,8 +54,11 @@ void Clients::read_usage(std::function<void()> then) {
       if (id.group() != kHomeGroup) continue;
       const auto [least, most] = least_and_most_usage_of(user);
       cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, least, most, id.to_string());
+      // Catching up brings back no tokens of a record that has gone by then.
+      const bool may_stay_short = user.began < cluster_.damaged_unseen_at &&
+                                  (user.may_be_erased || cluster_.scenario.short_retention);
       // Its fate may have become uncertain meanwhile.
-      if (served.contains(id) && user.began >= excused_until)
+      if (served.contains(id) && user.began >= excused_until && !may_stay_short)
         add(bounds[user.owner].first, std::min(least, served.at(id)));
       add(bounds[user.owner].second, most);
     }
