@@ -63,6 +63,7 @@ struct Reader {
   std::optional<Unsaved> unsaved;
   Confirmation confirmation;
   Delivery delivery;
+  uint64_t denial = 0;  // the one that it waits for; a later reader may have the same key
 
   bool submits() const { return purpose == Purpose::kSubmit; }
   bool cancels() const { return purpose == Purpose::kCancel; }

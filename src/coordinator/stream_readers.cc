@@ -118,7 +118,9 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
 
 // Its searches, its queueing and its votes each have a limit, but those must not add up.
 Micros StreamReaders::answer_by(const Reader& reader) const {
-  return reader.came_at + options_.settings.queue_timeout + 2 * kHoldTime;
+  const Micros limit = reader.came_at + options_.settings.queue_timeout + 2 * kHoldTime;
+  if (reader.purpose != Reader::Purpose::kLearnIfGone) return limit;
+  return std::min(limit, reader.progress_at + options_.settings.stall_timeout);
 }
 
 void StreamReaders::time_out_openings() {
@@ -259,6 +261,10 @@ std::vector<ReaderKey> StreamReaders::on_ended(Stream& stream) {
 
 std::vector<ReaderKey> StreamReaders::on_expired(Stream& stream) {
   MOEHUB_PROBE("readers.record_expired");
+  // A wait for room on the way to its lane was no stall.
+  for (Reader* reader : stream.readers) {
+    if (reader->delivery.owed) reader->progress_at = clock_.now();
+  }
   // Only a majority can say that it is gone, so all open it again.
   std::vector<ReaderKey> trying_again = on_ended(stream);
   for (const ReaderKey& key : trying_again) {
@@ -270,15 +276,20 @@ std::vector<ReaderKey> StreamReaders::on_expired(Stream& stream) {
               .stream = reader.stream,
               .owner = reader.owner,
               .purpose = Reader::Purpose::kLearnIfGone,
-              .came_at = clock_.now()};
+              .came_at = clock_.now(),
+              .progress_at = reader.progress_at};
   }
   return trying_again;
 }
 
 EraseDone StreamReaders::not_found_once_saved(Reader& reader) {
   const ReaderKey key = reader.key;
-  remove(reader);
-  return [this, key](EraseOutcome outcome) {
+  leave_stream(reader);
+  reader.denial = ++denials_;
+  return [this, key, denial = reader.denial](EraseOutcome outcome) {
+    Reader* waiting = find(key);
+    if (waiting == nullptr || waiting->denial != denial) return;
+    remove(*waiting);
     transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
                                             : Refused{key.reader, Refusal::kUnavailable,
                                                       outcome.limit.value_or(kTooFewKnow)});

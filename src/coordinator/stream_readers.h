@@ -57,7 +57,7 @@ class StreamReaders {
 
  private:
   void welcome(Stream& stream, Reader& reader);
-  // Lets go of it at once.
+  // It leaves its stream at once, but can still time out.
   EraseDone not_found_once_saved(Reader& reader);
   Micros answer_by(const Reader& reader) const;
   void seek_confirmation(Reader& reader);
@@ -82,6 +82,7 @@ class StreamReaders {
   std::map<Address, TurnQueue<ReaderId>> owed_;  // by lane; some may have left since
   Delivered delivered_;                          // reused, so that its tokens need no allocation
   Micros could_drive_at_;
+  uint64_t denials_ = 0;
 };
 
 }  // namespace moehub

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/records.h"
 #include "unit/coordinator/simulated_coordinator.h"
 
 namespace moehub {
@@ -17,7 +18,7 @@ using testing::IsEmpty;
 struct GoneStreams : testing::Test {
   static constexpr StreamId kFollowUp = StreamId{1, 3}.in_group(1);
 
-  GoneStreams() {
+  explicit GoneStreams(Micros stall_timeout = 200 * kSecond, KeyMark key = {}) {
     GroupTable table{.groups = {{.group = 0, .age = 0, .coordinators = {{1}, {2}, {3}}},
                                 {.group = 1, .age = 0, .coordinators = {{4}, {5}, {6}}}},
                      .common_format = kNewestFormat};
@@ -26,17 +27,31 @@ struct GoneStreams : testing::Test {
       options.settings.hub_lanes = 1;
       options.settings.deadline = 20 * kSecond;
       options.settings.retention = 100 * kSecond;
-      options.settings.stall_timeout = 200 * kSecond;
+      options.settings.stall_timeout = stall_timeout;
       for (const NodeId node : options.members)
         all.emplace_back(network, node, options).service.set_workers(table, Coverage::kWhole);
       ++table.home;
     }
     network.run_for(2 * kSecond);
-    at(1).submit(1);
+    at(1).ask(Submit{.reader = 1,
+                     .id = kStream,
+                     .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                     .idempotent = key.digest != 0,
+                     .key = key});
     network.run_for(kSecond);
   }
 
   SimulatedCoordinator& at(NodeId node) { return all[node - 1]; }
+
+  bool run_until_a_denial_begins() {
+    bool asked = false;
+    network.on_send = [&](Address, const Envelope& envelope) {
+      asked |= envelope.kind == AskErasable::kKind;
+    };
+    const bool began = network.run_until([&] { return asked; });
+    network.on_send = nullptr;
+    return began;
+  }
 
   DeleteTicket bar_everywhere() {
     at(2).ask(Erase{.reader = 1, .id = kStream, .owner = kOwner, .step = Step::kTakeTicket});
@@ -73,6 +88,51 @@ TEST_F(GoneStreams, ACoordinatorThatIsAloneDoesNotTellItsReaderOfAnExpiry) {
   ASSERT_THAT(at(1).refusals(), IsEmpty());
   network.run_for(5 * kSecond);
   EXPECT_THAT(at(1).refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
+// Its stream expires about a second before its reader is due an error.
+struct NearlyStalled : GoneStreams {
+  static constexpr Micros kStallTimeout = 120 * kSecond;
+
+  NearlyStalled()
+      : GoneStreams(kStallTimeout, {.digest = 9, .epoch = 5}),
+        error_by(network.now() + kStallTimeout + kSecond / 2) {
+    for (SimulatedCoordinator& member : all) member.hub.stuck = true;
+    network.run_for(kStallTimeout - 1200 * kMillisecond);
+  }
+
+  void expect_one_error_in_time() {
+    ASSERT_TRUE(network.run_until([&] { return !at(1).service.replica().holds(kStream); }));
+    ASSERT_THAT(at(1).refusals(), IsEmpty());
+    network.run_for(error_by - network.now());
+    EXPECT_THAT(at(1).refusals(), ElementsAre(Refusal::kUnavailable));
+    network.run_for(10 * kSecond);
+    EXPECT_THAT(at(1).refusals(), ElementsAre(Refusal::kUnavailable));
+  }
+
+  Micros error_by;
+};
+
+TEST_F(NearlyStalled, AnExpiryThatNobodyConfirmsDoesNotProlongTheWait) {
+  network.crash(2);
+  network.crash(3);
+  expect_one_error_in_time();
+}
+
+TEST_F(NearlyStalled, ADenialThatNobodySavesDoesNotProlongTheWait) {
+  network.crash(3);
+  ASSERT_TRUE(run_until_a_denial_begins());
+  network.crash(2);
+  expect_one_error_in_time();
+}
+
+TEST_F(GoneStreams, ADenialIsNotSentToALaterReaderWithTheSameKey) {
+  at(1).ask(Attach{2, StreamId{2, 2}, kOwner});
+  ASSERT_TRUE(run_until_a_denial_begins());
+  at(1).ask(Attach{2, kStream, kOwner});
+  network.run_for(5 * kSecond);
+  EXPECT_THAT(at(1).refusals(), IsEmpty());
+  EXPECT_EQ(at(1).mail.count<Opened>(), 2);
 }
 
 TEST_F(GoneStreams, AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOneDoes) {
