@@ -90,19 +90,21 @@ TEST_F(GoneStreams, ACoordinatorThatIsAloneDoesNotTellItsReaderOfAnExpiry) {
   EXPECT_THAT(at(1).refusals(), ElementsAre(Refusal::kUnavailable));
 }
 
-// Its stream expires about a second before its reader is due an error.
+// Its stream expires about two seconds before its reader is due an error.
 struct NearlyStalled : GoneStreams {
-  static constexpr Micros kStallTimeout = 120 * kSecond;
+  static constexpr Micros kStallTimeout = 121 * kSecond;
 
   NearlyStalled()
       : GoneStreams(kStallTimeout, {.digest = 9, .epoch = 5}),
-        error_by(network.now() + kStallTimeout + kSecond / 2) {
-    for (SimulatedCoordinator& member : all) member.hub.stuck = true;
-    network.run_for(kStallTimeout - 1200 * kMillisecond);
+        error_by(network.now() + kStallTimeout + kSecond / 2) {}
+
+  void SetUp() override {
+    network.cut(1, 2);
+    network.crash(3);
+    ASSERT_TRUE(network.run_until([&] { return !at(1).service.replica().holds(kStream); }, kStallTimeout));
   }
 
   void expect_one_error_in_time() {
-    ASSERT_TRUE(network.run_until([&] { return !at(1).service.replica().holds(kStream); }));
     ASSERT_THAT(at(1).refusals(), IsEmpty());
     network.run_for(error_by - network.now());
     EXPECT_THAT(at(1).refusals(), ElementsAre(Refusal::kUnavailable));
@@ -113,14 +115,10 @@ struct NearlyStalled : GoneStreams {
   Micros error_by;
 };
 
-TEST_F(NearlyStalled, AnExpiryThatNobodyConfirmsDoesNotProlongTheWait) {
-  network.crash(2);
-  network.crash(3);
-  expect_one_error_in_time();
-}
+TEST_F(NearlyStalled, AnExpiryThatNobodyConfirmsDoesNotProlongTheWait) { expect_one_error_in_time(); }
 
 TEST_F(NearlyStalled, ADenialThatNobodySavesDoesNotProlongTheWait) {
-  network.crash(3);
+  network.heal();
   ASSERT_TRUE(run_until_a_denial_begins());
   network.crash(2);
   expect_one_error_in_time();
