@@ -296,6 +296,23 @@ TEST_F(StreamServiceTest, NorOfOneThatCameFromAPeer) {
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable, Refusal::kUnavailable));
 }
 
+TEST_F(StreamServiceTest, AWaitForRoomIsAStallOnlyInAnOutage) {
+  begin_stream();
+  const auto wait_for_room = [&] {
+    for (Micros waited = 0; waited <= options.settings.stall_timeout; waited += kSecond) {
+      network.lane(Address::of(1, kFirstHubLane)).send(Address::of(1), StreamsInLine{{kStream}, true});
+      network.run_for(kSecond);
+    }
+  };
+  for (Member* member : {&first, &second, &third}) member->hub.stuck = true;
+  wait_for_room();
+  EXPECT_THAT(first.refusals(), IsEmpty());
+  for (Member* member : {&first, &second, &third}) member->missing_coverage = "no live worker";
+  network.run_for(kSecond);
+  wait_for_room();
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
+}
+
 TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {
   first.submit(1, kStream, false, true);
   expect_whole_answer(first);
