@@ -194,9 +194,8 @@ void StreamService::on_hub_message(const Envelope& envelope) {
     for (const StreamId& id : in_line.ids) {
       Stream* stream = streams_.find_opened(id);
       if (stream == nullptr) continue;
-      // In an outage, the streams that hold the room get no further either.
-      if (!in_line.lack_room || condition_.can_drive || host != transport_.self().node())
-        note_computing(*stream);
+      // In an outage, the streams ahead of it get no further either.
+      if (condition_.can_drive || host != transport_.self().node()) note_computing(*stream);
       if (in_line.lack_room) driving_.on_lack_of_room(*stream);
     }
   });

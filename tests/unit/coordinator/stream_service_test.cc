@@ -300,7 +300,9 @@ TEST_F(StreamServiceTest, AWaitForRoomIsAStallOnlyInAnOutage) {
   begin_stream();
   const auto wait_for_room = [&] {
     for (Micros waited = 0; waited <= options.settings.stall_timeout; waited += kSecond) {
-      network.lane(Address::of(1, kFirstHubLane)).send(Address::of(1), StreamsInLine{{kStream}, true});
+      for (const bool lacks_room : {false, true})
+        network.lane(Address::of(1, kFirstHubLane))
+            .send(Address::of(1), StreamsInLine{{kStream}, lacks_room});
       network.run_for(kSecond);
     }
   };
