@@ -1,8 +1,8 @@
-# A stream that waited for cache room was told `: computing` all through an outage
+# A stream that waited in line was told `: computing` all through an outage
 
-Rank 3, partly fixed.
+Rank 3, fixed.
 
-**Found by** the simulator, in one seed of 6,000, and traced by a developer, a model. It was not run on real processes.
+**Found by** the simulator, in three seeds of about 10,000, and traced by a developer, a model. It was not run on real processes.
 
 **Seen.** A per-layer group with tight memory had no live worker. Its other readers got `stalled`, but those of one stream were told for three times `stall_timeout_s` that it was being computed.
 
@@ -10,7 +10,7 @@ Rank 3, partly fixed.
 
 **Fix.** A place in any line of a coordinator's own hub is no progress while the coordinator cannot drive.
 
-**Left.** In one more per-layer seed a stream with 17 tokens was told `: computing` for over 6 s in which nothing was computed, after the group had begun to serve again. Its cause is not traced, and it has no test.
+**Guessed wrongly.** The first fix covered only waits for room. Two more seeds showed the same for a wait behind other streams; why their hubs took that line to be moving was not traced.
 
 **Cost.** None known.
 
