@@ -5,12 +5,18 @@ Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Open | [A restore cuts a retry whose holders are restored too, or start late](restoring-every-coordinator-still-cuts-a-retry.md) |
 | 1 | Partly fixed | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
 | 1 | Partly fixed | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Partly fixed | [`uri`, `hostname` and `email` forbade everyday values](formats-forbid-everyday-urls-and-host-names.md) |
+| 1 | Partly fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](known-6-restore-undoes-erasure-and-cancel.md) |
+| 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
+| 1 | Partly fixed | [A restore cut a retry down to a cancel in the backup](restore-cuts-delivered-tokens-to-the-backups-cancel.md) |
+| 1 | Partly fixed | [Restoring a forgotten group brought back erased streams](restore-of-a-forgotten-group-brings-back-erased-streams.md) |
 | 1 | Partly fixed | [A backup's expired copy deleted the running retry of its key](restore-of-an-expired-copy-deletes-a-live-retry.md) |
+| 1 | Partly fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
 | 1 | Partly fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
 | 1 | Partly fixed | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
 | 1 | Partly fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
@@ -65,7 +71,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A follow-up split a continued message into two turns](follow-up-splits-a-continued-message.md) |
 | 1 | Fixed | [A `format` beside `anyOf`, `allOf`, `$ref` or `enum` was silently dropped](format-beside-anyof-or-ref-is-silently-dropped.md) |
 | 1 | Fixed | [A coordinator that woke from a long freeze saved a queued follow-up of erased text](frozen-nodes-queued-follow-up-saves-erased-text.md) |
-| 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](gateway-request-replayed-after-expiry.md) |
 | 1 | Fixed | [GLM's string argument `3.10` reached the client as a number](glm-string-argument-arrives-as-a-number.md) |
 | 1 | Fixed | [With gpt-oss, a stop string matched the hidden headers](gpt-oss-stop-string-matches-hidden-header.md) |
@@ -80,6 +85,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [Revoking a key as root made the keys file unreadable, so the key went on working](key-revoke-as-root-locks-service-out-of-keys-file.md) |
 | 1 | Fixed | [An `Idempotency-Key` that was used with another schema got the first schema's answer](key-with-another-schema-gets-first-schemas-answer.md) |
 | 1 | Fixed | [A retried request with several choices got one answer made by two models](keyed-list-mixes-two-models.md) |
+| 1 | Fixed | [A long keyed list got 503, was charged, and could never be read](keyed-list-that-outlasts-deadline-is-charged-and-lost.md) |
 | 1 | Fixed | [A keyed request that waited in a frozen coordinator's socket started a second stream](keyed-request-in-frozen-socket-starts-second-stream.md) |
 | 1 | Fixed | [After a change of model, a keyed retry got 200 and another answer](keyed-retry-after-model-change-gets-another-answer.md) |
 | 1 | Fixed | [A client with no key could make every user's prompt fail with 429](keyless-bodies-shut-out-all-prompts.md) |
@@ -115,7 +121,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A reasoning item with only its id was silently dropped](reasoning-item-sent-by-id-is-silently-dropped.md) |
 | 1 | Fixed | [After a change of cut, `group remove` handed the name and the default to another model](remove-hands-name-to-another-model.md) |
 | 1 | Fixed | [The last step of a change unlisted a model whose streams another group kept](remove-unlists-a-model-whose-streams-another-group-keeps.md) |
-| 1 | Fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
 | 1 | Fixed | [A removed group took its usage with it](removed-group-takes-its-usage-along.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](renaming-coordinators-loses-saved-streams.md) |
 | 1 | Fixed | [A keyed retry whose `text.format` was spelt otherwise started a second response](respelt-text-format-starts-second-response.md) |
@@ -124,7 +129,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [After going back, a restore skipped keyed streams' erasures](restore-after-going-back-skips-keyed-erasures.md) |
 | 1 | Fixed | [A removed group's logs passed for the restored group's](restore-counts-a-removed-groups-logs.md) |
 | 1 | Fixed | [A restore counted logs by today's size of the group](restore-counts-logs-by-todays-group-size.md) |
-| 1 | Fixed | [A restore cut a retry down to a cancel in the backup](restore-cuts-delivered-tokens-to-the-backups-cancel.md) |
 | 1 | Fixed | [A restore replaced a key's second stream with its expired first one](restore-deletes-second-stream-of-a-key.md) |
 | 1 | Fixed | [`moehub restore --logs` deleted a stream whose id had once got a 404](restore-deletes-stream-once-denied.md) |
 | 1 | Fixed | [A restore left out its own cluster's lines from after a change of secret](restore-drops-own-lines-from-after-a-change-of-secret.md) |
@@ -134,7 +138,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A restore silently skipped collected log lines that were long or escaped](restore-skips-long-or-escaped-json-log-lines.md) |
 | 1 | Fixed | [A restore spared a deleted stream after a margin was raised](restore-spares-a-deleted-stream-after-a-margin-is-raised.md) |
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
-| 1 | Fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
 | 1 | Fixed | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |
 | 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](resumed-scored-prompts-abort-coordinator.md) |
 | 1 | Fixed | [A retry that came just as its key's erasure lapsed was acknowledged and then lost](retry-as-an-erasure-lapses-is-acknowledged-and-lost.md) |
@@ -174,6 +177,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [`moehub up` on a copied folder ran on the original's data](up-on-copied-folder-uses-the-originals-data.md) |
 | 1 | Fixed | [After an upgrade, a coordinator that had been away deleted a live stream everywhere](upgrade-deletes-stream-of-reused-key.md) |
 | 1 | Fixed | [The upgrade forgot every erasure, because GCC 12 dropped half of each id](upgrade-forgets-every-erasure.md) |
+| 1 | Fixed | [The upgrade hid the streams of a group whose number was once forgotten](upgrade-hides-streams-of-a-group-that-was-once-forgotten.md) |
 | 1 | Fixed | [After the upgrade from 0.6.0, a keyed retry with `"store": false` got another answer](upgrade-retry-with-store-false-starts-second-stream.md) |
 | 1 | Fixed | [The upgrade moved a copied `up` folder back to its stale data](upgrade-switches-copied-up-folder-to-stale-data.md) |
 | 1 | Fixed | [Usage fell after `group remove --and-saved-streams`](usage-falls-after-group-remove.md) |
@@ -186,6 +190,8 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A coordinator that started with a wrong clock dated the requests that it passed on](wrong-clock-dates-requests-that-it-passes-on.md) |
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
+| 2 | Open | [A follow-up lacks the turns that an earlier request truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
+| 2 | Open | [A keyed retry gets 404 while keys move to another group](keyed-retry-gets-404-while-keys-move.md) |
 | 2 | Partly fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
 | 2 | Partly fixed | [A batch never erased the earlier streams of a `store: false` request](batch-leaves-an-unstored-requests-earlier-streams.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
@@ -197,6 +203,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
+| 2 | Partly fixed | [References push a conversation's turns out of its sources](references-push-a-conversations-turns-out-of-its-sources.md) |
 | 2 | Partly fixed | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
 | 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
 | 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
@@ -225,6 +232,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A `DELETE` at a returning coordinator was confirmed, and left a reused key's stream readable](delete-at-returning-coordinator-misses-reused-key.md) |
 | 2 | Fixed | [DELETE by a completion's `id` said "deleted", but erased only its first choice](delete-by-completion-id-leaves-other-choices.md) |
 | 2 | Fixed | [DELETE missed the copy that a moved request had left in its first group](delete-misses-copy-left-in-first-group.md) |
+| 2 | Fixed | [An erasure missed text that truncation had saved](delete-misses-text-that-truncation-saved.md) |
 | 2 | Fixed | [A drain cut off a streamed list that had choices saved for later](drain-cuts-streamed-list.md) |
 | 2 | Fixed | [`moehub drain` hung for an hour on a worker that could not load a part](drain-hangs-on-failed-worker.md) |
 | 2 | Fixed | [Two choices of one request were the same stream](equal-prompts-share-one-stream.md) |
@@ -245,8 +253,8 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [With GLM, a follow-up doubled the space at which a message was continued](follow-up-doubles-space-of-a-continued-message.md) |
 | 2 | Fixed | [During the upgrade, a follow-up got 503 if its parent's group still ran 0.12.0](follow-up-gets-503-while-its-parents-group-is-old.md) |
 | 2 | Fixed | [A follow-up included a cancelled answer's held text](follow-up-includes-held-text-of-a-reasoning-model.md) |
-| 2 | Fixed | [A follow-up lacked the turns that an earlier request had truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
 | 2 | Fixed | [A follow-up put the answer inside the user's message](follow-up-puts-the-answer-in-the-users-message.md) |
+| 2 | Fixed | [A forgotten group rejoined after 5 s, and blocked the others](forgotten-group-rejoins-after-5-s-and-blocks-the-others.md) |
 | 2 | Fixed | [A gateway that woke from a freeze gave its readers the rest of an erased stream](frozen-gateway-delivers-erased-stream.md) |
 | 2 | Fixed | [With full caches, a healthy cluster acknowledged requests and then reported a stall](full-cache-acknowledges-then-stalls.md) |
 | 2 | Fixed | [A healthy cluster whose caches were full failed requests as `stalled` instead of giving 429](full-cache-gives-stalled-not-429.md) |
@@ -320,6 +328,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [One key's priorities starved other keys' prompts](one-keys-priorities-starve-other-keys-prompts.md) |
 | 2 | Fixed | [One user's answer with logprobs stopped other users' streams](one-scored-answer-freezes-other-streams.md) |
 | 2 | Fixed | [One slow peer kept restarted coordinators down](one-slow-peer-keeps-restarted-coordinators-down.md) |
+| 2 | Fixed | [One coordinator's wrong clock spent the whole rate of idle keys](one-wrong-clock-spends-idle-keys-rates.md) |
 | 2 | Fixed | [A passing disk error stopped a lone coordinator until a restart](passing-disk-error-stops-lone-coordinator-for-good.md) |
 | 2 | Fixed | [Peers confirmed a jump of one member's monotonic clock](peers-confirm-a-monotonic-jump.md) |
 | 2 | Fixed | [In `per-layer`, streams stalled at a healthy coordinator while another was cut off from the workers](per-layer-streams-stick-to-cut-off-coordinator.md) |
@@ -397,6 +406,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [With GLM, a message's text parts gained line breaks](text-parts-gain-line-breaks.md) |
 | 2 | Fixed | [Truncation dropped the developer's message after the user's last turn](truncation-drops-the-current-turns-developer-message.md) |
 | 2 | Fixed | [`truncation: auto` failed if a developer's message followed each result](truncation-fails-when-a-reminder-follows-each-result.md) |
+| 2 | Fixed | [Two coordinators that had been serving refused every key after `key add` and a restart](two-of-three-refuse-all-keys-after-key-add-and-restart.md) |
 | 2 | Fixed | [During an upgrade, a keyed retry at a node of the other release got 503](two-releases-refuse-each-others-keys.md) |
 | 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](up-keys-hides-saved-streams.md) |
 | 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](up-refuses-folder-with-damaged-coordinator.md) |
@@ -417,15 +427,21 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [A batch refuses a body that is nested as deeply as the API allows](batch-refuses-a-body-at-the-limit-of-depth.md) |
 | 3 | Open | [After 0.12.0 removed a group, the first upgraded coordinator refuses keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
+| 3 | Open | [A follow-up gets 503 for a silent group that it does not read](follow-up-gets-503-for-a-silent-group-that-it-does-not-read.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
+| 3 | Open | [A restored group whose file lacks a running group refuses everybody, and blames its disks](restored-group-never-asks-a-group-that-its-file-lacks.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
 | 3 | Open | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
 | 3 | Partly fixed | [A keyed request that a draining coordinator refused waited 28 s at the next one](keyed-retry-after-a-drain-waits-28-s.md) |
+| 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
 | 3 | Partly fixed | [A key's limits do not hold across a split or a restart of all its counters](limits-are-counted-in-memory.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
+| 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
 | 3 | Partly fixed | [`multipleOf: 1000`, or two URLs, was too large](small-schemas-are-refused-as-too-large.md) |
+| 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
+| 3 | Partly fixed | [A URL with a `pattern` and a `maxLength` is too large](url-with-pattern-and-length-is-now-too-large.md) |
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A batch wrote a 409 for a request whose schema's properties were reordered](batch-gives-409-for-an-edited-request.md) |
@@ -455,6 +471,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [After a change of model, `drain` and `wait` denied that the spares existed](drain-and-wait-deny-spares-after-a-change-of-model.md) |
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](drain-ignores-cut-between-other-coordinators.md) |
+| 3 | Fixed | [`drain` called the last copy safe to stop, beside a frozen worker that had been busy](drain-passes-the-last-copy-beside-a-frozen-busy-worker.md) |
 | 3 | Fixed | [Choices that had ended counted against `--max-streams` until their slowest sibling did](ended-choices-keep-their-slots.md) |
 | 3 | Fixed | [A stream that ended while the time was unknown was kept until its deadline plus the retention](ending-at-unknown-time-extends-a-streams-life.md) |
 | 3 | Fixed | [An endless conversation forgot sources whose text it still held](endless-conversation-forgets-sources-that-it-still-holds.md) |
@@ -465,10 +482,12 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The example client did not resume after five minutes of `: computing`](example-client-gives-up-after-a-long-prompt.md) |
 | 3 | Fixed | [With full caches, the keyed retry of an expired stream got 429 instead of 404](expired-key-retry-gets-429-with-full-caches.md) |
 | 3 | Fixed | [With one coordinator down, an unknown id gave 503](expired-stream-gives-503-while-one-is-down.md) |
+| 3 | Fixed | [A reader whose stream expired under it waited past `stall_timeout_s`](expiry-restarts-a-readers-wait.md) |
 | 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](first-keyed-request-loses-its-turn.md) |
 | 3 | Fixed | [When flex streams paused for people, a gateway failed the flex requests that waited](flex-pause-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |
 | 3 | Fixed | [Flex requests waited on in a group that computed nothing](flex-waits-on-in-a-stalled-group.md) |
+| 3 | Fixed | [A short follow-up of a truncated response got 400](follow-up-of-a-truncated-response-gets-400.md) |
 | 3 | Fixed | [Gossip that was on its way undid `group forget`](forget-is-undone-by-late-gossip.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [A `format` beside a `pattern` was dropped](format-beside-a-pattern-is-silently-dropped.md) |
@@ -514,7 +533,6 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A `certify` that was killed between its two files refused to run again](killed-certify-cannot-be-run-again.md) |
 | 3 | Fixed | [A healthy cluster could give `stalled` when `threads` or `speed` was overstated](known-17-overstated-speed-gives-stalled.md) |
 | 3 | Fixed | [A coordinator that was cut off only from its peers kept its readers for 30 s](known-18-cut-off-from-peers-keeps-readers.md) |
-| 3 | Fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
 | 3 | Fixed | [A lagging coordinator refused a conversation that had passed through a dead group](lagging-coordinator-waits-for-a-needless-mark.md) |
 | 3 | Fixed | [A worker with lagging links kept getting streams back](lagging-worker-keeps-getting-streams-back.md) |
 | 3 | Fixed | [With a large `keep_alive_s`, a relayed reader could get `stalled` during a replay that was getting on](large-keep-alive-gives-false-stalled.md) |
@@ -582,7 +600,6 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A retry was refused while its first attempt was about to be saved](request-that-only-joins-ignores-a-claim.md) |
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](response-drops-name-after-instructions.md) |
 | 3 | Fixed | [A response refused a message's `name` that its template never read](response-refuses-name-that-template-never-reads.md) |
-| 3 | Fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
 | 3 | Fixed | [In a full group, a ragged return of workers left both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
 | 3 | Fixed | [A restore as root locked the service out of its store](restore-as-root-locks-the-service-out-of-its-store.md) |
 | 3 | Fixed | [A store without its log and `WITNESS` passed for whole](restore-check-calls-a-backup-without-its-log-whole.md) |
@@ -617,9 +634,11 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
 | 3 | Fixed | [A stream paused for seconds at a lagging runner that alone had its last rows](stream-stays-at-a-laggard-for-its-rows.md) |
 | 3 | Fixed | [`strict` beside `function` was ignored](strict-beside-function-is-ignored.md) |
+| 3 | Fixed | [An agent's truncated loop slowed with every turn](truncated-agent-loop-slows-with-every-turn.md) |
 | 3 | Fixed | [`truncation: auto` dropped nothing in an agent's loop](truncation-auto-fails-in-an-agent-loop.md) |
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](two-ups-keep-the-same-port.md) |
+| 3 | Fixed | [A result without a name took the call of a later result that had one](unnamed-result-takes-a-named-results-call.md) |
 | 3 | Fixed | [A coordinator that could not read its keys file raised no alert for it, and counted as in service](unreadable-keys-file-raises-no-alert.md) |
 | 3 | Fixed | [A `store: false` batch got 404 on its eleventh run with one output](unstored-batch-gets-404-on-its-eleventh-run.md) |
 | 3 | Fixed | [Kernels that had never run on their hardware were the default](untried-kernels-were-the-default.md) |
@@ -632,6 +651,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The upgrade's first step linked to a backup that 0.7.0 cannot take](upgrade-backup-step-cannot-be-followed.md) |
 | 3 | Fixed | [An urgent prompt starved behind a less urgent one with the same start](urgent-prompt-waits-for-a-later-prioritys-shared-start.md) |
 | 3 | Fixed | [Usage counts could be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
+| 3 | Fixed | [A stream that waited in line was told `: computing` all through an outage](wait-for-room-hides-an-outage.md) |
 | 3 | Fixed | [A flex list that waited in line stayed with the old model](waiting-flex-list-stays-with-the-old-model.md) |
 | 3 | Fixed | [A request's separate waits could add up to silence](waits-add-up-to-silence.md) |
 | 3 | Fixed | [A withdrawn choice could be freed while it asked for a grace](withdrawn-choice-is-freed-while-it-asks-for-a-grace.md) |
