@@ -248,6 +248,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Some fields that would change the answer were ignored](fields-that-change-the-answer-are-ignored.md) |
 | 2 | Fixed | [One cut link kept a spare, or a restarted worker, from getting parts](first-coordinator-cut-from-a-worker-blocks-its-use.md) |
 | 2 | Fixed | [A cancel of a key's first stream ended its second](first-lifes-cancel-ends-reused-keys-stream.md) |
+| 2 | Fixed | [A flex request waited without an error at another group that computed nothing](flex-guest-waits-at-a-host-that-computes-nothing.md) |
 | 2 | Fixed | [A flex request got neither an answer nor an error from a group that computed nothing](flex-request-gets-silence-from-a-group-that-seems-idle.md) |
 | 2 | Fixed | [One flipped bit in one copy of the keys file revoked a key everywhere](flipped-bit-in-one-keys-file-revokes-key-everywhere.md) |
 | 2 | Fixed | [With GLM, a follow-up doubled the space at which a message was continued](follow-up-doubles-space-of-a-continued-message.md) |

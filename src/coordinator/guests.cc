@@ -1,8 +1,10 @@
 #include "coordinator/guests.h"
 
+#include <functional>
 #include <vector>
 
 #include "base/probe.h"
+#include "protocol/time_limits.h"
 
 namespace moehub {
 namespace {
@@ -93,7 +95,19 @@ void Guests::decline(ReaderKey key) {
 
 void Guests::give_up_room(NodeId from, const StreamId& id) {
   Guest* guest = find(id);
-  if (guest != nullptr && guest->askers.erase(from) > 0 && guest->askers.empty()) send_away(id);
+  if (guest == nullptr) return;
+  if (guest->is_flex_without_room()) admissions_.flex_returns_by = clock_.now() + kHoldTime;
+  if (guest->askers.erase(from) > 0 && guest->askers.empty()) send_away(id);
+}
+
+// Their keepers cannot tell that this group's line does not move.
+void Guests::decline_flex_if_stalled() {
+  if (admissions_.stalled_since > clock_.now() - options_.settings.stall_timeout) return;
+  for (const StreamId& id : keys_where(guests_, std::mem_fn(&Guest::is_flex_without_room))) {
+    for (const NodeId asker : guests_.at(id).askers)
+      keepers_.at(asker).session.tell(GuestDeclined{.id = id, .is_stalled = true});
+    send_away(id);
+  }
 }
 
 void Guests::start(NodeId from, const StartStream& order) {
@@ -192,6 +206,7 @@ Micros Guests::poll() {
     for (const NodeId keeper : keys_where(keepers_, is_silent)) end_session(keeper);
     for (const StreamId& id : keys_where(guests_, [now](const Guest& it) { return it.leaves_at <= now; }))
       send_away(id);
+    decline_flex_if_stalled();
   }
   Micros next = next_sweep_;
   for (auto& [node, keeper] : keepers_) {

@@ -58,9 +58,14 @@ class Guests {
     uint64_t driver = 0;  // once it is started
     NodeId keeper = 0;    // that gave that start, while its session lasts
     Micros leaves_at = kNever;
+
+    bool is_flex_without_room() const {
+      return slot.precedence.flex && !askers.empty() && leaves_at == kNever;
+    }
   };
 
   void on_order(NodeId from, const Envelope& order);
+  void decline_flex_if_stalled();
   void find_room(NodeId from, FindRoom& order);
   void give_up_room(NodeId from, const StreamId& id);
   void start(NodeId from, const StartStream& order);

@@ -27,6 +27,8 @@ constexpr size_t kMostBytesBeingSaved = 8 << 20;
 constexpr const char* kNoHost = "no workers that this coordinator knows of are computing this model";
 constexpr const char* kClosed = "the group that would take this request is closed, since it is being removed";
 
+constexpr const char* kStalled = "the group has computed nothing for `stall_timeout_s`";
+
 const char* message_of(Admission::Limit limit, const Precedence& precedence) {
   if (precedence.flex)
     return "no capacity is spare for flex requests, and `max_queued_flex` and `deadline_s` let this one wait "
@@ -160,10 +162,11 @@ void Intake::on_room_found(const RoomFound& found) {
 }
 
 void Intake::on_declined(const GuestDeclined& declined) {
+  const char* failure = declined.is_closed ? kClosed : declined.is_stalled ? kStalled : nullptr;
   for (const ReaderKey& key : room_.readers_of(declined.id)) {
     Reader* reader = finding_room(key);
     if (reader != nullptr && !look_for_twin(*reader))
-      declined.is_closed ? readers_.refuse(*reader, Refusal::kUnavailable, kClosed) : turn_away(*reader);
+      failure != nullptr ? readers_.refuse(*reader, Refusal::kUnavailable, failure) : turn_away(*reader);
     stop_finding_room(key);
   }
 }
@@ -441,7 +444,7 @@ void Intake::turn_away(Reader& reader) {
   } else if (condition_.health.serving && is_stalled && reader.precedence.flex && !is_away) {
     // Its lane would go on waiting in a line that does not move.
     MOEHUB_PROBE("admission.flex_line_stalled");
-    readers_.refuse(reader, Refusal::kUnavailable, "the group has computed nothing for `stall_timeout_s`");
+    readers_.refuse(reader, Refusal::kUnavailable, kStalled);
   } else if (condition_.health.serving ||
              (reader.unsaved && reader.precedence.flex && is_in_young_outage())) {
     MOEHUB_PROBE("admission.overloaded");

@@ -26,11 +26,12 @@ struct SessionOver {
   uint64_t session = 0;
 };
 
-// Answers a FindRoom for which the host's queue is too long, or its group closed.
+// Answers a FindRoom for which the host's queue is too long, or whose group is closed or stalled.
 struct GuestDeclined {
   static constexpr MessageKind kKind = 0x0242;
   StreamId id;
   bool is_closed = false;
+  bool is_stalled = false;
 };
 
 }  // namespace moehub

@@ -111,6 +111,23 @@ TEST_F(GuestsTest, AStreamTurnsBackIfItsWorkersReturnDuringItsReplay) {
   expect_a_clean_end();
 }
 
+TEST_F(GuestsTest, AFlexRequestThatKeepsComingBackLearnsThatItsHostComputesNothing) {
+  for (const NodeId node : {7, 8, 9}) at(node).room.is_full = true;
+  Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner, kOtherModel};
+  request.precedence.flex = true;
+  const Micros stalled_at = network.now() + Settings().stall_timeout;
+  Refusal why = Refusal::kOverloaded;
+  for (ReaderId round = 1; why == Refusal::kOverloaded && network.now() < stalled_at + kSecond; ++round) {
+    at(1).ask(Submit{round, kStream, request});
+    ASSERT_TRUE(network.run_until([&] { return at(1).mail.count<Refused>() == round; }, 20 * kSecond));
+    why = at(1).refusals().back();
+    network.run_for(kSecond / 2);
+  }
+  EXPECT_EQ(why, Refusal::kUnavailable);
+  EXPECT_GE(network.now(), stalled_at);
+  expect_nothing_left();
+}
+
 TEST_F(GuestsTest, AFrozenHostIsLeftForItsPeer) {
   begin_as_a_guest();
   const NodeId frozen = host();
