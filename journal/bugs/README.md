@@ -6,6 +6,7 @@ Models found them, and the ranks are model-labelled.
 | Rank | State | Bug |
 |---|---|---|
 | 1 | Open | [A restore cuts a retry whose holders are restored too, or start late](restoring-every-coordinator-still-cuts-a-retry.md) |
+| 1 | Open | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
 | 1 | Partly fixed | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
 | 1 | Partly fixed | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Partly fixed | [`uri`, `hostname` and `email` forbade everyday values](formats-forbid-everyday-urls-and-host-names.md) |
@@ -250,6 +251,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A cancel of a key's first stream ended its second](first-lifes-cancel-ends-reused-keys-stream.md) |
 | 2 | Fixed | [A flex request waited without an error at another group that computed nothing](flex-guest-waits-at-a-host-that-computes-nothing.md) |
 | 2 | Fixed | [A flex request got neither an answer nor an error from a group that computed nothing](flex-request-gets-silence-from-a-group-that-seems-idle.md) |
+| 2 | Fixed | [A keyed flex request waited for a rival attempt until its deadline](flex-request-waits-for-a-rival-without-end.md) |
 | 2 | Fixed | [One flipped bit in one copy of the keys file revoked a key everywhere](flipped-bit-in-one-keys-file-revokes-key-everywhere.md) |
 | 2 | Fixed | [With GLM, a follow-up doubled the space at which a message was continued](follow-up-doubles-space-of-a-continued-message.md) |
 | 2 | Fixed | [During the upgrade, a follow-up got 503 if its parent's group still ran 0.12.0](follow-up-gets-503-while-its-parents-group-is-old.md) |

@@ -179,10 +179,8 @@ void Relay::wait_for_rival(Trip& trip) {
   MOEHUB_PROBE("groups.key_has_rival");
   const Micros now = clock_.now();
   if (now - trip.round_.progress_at >= chooser_.table().stall_timeout) {
-    // A flex request goes back to its line.
     return give_up(
-        trip, {.why = trip.unopened()->request.precedence.flex ? Refusal::kOverloaded : Refusal::kUnavailable,
-               .message = "the cluster's models or groups are being changed, and another attempt with this "
+        trip, {.message = "the cluster's models or groups are being changed, and another attempt with this "
                           "Idempotency-Key may be under way"});
   }
   // At random, so that two who have kept each other out do not meet again.

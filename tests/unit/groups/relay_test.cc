@@ -183,6 +183,16 @@ TEST_F(RelayTest, AKeyThatAnotherEpochHasClaimedIsNotSaved) {
   EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
 }
 
+TEST_F(RelayTest, AFlexRequestWaitsNoLongerForARivalThanOthersDo) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  Submit submit{.reader = kReader, .id = kAway, .idempotent = true, .key = {9}};
+  submit.request.precedence.flex = true;
+  begin(submit);
+  const Micros began = network_.now();
+  while (!refusal_ && network_.now() < began + 31 * kSecond) answer_and_await({.has_rival = true});
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
+}
+
 TEST_F(RelayTest, ADrainingCoordinatorClaimsNoKeyThatItCannotSave) {
   GroupTable table = relay_.table();
   table.draining = true;
