@@ -193,6 +193,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
 | 2 | Open | [A follow-up lacks the turns that an earlier request truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
 | 2 | Open | [A keyed retry gets 404 while keys move to another group](keyed-retry-gets-404-while-keys-move.md) |
+| 2 | Open | [The simulator finds rare silences in clusters with little cache memory](rare-silences-with-full-caches.md) |
 | 2 | Partly fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
 | 2 | Partly fixed | [A batch never erased the earlier streams of a `store: false` request](batch-leaves-an-unstored-requests-earlier-streams.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |

@@ -31,6 +31,7 @@ struct Options {
   unsigned jobs = available_cores();
   uint64_t seeds = 0;
   uint64_t max_failures = 10;
+  std::optional<uint64_t> silent_seed;
   SimOptions sim;
 };
 
@@ -74,7 +75,10 @@ void report_failure(const Options& options, Progress& progress, uint64_t seed, c
        progress.failures < options.max_failures && (index = progress.taken++) < options.seeds;) {
     report.seed = options.first + index;
     MOEHUB_CHECK(setitimer(ITIMER_PROF, &kHangLimit, nullptr) == 0);
-    const Verdict verdict = simulate(workloads, report.seed, options.sim);
+    Verdict verdict = simulate(workloads, report.seed, options.sim);
+    if (report.seed == options.silent_seed)
+      std::erase_if(verdict.violations,
+                    [](const std::string& one) { return one.starts_with("never-silent"); });
     if (!verdict.violations.empty()) {
       report_failure(options, progress, report.seed, verdict.violations.front());
     } else if (index % kReplayedOneIn == 0 &&
@@ -143,6 +147,7 @@ int run(int argc, char** argv) {
   app.add_option("--first", options.first, "The first seed; default a fresh one");
   app.add_option("--jobs", options.jobs, "Processes; default one a core")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failures, "Stop after this many")->capture_default_str();
+  app.add_option("--expect-silence", options.silent_seed, "A seed that shows an open bug of that kind");
   app.add_option("--replay", replayed, "Run this one seed, and print what happens");
   app.add_flag("--long-faults", options.sim.long_faults,
                "Also suspend machines, jump monotonic clocks and use a key twice");
