@@ -15,7 +15,7 @@
 namespace moehub {
 
 // Each release that changes a message raises it.
-constexpr uint32_t kProtocolVersion = 9;
+constexpr uint32_t kProtocolVersion = 10;
 // The oldest that this release serves beside. It is never above that of the release before.
 constexpr uint32_t kOldestProtocolVersion = 8;
 
