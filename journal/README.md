@@ -55,6 +55,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Lost caches](lost-caches.md) | Keep a third copy in memory and checkpoints on disk |
 | [Cuts between workers](cuts-between-workers.md) | Send steps round a suspect link through the hub |
 | [Checking the promises](checking-promises.md) | Judge every tool's history with one checker |
+| [Limits that remain](limits-that-remain.md) | Mend each limit that allows a loss or a leak, or say why it stays |
 | [The simulator](simulator.md) | Run the real actors and real arithmetic from one seed |
 | [The cost of the fixes](cost-of-the-fixes.md) | Keep every fix of 0.8.0, for about 2% of the rate |
 | [Real machines](real-machines.md) | Test power loss under the real store, and probe connections that may be dead |

@@ -68,9 +68,13 @@ def next_program(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def last_program(tmp_path_factory):
-    if not last_release.is_in_history():
-        pytest.skip("the last release is not in this checkout's history: `git fetch --unshallow` gets it")
     return os.environ.get("MOEHUB_LAST") or last_release.build_in(tmp_path_factory.mktemp("last"))
+
+
+@pytest.fixture(scope="module")
+def patched_program(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("patched")
+    return os.environ.get("MOEHUB_PATCHED") or last_release.build_in(folder, last_release.PATCHED_COMMIT)
 
 
 def test_the_next_releases_changes_still_apply():
@@ -92,6 +96,19 @@ def test_the_last_release_rolls_to_this_one_under_load(start_cluster, last_progr
         users.next_answers()
     wait_until(lambda: before not in versions_in(cluster), "every node to run this version")
     finish_and_check(cluster, MOEHUB, users)
+
+
+@REBUILDS
+@EACH_LAYOUT
+def test_a_patch_rolls_in_and_all_the_way_back_under_load(start_cluster, patched_program, layout, groups):
+    cluster = start_cluster("--gateway", "--keys", program=patched_program, layout=layout, groups=groups)
+    cluster.wait_calm()
+    nodes = cluster.coordinators + cluster.workers
+    with Users(cluster, max_tokens=LENGTH) as users:
+        roll(cluster, nodes, MOEHUB, users)
+        roll(cluster, nodes, patched_program, users)
+        users.next_answers()
+    finish_and_check(cluster, patched_program, users)
 
 
 @REBUILDS
