@@ -1,6 +1,6 @@
 # A batch never erased the earlier streams of a `store: false` request
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** a tester of clients and connectors, a model, on real processes.
 
@@ -10,11 +10,11 @@ Rank 2, partly fixed.
 
 **Fix.** The command erases a stream before it gives up its key.
 
-**Left.** A retry of a list whose first choice has already failed gets an error without the ids, so the command cannot erase those.
+That left a list whose first choice had already failed, since its retry got the error before the other choices had opened, and so no ids.
+`ChoiceList` now holds such an error until each other choice has opened or been turned away, for up to 9 s. If some never open, the error lists
+the rest in `stream_ids`, which the command erases too.
 
-`test_the_failed_choices_of_an_unstored_list_are_erased` is expected to fail. It passes if `ChoiceList` holds such an error back until the other
-choices have opened, for up to 5 s, but that change has not been through the simulator.
+**Cost.** A `DELETE` before the next stream begins, and that wait for an unstreamed keyed list's error.
 
-**Cost.** A `DELETE` before the next stream begins.
-
-**Test.** `test_every_stream_of_an_unstored_request_is_erased` in `tests/cluster/steady_pace/test_batch_streams.py`.
+**Tests.** `test_every_stream_of_an_unstored_request_is_erased` and `test_the_failed_choices_of_an_unstored_list_are_erased` in
+`tests/cluster/steady_pace/test_batch_streams.py`, and `ApiLists.ARetryWhoseFirstChoiceHasFailedTellsTheIdsThatAreSaved`.

@@ -1,14 +1,13 @@
 # A batch refuses a body that is nested as deeply as the API allows
 
-Rank 3, open.
+Rank 3, fixed.
 
 **Found by** a tester of clients and connectors, a model.
 
-**How it shows.** A body of 32 levels stops the command before anything is sent, with the line's number and the reason.
+**How it showed.** A body of 32 levels stopped the command before anything was sent, with the line's number and the reason.
 
-**Cause.** The line around the body counts as a level.
+**Cause.** The line around the body counted as a level.
 
-**Tried.** Allowing a line one more. The body is then read as a template's value, to keep its order and its long integers, and that reader has
-the same limit. It would have to be read apart from its line.
+**Fix.** Neither of a line's two readers counts it. A first attempt had missed the second, which keeps the body's order and its long integers.
 
-**Test.** `test_a_body_may_nest_as_deeply_as_the_api_allows` in `tests/cluster/steady_pace/test_batch_streams.py`, expected to fail.
+**Test.** `test_a_body_may_nest_as_deeply_as_the_api_allows` in `tests/cluster/steady_pace/test_batch_streams.py`.

@@ -60,7 +60,7 @@ Result<BatchRequest> request_in(std::string_view text) {
   if (!line["method"].is_null() && line["method"] != "POST") return fail("has a `method` other than POST");
   if (std::ranges::none_of(kUrls, [&](const char* url) { return line["url"] == url; }))
     return fail(fmt::format("needs a `url` that is one of {}", fmt::join(kUrls, ", ")));
-  const jinja::Value body = jinja::from_json(text).field("body");
+  const jinja::Value body = jinja::from_json(text, /*free_levels=*/1).field("body");
   if (!body.is<jinja::Dictionary>()) return fail("needs a `body` that is an object");
   return BatchRequest{line["custom_id"], line["url"], body_to_send(body), line["body"]["store"] == false};
 }

@@ -13,6 +13,7 @@
 #include "base/files.h"
 #include "load/http_client.h"
 #include "load/run_clock.h"
+#include "text/request_fields.h"
 
 namespace moehub {
 namespace {
@@ -53,6 +54,18 @@ Next next_after(const BatchReply& given) {
     return Next::kBeginAnotherStream;
   if (status == 408 || status == 429 || status >= 500) return Next::kAskAgain;
   return status == 401 || status == 403 || code.is_null() ? Next::kStop : Next::kRecord;
+}
+
+// With commas. A list that failed before all its choices had begun names the others in its error.
+std::string ids_told_on(ClientConnection& connection) {
+  if (!connection.header("X-Stream-Id").empty()) return std::string(connection.header("X-Stream-Id"));
+  const nlohmann::json reply = nlohmann::json::parse(connection.body(), nullptr, false);
+  const nlohmann::json* listed = find_path(reply, "error.stream_ids");
+  std::string ids;
+  for (const nlohmann::json& id : listed != nullptr ? *listed : nlohmann::json()) {
+    if (id.is_string()) ids += (ids.empty() ? "" : ",") + id.get<std::string>();
+  }
+  return ids;
 }
 
 struct BatchStream {
@@ -106,7 +119,8 @@ class BatchRun {
                                run_time() + kLongestSilence};
       const bool answered = co_await connection.fetch(call);
       if (!outcome_) break;
-      if (answered && !connection.header("X-Stream-Id").empty()) ids = connection.header("X-Stream-Id");
+      if (std::string told = answered ? ids_told_on(connection) : ""; told.size() >= ids.size())
+        ids = std::move(told);
       const BatchReply reply = reply_on(connection, answered);
       const Next next = next_after(reply);
       if (next == Next::kBeginAnotherStream && stream < last_stream) {

@@ -177,6 +177,7 @@ class Merger {
     } else {
       json body = json::parse(refusal.body);
       body["error"]["resumable"] = false;
+      if (!charge_->ids_left_saved.empty()) body["error"]["stream_ids"] = charge_->ids_left_saved;
       if (json& code = body["error"]["code"]; code == "outcome_unknown" || code == "unavailable")
         code = charge_->may_be_saved ? "outcome_unknown" : "unavailable";
       refusal.body = body.dump();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "api/http/exchange.h"
@@ -9,7 +10,8 @@ namespace moehub {
 
 struct ListCharge {
   bool may_be_saved = false;
-  std::string ids;  // every choice's, with commas, once the charge is saved
+  std::string ids;                       // every choice's, with commas, once the charge is saved
+  std::set<std::string> ids_left_saved;  // of a keyed list that was refused before that
 };
 
 // A request for several choices is served as that many ordinary streams, so each is saved, resumed and

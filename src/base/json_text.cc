@@ -14,7 +14,7 @@ using nlohmann::json;
 // objects.
 class LimitChecker final : public json::json_sax_t {
  public:
-  explicit LimitChecker(size_t max_values) : max_values_(max_values) {}
+  LimitChecker(size_t max_values, int free_levels) : max_values_(max_values), depth_(-free_levels) {}
   const std::string& complaint() const { return complaint_; }
 
   bool null() override { return count(); }
@@ -46,7 +46,10 @@ class LimitChecker final : public json::json_sax_t {
     return ++depth_ <= kMaxJsonDepth ? count()
                                      : refuse(fmt::format("nests more than {} levels deep", kMaxJsonDepth));
   }
-  bool ascend() { return --depth_ >= 0; }
+  bool ascend() {
+    --depth_;
+    return true;
+  }
   bool refuse(std::string complaint) {
     complaint_ = std::move(complaint);
     return false;
@@ -54,7 +57,7 @@ class LimitChecker final : public json::json_sax_t {
 
   size_t max_values_;
   size_t values_ = 0;
-  int depth_ = 0;
+  int depth_;
   std::string complaint_;
 };
 
@@ -63,22 +66,26 @@ class LimitChecker final : public json::json_sax_t {
 constexpr std::pair<std::string_view, std::string_view> kLineBreakEscapes[] = {
     {"\u0085", "\\u0085"}, {"\u2028", "\\u2028"}, {"\u2029", "\\u2029"}};
 
-}  // namespace
-
-Result<json> parse_json_object(std::string_view text, size_t max_values) {
+Result<json> parse_checked(std::string_view text, LimitChecker checker) {
   // The library would take a NUL for the end of the text.
   if (const size_t nul = text.find('\0'); nul != std::string_view::npos) {
     return fail(fmt::format("is not valid JSON in UTF-8 (NUL at byte {})", nul + 1));
   }
-  LimitChecker checker(max_values);
   if (!json::sax_parse(text, &checker)) return fail(checker.complaint());
   json value = json::parse(text);
   if (!value.is_object()) return fail("must be a JSON object");
   return value;
 }
 
+}  // namespace
+
+Result<json> parse_json_object(std::string_view text, size_t max_values) {
+  return parse_checked(text, {max_values, /*free_levels=*/0});
+}
+
 Result<json> parse_json_line(std::string_view line) {
-  Result<json> value = parse_json_object(line, SIZE_MAX);
+  // One of its fields may be a request's whole body.
+  Result<json> value = parse_checked(line, {SIZE_MAX, /*free_levels=*/1});
   if (!value)
     return fail(value.error().message + "; write one whole object on each line, with no list around them");
   return value;

@@ -123,11 +123,32 @@ void ChoiceList::end_uncharged() {
 void ChoiceList::on_ended(OpenRequest& choice, Finish finish) {
   if (is_complete(finish)) {
     on_computed(index_of(choice));
+  } else if (holds_failures()) {
+    hold_failure(error_of(finish, choice.reading().id));
   } else {
     refuse(error_of(finish, choice.reading().id));
   }
   const std::shared_ptr<WholeChoices>& whole = choice.reading().whole_choices;
   if (whole && whole->unfinished == 1) wake_all();
+}
+
+// An earlier attempt may have saved the other choices, and the client needs their ids to erase them.
+void ChoiceList::hold_failure(const ApiError& error) {
+  if (!failure_) {
+    failure_ = error;
+    failure_held_until_ = lane_.clock.now() + kLongestHoldUp;
+  }
+  fail_if_due();
+}
+
+void ChoiceList::fail_if_due() {
+  if (!failure_held_until_) return;
+  const auto may_yet_open = [](OpenRequest* choice) {
+    return choice != nullptr && choice->trip().has<Submit>() &&
+           choice->trip().stage() != RequestStage::kInLine;
+  };
+  if (lane_.clock.now() >= *failure_held_until_ || std::ranges::none_of(choices_, may_yet_open))
+    refuse(failure_.value());
 }
 
 void ChoiceList::on_held_back(OpenRequest& choice, Micros wait) {
@@ -144,6 +165,7 @@ void ChoiceList::on_computed(size_t index) {
 }
 
 void ChoiceList::release_if_due(OpenRequest& choice) {
+  fail_if_due();
   if (held_back_until_.empty() || choice.trip().stage() != RequestStage::kInLine || choice.reply().answered())
     return;
   const auto held = held_back_until_.find(index_of(choice));
@@ -155,7 +177,12 @@ void ChoiceList::release_if_due(OpenRequest& choice) {
 }
 
 bool ChoiceList::on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error) {
-  return (choice.trip().has<Submit>() && waits_in_line(choice, refused)) || refuse(error);
+  if (!choice.trip().has<Submit>()) return refuse(error);
+  if (refused.why != Refusal::kNotFound || !holds_failures())
+    return waits_in_line(choice, refused) || refuse(error);
+  choice.trip().wait_in_line();
+  hold_failure(error);
+  return true;
 }
 
 bool ChoiceList::waits_in_line(OpenRequest& choice, const Refused& refused) {
@@ -186,9 +213,10 @@ ApiError ChoiceList::explain_lack_of_room(ApiError error) const {
   return error;
 }
 
-// True if a choice was not yet acknowledged, so that the answer had not begun and now never will. Its client
-// learns no id, so only a retry with its key could read what is saved.
+// True if a choice was not yet acknowledged, so that the answer had not begun and now never will. What is
+// saved stays only if it has a key, for a retry.
 bool ChoiceList::refuse(const ApiError& error) {
+  failure_held_until_.reset();
   const std::vector<OpenRequest*> choices = wake_all();
   const auto unopened =
       std::ranges::find_if(choices, [](OpenRequest* one) { return one->trip().has<Submit>(); });
@@ -199,6 +227,9 @@ bool ChoiceList::refuse(const ApiError& error) {
     return true;
   }
   const ApiError refusal = error.code == "overloaded" ? explain_lack_of_room(error) : error;
+  for (const auto& [index, id] : opened_) {
+    if (keyed_) charge_->ids_left_saved.insert(id.to_string());
+  }
   std::vector<Erase> begun = erasures();
   for (OpenRequest* choice : choices) {
     Reading& reading = choice->reading();

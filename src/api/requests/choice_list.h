@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -33,8 +34,8 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   std::vector<KeyLimits::Slot> withdraw();
 
   bool has_begun() const { return !opened_.empty(); }
-  // Its client may be sent nothing until every choice is charged.
-  bool awaits_charges() const { return uncharged_ > 0; }
+  // Its client may be sent nothing until every choice is charged, or the list refused.
+  bool awaits_charges() const { return uncharged_ > 0 || (failure_ && opened_.size() < choices_.size()); }
 
   // Then call look() a few times a second.
   bool is_streamed() const { return streamed_; }
@@ -51,6 +52,9 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   void on_computed(size_t index);
   void end_uncharged();
   bool waits_in_line(OpenRequest& choice, const Refused& refused);
+  bool holds_failures() const { return keyed_ && !streamed_ && has_begun(); }
+  void hold_failure(const ApiError& error);
+  void fail_if_due();
   ApiError explain_lack_of_room(ApiError error) const;
 
   RequestLane& lane_;
@@ -62,6 +66,8 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   size_t uncharged_ = 0;
   std::set<size_t> computed_;  // but perhaps for their last tokens
   std::map<size_t, Micros> held_back_until_;
+  std::optional<ApiError> failure_;
+  std::optional<Micros> failure_held_until_;
   const std::shared_ptr<ListCharge> charge_ = std::make_shared<ListCharge>();
 };
 

@@ -152,6 +152,8 @@ class JsonWriter {
 // The library's own ordered objects take quadratic time to fill.
 class JsonReader final : public json::json_sax_t {
  public:
+  explicit JsonReader(size_t free_levels) : free_levels_(free_levels) {}
+
   bool null() override { return add(nullptr); }
   bool boolean(bool flag) override { return add(flag); }
   bool number_integer(int64_t number) override { return add(number); }
@@ -189,7 +191,7 @@ class JsonReader final : public json::json_sax_t {
 
   bool open() {
     open_.emplace_back();
-    return open_.size() <= kMaxJsonDepth + 1;
+    return open_.size() <= kMaxJsonDepth + free_levels_ + 1;
   }
   bool close(Value whole) {
     open_.pop_back();
@@ -202,6 +204,7 @@ class JsonReader final : public json::json_sax_t {
     return true;
   }
 
+  size_t free_levels_;
   std::vector<Open> open_{1};
 };
 
@@ -223,8 +226,8 @@ std::string to_json(const Value& value, const JsonStyle& style) {
   return std::move(writer.text);
 }
 
-Value from_json(std::string_view text) {
-  JsonReader reader;
+Value from_json(std::string_view text, size_t free_levels) {
+  JsonReader reader(free_levels);
   // The library would take a NUL for the end of the text.
   return text.find('\0') == text.npos && json::sax_parse(text, &reader) ? reader.value() : Value();
 }

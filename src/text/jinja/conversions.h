@@ -24,7 +24,7 @@ struct JsonStyle {
 std::string to_json(const Value& value, const JsonStyle& style = {});
 
 // As json.loads, which keeps the order of an object's keys. Undefined if `text` is not JSON, or is past
-// kMaxJsonDepth.
-Value from_json(std::string_view text);
+// kMaxJsonDepth by more than `free_levels`.
+Value from_json(std::string_view text, size_t free_levels = 0);
 
 }  // namespace moehub::jinja

@@ -134,15 +134,15 @@ def test_it_joins_the_streams_that_the_last_release_began(shared_cluster, batch_
     assert batch.are_gone(begun) != store
 
 
-@pytest.mark.xfail(reason="the line around the body counts as a level", strict=True)
 def test_a_body_may_nest_as_deeply_as_the_api_allows(shared_cluster, batch_on):
     assert_whole(batch_on(shared_cluster, unknown=json.loads("[" * 31 + "]" * 31)).run())
 
 
-@pytest.mark.xfail(reason="a retried list can fail before its ids are known", strict=False)
 def test_the_failed_choices_of_an_unstored_list_are_erased(start_cluster, batch_on, monkeypatch):
-    monkeypatch.setitem(BODIES["/v1/completions"], "n", 2)
+    for url in ("/v1/completions", "/v1/chat/completions"):
+        monkeypatch.setitem(BODIES[url], "n", 3)
     batch = batch_on(start_cluster(**SLOW, set="deadline_s=5"), store=False)
     late = batch.begin_and_miss_the_deadline()
+    assert batch.node.request("DELETE", f"/v1/streams/{late[1]}").status == 200
     batch.run()
     assert batch.are_gone(late)

@@ -51,6 +51,25 @@ TEST_F(ApiLists, AnUnstreamedListThatFailsOnceItIsChargedTellsAllItsIds) {
   }
 }
 
+TEST_F(ApiLists, ARetryWhoseFirstChoiceHasFailedTellsTheIdsThatAreSaved) {
+  key_.emplace_back("idempotency-key", "a");
+  using Lack = std::optional<Refusal>;
+  for (const Lack lack : {Lack(), Lack(Refusal::kNotFound), Lack(Refusal::kOverloaded)}) {
+    const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}}, key_);
+    const auto first = last<Submit>();
+    reply(Opened{first.reader, first.id, first.request});
+    reply(KeyedFound{last<FindKeyed>().reader});
+    const auto second = last<Submit>();
+    finish_with(first.reader, {300}, Finish::kDeadline);
+    lack ? reply(Refused{second.reader, *lack}) : reply(Opened{second.reader, second.id, second.request});
+    network_.run_for(kSecond);
+    nlohmann::json error = client->json()["error"];
+    EXPECT_EQ(error["code"], "deadline_exceeded");
+    EXPECT_EQ(client->header("X-Stream-Id"), lack ? "" : first.id.to_string() + "," + second.id.to_string());
+    EXPECT_EQ(error["stream_ids"], lack ? nlohmann::json::array({first.id.to_string()}) : nlohmann::json());
+  }
+}
+
 TEST_F(ApiLists, ItsFirstChoiceAwaitsTheVerdictForAsLongAsAllCanRunInTurn) {
   call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}}, key_);
   EXPECT_GT(last<Submit>().request.refusable_for, 2 * HttpLimits().deadline);
