@@ -10,8 +10,6 @@ Rank 2, fixed.
 **Cause.** [Saving the dropped turns](follow-up-lacks-turns-that-an-earlier-request-truncated.md) carried text further than a response's list of
 sources reaches. Its bound of 4,096 turns wrongly assumed that a turn adds at most one source.
 
-**Fix.** That change is undone, so a response saves only the turns of its prompt.
+**Fix.** That change was undone. With its successor, a source stays listed for as long as its exchange is handed on.
 
-**Cost.** The bug that it mended is open again.
-
-**Test.** `test_a_follow_up_goes_on_from_the_turns_that_truncation_kept` in `tests/trained/test_conversations.py` shows that no dropped text is handed on.
+**Test.** `Sources.CoverTheStartAndEveryExchangeThatIsHandedOn`.

@@ -8,8 +8,6 @@ Rank 3, fixed.
 
 **Cause.** [A follow-up got the dropped turns back](follow-up-lacks-turns-that-an-earlier-request-truncated.md), even if they did not fit.
 
-**Fix.** That change is undone, so a response saves only the turns of its prompt.
-
-**Cost.** The bug that it mended is open again.
+**Fix.** That change was undone. Its successor gives them back only as far as there is room.
 
 **Test.** `test_a_short_follow_up_of_a_truncated_response_needs_no_truncation` in `tests/trained/test_conversations.py`.

@@ -1,6 +1,6 @@
 # References push a conversation's turns out of its sources
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** a model, on real processes, when it ran [another bug's case](delete-misses-text-that-truncation-saved.md) without truncation.
 
@@ -9,10 +9,13 @@ Rank 2, partly fixed.
 
 **Cause.** A long list of sources is cut as if each response had added one, but a reference also adds all that lie behind it.
 
-**Fix.** Those behind an answer, whose text is not copied, now stand where the list is cut first.
+**Fix.** Those behind an answer, whose text is not copied, stand where the list is cut first. That left those behind an input item.
+So a response with over 256 sources now saves each one's age, in turns of the user's. A cut spares all that are no older than the exchanges that
+the response holds, and those of the conversation's start. A list that 0.13.0 saved counts as all recent.
 
-**Cost.** In a full list they last for only one turn.
+That also mends two siblings: a first response with over 256 sources, and a user's turn after a loop of over 4,096 rounds whose question was still held.
 
-**Left.** Those behind an input item can still push turns out. They may be copies, so they need to be counted apart, which changes what is saved.
+**Cost.** 4 bytes for each source of such a response, and decoding its turns and its parent's on the API lane. Those behind an answer last for
+only one turn in a full list. A reference that takes a list 65,536 past its usual length gets a 400, since coordinators keep the lists in memory.
 
-**Tests.** `Sources.BehindAnswersPushOutNoTurn`, and `Sources.BehindItemsPushOutNoTurn`, which expects the failure.
+**Tests.** `Sources.BehindAnswersPushOutNoTurn`, `BehindItemsPushOutNoTurn` and `CoverTheStartAndEveryExchangeThatIsHandedOn`.

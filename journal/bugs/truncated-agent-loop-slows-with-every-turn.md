@@ -9,8 +9,6 @@ Rank 3, fixed.
 **Cause.** [Each follow-up got the dropped turns back](follow-up-lacks-turns-that-an-earlier-request-truncated.md), and rendered them again to find
 what fitted.
 
-**Fix.** That change is undone, so a response saves only the turns of its prompt.
+**Fix.** That change was undone. Its successor hands on no more turns than a context holds.
 
-**Cost.** The bug that it mended is open again.
-
-**Test.** `test_a_follow_up_goes_on_from_the_turns_that_truncation_kept` in `tests/trained/test_conversations.py` shows that the turns do not pile up. It times nothing.
+**Test.** `Truncations.AnEndlessChainHandsOnNoMoreThanAContextHolds` shows that the turns do not pile up. It times nothing.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -10,6 +12,10 @@ namespace moehub {
 
 // Gathers the streams whose text a new request copies, so that a DELETE of any of them finds it, and so
 // that their text is not cached without their salt.
+//
+// A conversation can go on for ever, so a long list is cut. A source's age is the number of the user's turns
+// since its text was last added. Truncation drops the oldest exchanges first, so a response with n such turns
+// holds no text of an age over n, except from the conversation's start.
 class Sources {
  public:
   // `earlier` is the request of the stream that is mentioned.
@@ -19,14 +25,21 @@ class Sources {
   SourcesRead read() const;
 
  private:
+  void add_previous(const StreamId& id, const Request& earlier);
+  // Of those whose text it may hold. `step` is what this request adds to the earlier ones' ages.
+  std::map<StreamId, uint32_t> ages_after(uint32_t step) const;
+
   std::vector<StreamId> mentioned_;
   std::set<StreamId> behind_items_;  // an item of a stream's input may be from any of its sources
   // An answer is no copy of these. But it is erased with them, and then so must a copy of it be.
   std::set<StreamId> behind_answers_;
   std::vector<StreamId> earlier_turns_;  // the sources of the previous response
-  std::set<std::string> salts_;          // of those mentioned
-  Micros oldest_wall_ = kNever;          // of those mentioned
-  Micros shortest_deadline_ = kNever;    // likewise
+  std::vector<uint32_t> earlier_ages_;   // of those
+  std::optional<StreamId> previous_;
+  bool previous_may_be_first_ = false;
+  std::set<std::string> salts_;        // of those mentioned
+  Micros oldest_wall_ = kNever;        // of those mentioned
+  Micros shortest_deadline_ = kNever;  // likewise
 };
 
 }  // namespace moehub

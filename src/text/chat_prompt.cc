@@ -222,7 +222,7 @@ Parsed<> refuse_outdated_chat(const Chat& chat, const Asked& asked, std::span<co
   }
   // The newest rules refuse this template, so they can judge only what it is given.
   std::string given = to_json(asked.variables);
-  for (const auto& [role, content, details, id_field] : chat.turns) {
+  for (const auto& [role, content, details, id_field, was_truncated] : chat.turns) {
     given += details.name.value_or("") + details.reasoning.value_or("") + content + details.answered_call;
     for (const ToolCall& call : details.calls) {
       const Value unescaped = jinja::from_json(call.arguments);

@@ -274,7 +274,7 @@ def test_truncation_keeps_the_developers_message_of_the_current_turn(prompt_of):
     assert kept == prompt_of(input=items_of(head + rounds[-2:]), tools=[])
 
 
-def assert_truncated_turns_stay_out(node, **fields):
+def assert_truncated_turns_return(node, **fields):
     def respond(**body):
         return node.post("/v1/responses", fields | body).json()
 
@@ -293,21 +293,22 @@ def assert_truncated_turns_stay_out(node, **fields):
             max_tokens=room,
         )
         assert response["usage"]["input_tokens"] == context - room
-        turns[1:] = [said("user", question), said("assistant", response["output"][0]["content"][0]["text"])]
+        turns += [said("user", question), said("assistant", response["output"][0]["content"][0]["text"])]
         new, previous = [], response["id"]
     last = respond(input="Hi", previous_response_id=previous, max_tokens=1)
     listed = node.get(f"/v1/responses/{last['id']}/input_items?order=asc").json()["data"]
     assert [said(item["role"], item["content"][0]["text"]) for item in listed] == [*turns, said("user")]
     assert last["usage"]["input_tokens"] == count(input=[*turns, said("user")])
+    assert last["usage"]["input_tokens"] == count(input="Hi", previous_response_id=previous, max_tokens=1)
 
 
-def test_a_follow_up_goes_on_from_the_turns_that_truncation_kept(node, model):
-    assert_truncated_turns_stay_out(node, **model.says("Yes."))
+def test_truncated_turns_return_without_truncation_too(node, model):
+    assert_truncated_turns_return(node, **model.says("Yes."))
 
 
-def test_so_does_a_synthetic_models(tmp_path):
+def test_so_do_a_synthetic_models(tmp_path):
     with Cluster(tmp_path, workers=2, coordinators=1) as cluster:
-        assert_truncated_turns_stay_out(cluster.coordinators[0], stop=list("aeiou"), seed=1)
+        assert_truncated_turns_return(cluster.coordinators[0], stop=list("aeiou"), seed=1)
 
 
 def test_a_short_follow_up_of_a_truncated_response_needs_no_truncation(node, respond):
@@ -318,9 +319,39 @@ def test_a_short_follow_up_of_a_truncated_response_needs_no_truncation(node, res
     assert answer.status == 200, answer.text()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="follow-up-lacks-turns-that-an-earlier-request-truncated"
-)
+def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, respond):
+    def texts_in(response):
+        listed = node.get(f"/v1/responses/{response['id']}/input_items?limit=100").json()["data"]
+        return response["usage"]["input_tokens"], [item["content"][0]["text"] for item in listed]
+
+    dice = random.Random(1)
+    turns, new, previous = [], [said("system", "Be brief.")], None
+    for number in range(25):
+        new.append(said("user", f"{number} " + "a" * dice.randint(1, 700)))
+        asked = {"tools": [], "truncation": "auto", "max_tokens": dice.choice([5, 1000, 2000, 3000])}
+        chained = respond("Yes.", input=new, previous_response_id=previous, **asked)
+        assert texts_in(chained) == texts_in(respond("Yes.", input=turns + new, **asked))
+        turns, new, previous = [*turns, *new, said("assistant", "Yes.")], [], chained["id"]
+
+
+def test_turns_that_have_returned_give_way_again(respond):
+    turns = [said("user", "a" * 2500), said("assistant"), said("user")]
+    last = respond("Yes.", input=turns, tools=[], truncation="auto", max_tokens=3000)
+    for text, has_them in [("Hi", True), ("b" * 2000, False)]:
+        last = respond("Yes.", input=text, tools=[], previous_response_id=last["id"], max_tokens=5)
+        assert (last["usage"]["input_tokens"] > 2500) == has_them
+
+
+@with_think_tags
+def test_truncated_rounds_do_not_displace_their_exchange(node, respond):
+    rounds = [turn for letter in "abc" for turn in (calling("stock"), result("stock", letter * 1000))]
+    asked = {"tools": [], "truncation": "auto", "max_tokens": 2000}
+    first = respond("Yes.", input=items_of([said("user", "My name is Ann."), *rounds]), **asked)
+    second = respond("Yes.", input="Hi", previous_response_id=first["id"], **asked)
+    listed = node.get(f"/v1/responses/{second['id']}/input_items").text()
+    assert ["Ann" in listed, "b" * 1000 in listed, "c" * 1000 in listed] == [True, False, True]
+
+
 def test_a_follow_up_with_room_has_the_turns_that_were_truncated(node, model):
     context = node.post("/tokenize", {"prompt": "a"}).json()["max_model_len"]
     turns = [said("user", "My name is Ann."), said("assistant"), said("user")]

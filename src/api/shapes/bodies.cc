@@ -326,13 +326,8 @@ ApiResult<Order> BodyParser::input_to_count(const HttpRequest& request, Micros w
     if (!mentions) return tl::unexpected(mentions.error());
     if (!mentions->empty() && recalled.empty()) return Order{.mentions = std::move(*mentions)};
     Served served{model.tokenizer, model.limits, wall / kSecond, request.body};
-    const auto only = [](std::vector<Token> prompt) { return Order{{{.request = {{std::move(prompt)}}}}}; };
-    if (truncates(body))
-      return parse_body(Shape::kResponse, body, served, recalled).map([&](ParsedBody parsed) {
-        return only(std::move(parsed.generation.prompt));
-      });
-    return parse_response_prompt(body, served, recalled).map([&](ChatPrompt prompt) {
-      return only(std::move(prompt.tokens));
+    return parse_response_prompt(body, served, recalled).map([](std::vector<Token> prompt) {
+      return Order{{{.request = {{std::move(prompt)}}}}};
     });
   };
   return with_body_and_model(request.body, *models_, [&](const json& body, const ServedModel& model) {

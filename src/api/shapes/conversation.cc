@@ -134,6 +134,7 @@ ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream&
     const ApiResult<std::vector<Turn>> turn = pick(*turns, mention.index);
     return turn && mention.item ? pick(items_of(turn->front()), *mention.item) : turn;
   }
+  if (!saved.handed_on.empty()) turns = std::move(saved.handed_on);
   const AnswerFormat::Start start = saved.format ? saved.format->start : AnswerFormat::Start::kFresh;
   // In a stream of 0.12.0 or earlier, only the start tells.
   if ((saved.last_turn_goes_on || start == AnswerFormat::Start::kInText) && !turns->empty()) {

@@ -50,35 +50,87 @@ void trim_as_the_prompt_does(std::string& text, std::span<const Token> prompt, c
     text.resize(jinja::without_spaces(text, false, true).size());
 }
 
-Parsed<ParsedBody> parse_response(const json& body, const Served& served, const Recalled& recalled) {
-  const Parsed<std::vector<Turn>> all = conversation_of(body, recalled, served.tokenizer);
-  if (!all) return tl::unexpected(all.error());
-  const Truncations truncations(*all);
-  const auto parse = [&](size_t truncation) {
-    Parsed<ParsedBody> parsed =
-        encode_input(body, truncations.at(truncation), served).and_then([&](ChatPrompt prompt) {
-          return parse_rest(body, std::move(prompt), served, {"input", "max_output_tokens"});
-        });
-    if (!parsed || !served.tokenizer.is_from_checkpoint()) return parsed;
-    std::vector<Turn>& saved = parsed->presentation.turns.emplace(truncations.at(truncation));
-    if (parsed->presentation.last_turn_goes_on)
-      trim_as_the_prompt_does(saved.back().content, parsed->generation.prompt, served.tokenizer);
+// `last` is taken untried if no earlier one fits.
+size_t first_that_fits(size_t first, size_t last, const auto& fits) {
+  std::vector<size_t> ways(last - first);
+  std::iota(ways.begin(), ways.end(), first);
+  return first + (std::ranges::partition_point(ways, std::not_fn(fits)) - ways.begin());
+}
+
+// Decides which of a conversation's turns a response is given, and which it hands on.
+class ResponseFitter {
+ public:
+  ResponseFitter(const json& body, const Served& served, std::span<const Turn> turns)
+      : body_(body), served_(served), ways_(turns, truncates(body)) {}
+
+  Parsed<ParsedBody> fit() const {
+    const auto fits = [this](size_t way) { return !lacks_room(parse(way)); };
+    // Nothing that was dropped may get a request refused.
+    const auto is_served = [this](size_t way) {
+      const Parsed<ParsedBody> longer = parse(way);
+      return longer && !lacks_room(longer);
+    };
+    const size_t left = ways_.as_left();
+    const size_t shortest = ways_.count() - 1;
+    Parsed<ParsedBody> parsed = parse(left);
+    const size_t taken = lacks_room(parsed) ? first_that_fits(std::min(left + 1, shortest), shortest, fits)
+                                            : first_that_fits(0, left, is_served);
+    if (taken != left) parsed = parse(taken);
+    if (parsed && (taken > 0 || left > 0)) hand_on(taken, *parsed);
     return parsed;
-  };
-  const uint32_t answer_room = std::min(served.answer_room, served.limits.context_limit / 2);
-  const auto lacks_room = [&](const Parsed<ParsedBody>& parsed) {
+  }
+
+ private:
+  Parsed<ParsedBody> parse(size_t way) const {
+    Parsed<ParsedBody> parsed = encode_input(body_, ways_.at(way), served_).and_then([&](ChatPrompt prompt) {
+      return parse_rest(body_, std::move(prompt), served_, {"input", "max_output_tokens"});
+    });
+    if (parsed && served_.tokenizer.is_from_checkpoint())
+      parsed->presentation.turns = as_prompted(ways_.at(way), *parsed);
+    return parsed;
+  }
+
+  std::vector<Turn> as_prompted(std::vector<Turn> turns, const ParsedBody& parsed) const {
+    if (parsed.presentation.last_turn_goes_on)
+      trim_as_the_prompt_does(turns.back().content, parsed.generation.prompt, served_.tokenizer);
+    return turns;
+  }
+
+  bool lacks_room(const Parsed<ParsedBody>& parsed) const {
     if (!parsed) return is_for_length(parsed.error());
+    const uint32_t answer_room = std::min(served_.answer_room, served_.limits.context_limit / 2);
     const std::optional<std::vector<Turn>>& saved = parsed->presentation.turns;
-    return (!limits_answer(body) && parsed->generation.max_tokens < answer_room) ||
+    return (!limits_answer(body_) && parsed->generation.max_tokens < answer_room) ||
            (saved && bytes_of(*saved) > kMostBytesAfterTruncation);
-  };
-  Parsed<ParsedBody> whole = parse(0);
-  if (!truncates(body) || truncations.count() == 1 || !lacks_room(whole)) return whole;
-  std::vector<size_t> shorter(truncations.count() - 1);
-  std::iota(shorter.begin(), shorter.end(), 1);
-  // The shortest is taken even if it leaves less room.
-  return parse(*std::partition_point(shorter.begin(), shorter.end() - 1,
-                                     [&](size_t each) { return lacks_room(parse(each)); }));
+  }
+
+  // All that a follow-up could have room for, with no tools, no instructions and the shortest answer.
+  void hand_on(size_t taken, ParsedBody& parsed) const {
+    json bare = json::object();
+    if (const json* variables = find_field(body_, "chat_template_kwargs"))
+      bare["chat_template_kwargs"] = *variables;
+    const size_t own_bytes = bytes_of(ways_.at(taken));
+    const size_t longest = first_that_fits(0, taken, [&](size_t way) {
+      std::vector<Turn> turns = ways_.at(way);
+      if (own_bytes + bytes_of(turns) > kMostBytesAfterTruncation) return false;
+      const Parsed<ChatPrompt> prompt = encode_input(bare, std::move(turns), served_);
+      return prompt && prompt->tokens.size() < served_.limits.context_limit;
+    });
+    std::vector<Turn> turns = ways_.at(longest, taken);
+    if (std::ranges::any_of(turns, &Turn::was_truncated) &&
+        own_bytes + bytes_of(turns) <= kMostBytesAfterTruncation)
+      parsed.presentation.handed_on = as_prompted(std::move(turns), parsed);
+  }
+
+  const json& body_;
+  const Served& served_;
+  const Shortenings ways_;
+};
+
+Parsed<ParsedBody> parse_response(const json& body, const Served& served, const Recalled& recalled) {
+  return conversation_of(body, recalled, served.tokenizer).and_then([&](const std::vector<Turn>& turns) {
+    return ResponseFitter(body, served, turns).fit();
+  });
 }
 
 Parsed<ParsedBody> parse_by_shape(Shape shape, const json& body, const Served& served,
@@ -108,9 +160,18 @@ Parsed<ChatPrompt> parse_chat_prompt(const json& body, const Served& served) {
       });
 }
 
-Parsed<ChatPrompt> parse_response_prompt(const json& body, const Served& served, const Recalled& recalled) {
-  return conversation_of(body, recalled, served.tokenizer).and_then([&](std::vector<Turn> turns) {
-    return encode_input(body, std::move(turns), served);
+Parsed<std::vector<Token>> parse_response_prompt(const json& body, const Served& served,
+                                                 const Recalled& recalled) {
+  Parsed<std::vector<Turn>> turns = conversation_of(body, recalled, served.tokenizer);
+  if (!turns) return tl::unexpected(turns.error());
+  if (truncates(body) || std::ranges::any_of(*turns, &Turn::was_truncated)) {
+    Parsed<ParsedBody> fitted = ResponseFitter(body, served, *turns).fit();
+    if (fitted) return std::move(fitted->generation.prompt);
+    if (truncates(body)) return tl::unexpected(fitted.error());
+    std::erase_if(*turns, std::mem_fn(&Turn::was_truncated));
+  }
+  return encode_input(body, std::move(*turns), served).map([](ChatPrompt prompt) {
+    return std::move(prompt.tokens);
   });
 }
 

@@ -31,9 +31,9 @@ Parsed<ParsedBody> parse_body(Shape shape, const nlohmann::json& body, const Ser
                               const Recalled& recalled);
 
 Parsed<ChatPrompt> parse_chat_prompt(const nlohmann::json& body, const Served& served);
-// With no truncation.
-Parsed<ChatPrompt> parse_response_prompt(const nlohmann::json& body, const Served& served,
-                                         const Recalled& recalled);
+// Without truncation it may be longer than the context.
+Parsed<std::vector<Token>> parse_response_prompt(const nlohmann::json& body, const Served& served,
+                                                 const Recalled& recalled);
 
 bool truncates(const nlohmann::json& body);
 

@@ -30,12 +30,20 @@ struct Head {
   int64_t created = 0;
 };
 
+struct HandedTurn {
+  PlainTurn plain;
+  TurnDetails details;
+  bool was_truncated = false;
+};
+
 // In the tagged encoding, so it and the structs in it may gain fields at their ends.
 struct Tail {
   std::optional<AnswerFormat> format;
   std::vector<TurnDetails> details;  // one for each turn, or none
   std::optional<bool> last_turn_goes_on;
   std::optional<uint64_t> schemas_digest;
+  std::vector<HandedTurn> handed_on;
+  std::optional<std::vector<uint32_t>> source_ages;
 };
 
 struct Saved {
@@ -60,10 +68,13 @@ bool is_sound(const Tail& tail, size_t turns) {
     return are_text(details.name.value_or(""), details.reasoning.value_or(""), details.answered_call) &&
            std::ranges::all_of(details.calls, is_sound_call);
   };
+  const auto is_sound_turn = [&](const HandedTurn& turn) {
+    return are_text(turn.plain.role, turn.plain.content) && are_sound(turn.details);
+  };
   const AnswerFormat format = tail.format.value_or(AnswerFormat());
   return (tail.details.empty() || tail.details.size() == turns) &&
-         std::ranges::all_of(tail.details, are_sound) && format.calls <= CallSyntax::kHarmony &&
-         format.start <= AnswerFormat::Start::kInText &&
+         std::ranges::all_of(tail.details, are_sound) && std::ranges::all_of(tail.handed_on, is_sound_turn) &&
+         format.calls <= CallSyntax::kHarmony && format.start <= AnswerFormat::Start::kInText &&
          std::ranges::all_of(format.markers, [&](const auto& marker) { return are_text(marker.name); });
 }
 
@@ -99,8 +110,15 @@ std::string Presentation::encode_rest(const MadeWith& made_with) const {
   if (turns && std::ranges::any_of(*turns, [](const Turn& turn) { return turn.details != TurnDetails(); })) {
     for (const Turn& turn : *turns) tail.details.push_back(turn.details);
   }
+  for (const Turn& turn : handed_on)
+    tail.handed_on.push_back({{turn.role, turn.content}, turn.details, turn.was_truncated});
+  if (!source_ages.empty()) tail.source_ages = source_ages;
   const Bytes rest = tagged::encode(tail);
   return encoded(made_with).append(rest.begin(), rest.end());
+}
+
+void Presentation::save_over(std::string& saved) const {
+  saved = saved.at(0) + encode().substr(1) + encode_rest(made_with_in(saved).value_or(MadeWith()));
 }
 
 std::optional<Presentation> Presentation::decode(const std::string& saved) {
@@ -112,6 +130,10 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
   presentation.last_turn_goes_on = tail.last_turn_goes_on.value_or(false);
   presentation.schemas_digest = tail.schemas_digest.value_or(0);
   presentation.format = std::move(tail.format);
+  for (auto& [plain, details, was_truncated] : tail.handed_on)
+    presentation.handed_on.push_back(
+        {std::move(plain.role), std::move(plain.content), std::move(details), "", was_truncated});
+  if (tail.source_ages) presentation.source_ages = std::move(*tail.source_ages);
   if (!head.turns) return presentation;
   tail.details.resize(head.turns->size());
   std::vector<Turn>& turns = presentation.turns.emplace();

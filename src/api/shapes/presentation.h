@@ -30,11 +30,16 @@ struct Presentation {
   bool last_turn_goes_on = false;      // in the answer
   uint64_t schemas_digest =
       0;  // with an Idempotency-Key: digest_of_schemas() of its body. 0.12.0 and earlier saved none
+  // What a follow-up gets instead of `turns`, if any of these was truncated. No more than a context can hold.
+  std::vector<Turn> handed_on;
+  std::vector<uint32_t> source_ages;  // one for each of the request's sources, if they are many: see Sources
 
   // What a keyed id is hashed from, so it has only what every release had: no format, and no turn's details.
   std::string encode() const;
   // What is saved after that. It is added after naming, so that it changes no stream's id.
   std::string encode_rest(const MadeWith& made_with) const;
+  // Replaces the saved form that it was decoded from.
+  void save_over(std::string& saved) const;
   // Empty if another version wrote it.
   static std::optional<Presentation> decode(const std::string& saved);
 };

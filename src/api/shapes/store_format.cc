@@ -24,7 +24,7 @@ void keep_released_items(std::string& saved) {
   AnswerFormat& format = *presentation->format;
   if (format.calls != CallSyntax::kPairs && format.calls != CallSyntax::kHarmony) return;
   format.keeps_strays = false;
-  saved = presentation->encode() + presentation->encode_rest(made_with_in(saved).value_or(MadeWith()));
+  presentation->save_over(saved);
 }
 
 }  // namespace

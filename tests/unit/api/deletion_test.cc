@@ -142,10 +142,27 @@ TEST_F(Deleting, ReachesTheFollowUpsOfAStreamThatHasExpired) {
   EXPECT_EQ(run(FollowUps::kErase).error().status, 404);
 }
 
+// A follow-up that holds so many exchanges, and then a turn with that role.
+Request holding(size_t exchanges, const std::string& last_role = "user") {
+  std::vector<Turn> turns(exchanges, {"user", "Go."});
+  turns.push_back({last_role, "1"});
+  const Presentation saved{
+      .shape = Shape::kResponse, .turns = turns, .echoed = R"({"previous_response_id":"a"})"};
+  return {.presentation = saved.encode()};
+}
+
+// As 0.13.0 saved it, with no ages.
 Request with_sources(uint64_t first, uint64_t count) {
-  Request request;
+  Request request = holding(0);
   for (uint64_t number = first; number < first + count; ++number) request.sources.push_back(turn(0, number));
   return request;
+}
+
+Request following(uint64_t number, const Request& previous, Request next) {
+  Sources sources;
+  sources.add({.stream = turn(1, number)}, previous);
+  EXPECT_TRUE(sources.give_to(next));
+  return next;
 }
 
 TEST(Sources, AreWhatIsCopiedAndWhatThatWasCopiedFrom) {
@@ -160,24 +177,24 @@ TEST(Sources, AreWhatIsCopiedAndWhatThatWasCopiedFrom) {
 }
 
 TEST(Sources, OfAnEndlessConversationGoBackAsFarAsItsPromptCan) {
-  Sources sources;
-  sources.add({.stream = turn(0, 1)}, with_sources(2, 9000));
+  const Request last = following(1, with_sources(2, 8999), holding(0));
+  ASSERT_EQ(last.sources.size(), 9000);
   for (const auto& [prompt, kept] : {std::pair(100, 4097 + 256), {10'000, 5001 + 256}, {100'000, 9001}}) {
-    Request request{.generation = {.prompt = std::vector<Token>(prompt)}};
-    ASSERT_TRUE(sources.give_to(request));
+    Request request = holding(0);
+    request.generation.prompt.resize(prompt);
+    request = following(2, last, request);
     EXPECT_EQ(request.sources.size(), kept);
-    EXPECT_EQ(request.sources.back(), turn(0, 9001));
+    EXPECT_EQ(request.sources.back(), turn(0, 9000));
   }
 }
 
 TEST(Sources, OfAnEndlessLoopOfCallsGoBackToTheUsersTurn) {
-  Sources sources;
-  sources.add({.stream = turn(0, 1)}, with_sources(2, 9000));
-  const Presentation loop{
-      .shape = Shape::kResponse, .turns = {{{"user", "Go."}, {"tool", "1"}}}, .echoed = "{}"};
-  Request request{.presentation = loop.encode()};
-  ASSERT_TRUE(sources.give_to(request));
-  EXPECT_EQ(request.sources.size(), 9001);
+  Request last = with_sources(2, 9000);
+  for (uint64_t round = 1; round <= 5; ++round) last = following(round, last, holding(1, "tool"));
+  EXPECT_EQ(last.sources.size(), 9005);
+  last = following(6, last, holding(1));
+  EXPECT_EQ(last.sources.size(), 9006);
+  EXPECT_EQ(following(7, last, holding(0)).sources.size(), 4097 + 256);
 }
 
 TEST(Sources, BehindAnswersAreBoundedToo) {
@@ -185,7 +202,7 @@ TEST(Sources, BehindAnswersAreBoundedToo) {
   for (uint64_t answer = 1; answer <= 2; ++answer)
     sources.add({.stream = turn(0, answer), .part = Mention::Part::kAnswer},
                 with_sources(answer * 10'000, 3000));
-  Request request;
+  Request request = holding(0);
   ASSERT_TRUE(sources.give_to(request));
   EXPECT_EQ(request.sources.size(), 2 + 4096);
 }
@@ -197,7 +214,7 @@ size_t turns_unlisted_after_references_to(Mention::Part part) {
     Sources sources;
     sources.add({.stream = turn(0, number)}, last);
     sources.add({.stream = turn(0, number * 1000), .part = part}, with_sources(number * 1000 + 1, 99));
-    last = {};
+    last = holding(number);
     EXPECT_TRUE(sources.give_to(last));
   }
   size_t unlisted = 0;
@@ -210,9 +227,43 @@ TEST(Sources, BehindAnswersPushOutNoTurn) {
   EXPECT_EQ(turns_unlisted_after_references_to(Mention::Part::kAnswer), 0);
 }
 
-// Expected to fail: references-push-a-conversations-turns-out-of-its-sources.
 TEST(Sources, BehindItemsPushOutNoTurn) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(turns_unlisted_after_references_to(Mention::Part::kTurn), 0), "unlisted");
+  EXPECT_EQ(turns_unlisted_after_references_to(Mention::Part::kTurn), 0);
+}
+
+TEST(Sources, CoverTheStartAndEveryExchangeThatIsHandedOn) {
+  constexpr uint64_t kHeld = 8;
+  constexpr uint64_t kBehind = 1000;
+  Request last;
+  for (uint64_t number = 1; number <= 30; ++number) {
+    Sources sources;
+    if (number > 1) sources.add({.stream = turn(1, number - 1)}, last);
+    sources.add({.stream = turn(0, number * kBehind), .part = Mention::Part::kTurn},
+                with_sources(number * kBehind + 1, kBehind - 1));
+    const Presentation saved{.turns = {{{"user", "Go."}}},
+                             .echoed = number > 1 ? R"({"previous_response_id":"a"})" : "{}",
+                             .handed_on = std::vector<Turn>(kHeld, {"user", "Go."})};
+    last = {.presentation = saved.encode() + saved.encode_rest({})};
+    ASSERT_TRUE(sources.give_to(last));
+    const std::set listed(last.sources.begin(), last.sources.end());
+    for (uint64_t held = 1; held <= number; ++held) {
+      if (held > 1 && held + kHeld <= number) continue;
+      ASSERT_TRUE(held == number || listed.contains(turn(1, held))) << number << " lacks " << held;
+      for (uint64_t i = 0; i < kBehind; ++i)
+        ASSERT_TRUE(listed.contains(turn(0, held * kBehind + i))) << number;
+    }
+    EXPECT_LT(listed.size(), (kHeld + 3) * kBehind);
+  }
+}
+
+TEST(Sources, BehindTheItemsOfAllTurnsAreBounded) {
+  const Request previous = with_sources(10, 70'000);
+  EXPECT_EQ(following(1, previous, holding(1)).sources.size(), 70'001);
+  Sources sources;
+  sources.add({.stream = turn(1, 1)}, previous);
+  sources.add({.stream = turn(0, 1), .part = Mention::Part::kTurn}, with_sources(2, 1));
+  Request request = holding(1);
+  EXPECT_FALSE(sources.give_to(request));
 }
 
 TEST(Sources, BehindTooManyItemsAreRefused) {
