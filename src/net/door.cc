@@ -42,6 +42,8 @@ class QuietLog {
   std::map<std::string, std::chrono::steady_clock::time_point> logged_;
 };
 
+using HostAndPort = std::pair<std::string, uint16_t>;
+
 // A connection on its way to becoming a link.
 struct Attempt {
   explicit Attempt(asio::io_context& io) : socket(io), watcher(io), deadline(io) {}
@@ -55,6 +57,7 @@ struct Attempt {
   asio::steady_timer deadline;
   std::string label;  // for the log
   bool dialling = false;
+  HostAndPort dialled;
   Lane lane = 0;
   Address peer;
   bool greeted = false;
@@ -62,7 +65,6 @@ struct Attempt {
 };
 using AttemptPtr = std::shared_ptr<Attempt>;
 
-using HostAndPort = std::pair<std::string, uint16_t>;
 struct LookUp {
   std::vector<AttemptPtr> waiting;
   std::jthread thread;
@@ -148,13 +150,14 @@ class AsioDoor final : public Door {
     const DirectoryEntry* entry = find(to.node());
     if (!entry) return give_up(*attempt);
     attempt->label = fmt::format("to {} at {}:{}", entry->name, entry->host, entry->port);
+    attempt->dialled = {entry->host, entry->port};
 
     error_code not_numeric;
     const auto address = asio::ip::make_address(entry->host, not_numeric);
     // A name takes a thread, which numeric addresses can do without.
     if (!not_numeric) return connect(attempt, std::array{tcp::endpoint(address, entry->port)});
     limit(attempt, kHandshakeLimit);
-    resolve({entry->host, entry->port}, attempt);
+    resolve(attempt->dialled, attempt);
   }
 
   // Asio's own look-ups share one thread, so a name that hangs would hold up all others.
@@ -240,9 +243,24 @@ class AsioDoor final : public Door {
     if (link.from_gateway() && (directory_.contains(attempt->peer.node()) || attempt->lane != kControlLane))
       return give_up(*attempt, "it has only the gateways' secret, but acts as a node");
     if (!link.transmit()) return give_up(*attempt);
-    if (!link.from_gateway()) find(attempt->peer.node());
+    const DirectoryEntry* entry = link.from_gateway() ? nullptr : find(attempt->peer.node());
+    const std::string& host = hello->identity.host;
+    if (attempt->dialling) {
+      answering_hosts_[attempt->dialled] = host;
+    } else if (entry && !is_listed_host(host, *entry)) {
+      if (!answering_hosts_.contains({entry->host, entry->port})) look_up(attempt->lane, attempt->peer);
+      return give_up(*attempt, fmt::format("{:?} runs on {:?}, but this node's cluster file has it on {}",
+                                           entry->name, host, entry->host));
+    }
     finish(*attempt, "");
     handler_(attempt->lane, {attempt->peer, std::move(attempt->link), hello->boot});
+  }
+
+  // A machine that was replaced may boot again, and must not speak for its successor.
+  bool is_listed_host(const std::string& host, const DirectoryEntry& entry) const {
+    const auto answering = answering_hosts_.find({entry.host, entry.port});
+    return host.empty() || host == entry.host ||
+           (answering != answering_hosts_.end() && answering->second == host);
   }
 
   void greet(Attempt& attempt) {
@@ -283,6 +301,7 @@ class AsioDoor final : public Door {
   asio::steady_timer accept_pause_{io_};
   uint16_t port_ = 0;
   Directory directory_;
+  std::map<HostAndPort, std::string> answering_hosts_;  // which differ from the dialled ones behind a proxy
   size_t accepted_handshakes_ = 0;
   QuietLog log_;
   std::array<uint8_t, 4096> scratch_{};

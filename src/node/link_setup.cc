@@ -55,7 +55,8 @@ Identity identity_of(const NodeSpec& spec) {
                                 spec.config.settings.hub_lanes),
           .coordinators = coordinator_list(spec.config, self.group),
           .is_coordinator = self.role == Role::kCoordinator,
-          .lacks_workers = spec.config.workers(self.group).empty()};
+          .lacks_workers = spec.config.workers(self.group).empty(),
+          .host = self.link.host};
 }
 
 Directory directory_of(const ClusterConfig& config) {

@@ -298,6 +298,42 @@ TEST_F(NetworkTest, ARestartedPeerReplacesItsHalfOpenLink) {
   EXPECT_EQ(restarted.recorders[0].after(1).numbers, std::vector{7U});
 }
 
+NetworkOptions options_on(const std::string& host) {
+  NetworkOptions options = options_for("b");
+  options.identity.host = host;
+  return options;
+}
+
+TEST_F(NetworkTest, AReplacedMachineDoesNotSpeakForItsSuccessor) {
+  TestNode a(options_for("a"));
+  TestNode successor(options_on("127.0.0.1"));
+  TestNode replaced(options_on("127.0.0.2"));
+  a.learn(successor);
+  a.send(successor.address());
+  successor.recorders[0].after(1);
+  replaced.learn(a);
+  replaced.send(a.address(), 7);
+  replaced.recorders[0].after(0, 1);
+  successor.send(a.address());
+  const Seen seen = a.recorders[0].after(1);
+  EXPECT_EQ(seen.numbers, counting(1));
+  EXPECT_EQ(seen.links_down, 0);
+}
+
+TEST_F(NetworkTest, ANodeBehindAProxyIsCalledBackAndThenAccepted) {
+  TestNode a(options_for("a"));
+  TestNode b(options_on("behind.invalid"));
+  a.learn(b);
+  b.learn(a);
+  for (int tries = 0; tries < 3000 && a.recorders[1].after(0).numbers.empty(); ++tries) {
+    const Lane lane = a.recorders[0].after(0).numbers.empty() ? 0 : 1;
+    b.send(a.address(lane), 0, 1, 0, lane);
+    std::this_thread::sleep_for(20ms);
+  }
+  EXPECT_FALSE(a.recorders[1].after(0).numbers.empty());
+  EXPECT_EQ(b.recorders[1].after(0).links_down, 0);
+}
+
 TEST_F(NetworkTest, AsksAboutANodeThatIsNotInTheDirectory) {
   std::promise<void> asked;
   NetworkOptions options = options_for("a");

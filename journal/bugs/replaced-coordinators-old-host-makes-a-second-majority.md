@@ -1,0 +1,16 @@
+# A replaced coordinator's old machine made a second majority
+
+Rank 1, fixed.
+
+**Found by** a tester of the operator's tools, a model, as a lead. It was then shown on real processes.
+
+**How it showed.** c2's machine died and was replaced. c1 and the new c2 saved an erasure while c0 was down. Then the old machine booted, and it and c0 served the erased stream.
+
+**Cause.** A node was known only by its name, wherever it called from. The manual said to disable the old unit, which cannot be done on a dead host. A replaced worker's old machine likewise took over its successor's links.
+
+**Fix.** A hello names its sender's host, and is refused if the acceptor's cluster file has that name on another. Refusing every such difference would cut off nodes behind a proxy or with two names.
+So the acceptor calls the listed address, and also accepts the host that answers there.
+
+**Cost.** A node that missed the push refuses the new machine until it gets the file. A node whose own file spells its host differently loses its first link to each peer. An old machine that runs 0.13.0 or earlier names no host, and is accepted as before.
+
+**Tests.** `test_a_replaced_coordinator_makes_no_second_majority`, `NetworkTest.AReplacedMachineDoesNotSpeakForItsSuccessor` and `ANodeBehindAProxyIsCalledBackAndThenAccepted`.

@@ -1,0 +1,15 @@
+# A left-over list of nodes to stop stopped the group in service
+
+Rank 2, fixed.
+
+**Found by** a tester of the operator's tools, a model, on real processes.
+
+**How it showed.** A host was dead when its group was removed, so `nodes-to-stop.txt` stayed. The next group got the same names on the same hosts, and the next removal disabled it.
+
+**Cause.** The manual's blocks kept or deleted the whole list by the last `ssh` alone, and never compared it with the cluster file. So they also forgot a node whose host was off, unless it came last.
+
+**Fix.** They skip nodes that the cluster file lists, delete each line once it is done, and fail with those that are left.
+
+**Cost.** None.
+
+**Test.** `test_a_removal_stops_no_node_in_service_and_forgets_none_that_was_off`.
