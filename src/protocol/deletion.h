@@ -48,6 +48,7 @@ struct CopyMarked {
   std::vector<StreamId> marked;  // those that are the sender's, or that it holds a follow-up of
   std::vector<StreamId> doomed;  // by a DELETE, which may have done without the receiver
   GroupId group = 0;             // the sender's
+  Micros wall = 0;               // that group's time; 0.13.0 does not tell it
 };
 
 // Whether a DELETE may do without the groups that have not answered it.
