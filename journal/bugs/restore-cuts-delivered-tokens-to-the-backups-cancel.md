@@ -1,6 +1,6 @@
 # A restore cut a retry down to a cancel in the backup
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a model that tested the operator's tools on real processes.
 
@@ -11,10 +11,8 @@ Rank 1, partly fixed.
 **Fix.** `two_histories.cc` fits a backup's copy to the one that is held if their dates or restore numbers differ. The longer run of tokens is kept, with the retry's times. An earlier cancel does not end the retry.
 If the retry was cancelled and the backup has more tokens, two promises conflict. Delivered tokens win, as they do elsewhere, so the stream ends after those, or as the backup's complete answer.
 
-**Second fix.** A restore sees one folder, so a retry that only the peers held was still cut. Now the restore marks the header. A member so marked sends only heartbeats and questions
-until it has merged from a majority and from every peer within reach, and `homecoming.cc` applies the same rules to each copy that arrives. Two marked members do not wait for each other.
-
-**What remains.** [The retry's holders may be restored too, or start late](restoring-every-coordinator-still-cuts-a-retry.md).
+**Second fix.** A restore sees one folder, so a retry that only the peers held was still cut. Now the restore marks the header. A member so marked gives its peers nothing to merge
+until `homecoming.cc` has applied the same rules to their copies. That at first missed [holders that were restored too, or started late](restoring-every-coordinator-still-cuts-a-retry.md).
 
 **Declined.** Bringing in every cancelled stream as unfinished would move endings in ordinary restores. Narrowing every erasure to the backup's time would free erased keys.
 Rules in every merge would need members to take back endings and erasures that had already spread.

@@ -12,7 +12,14 @@ Rank 1, partly fixed.
 
 The same holds if [only the peers have the retry](restore-cuts-delivered-tokens-to-the-backups-cancel.md).
 
-**What remains.** A retry that does not outlast the backup's erasure, because it has a shorter deadline or retention or came [within the margin](restore-spares-a-deleted-stream-after-a-margin-is-raised.md), is still deleted.
-The case within the margin is a regression from the fix for raised margins. That fix stays, since sparing a deleted stream is worse.
+**Second fix.** That inference still deleted a retry with a shorter life, and one that came [within the margin](restore-spares-a-deleted-stream-after-a-margin-is-raised.md). Now an erasure stores and logs when it was made, by the group's time and past every copy that a majority held.
+Copies of it merge to the latest. A stream that was created since is spared, and so are its follow-ups. That also holds if the retry is in the backup and the erasure in the logs.
+The erased stream's tokens stay out of the retry.
 
-**Tests.** `AnyTwoHistories` and `TwoHistories.WhatExpiryLeftInTheBackupSparesTheRetry`.
+**Not used.** A line's `at=` is one host's clock, which may be slow, and would then spare the deleted stream itself. A new field in the line would make 0.13.0 refuse it, so the time has a line of its own, outside the chain.
+
+**Cost.** Eight bytes for an erasure, and one more log line for a user's.
+
+**What remains.** An erasure that 0.13.0 or earlier made or passed on has no date, and still deletes a retry that does not outlast it. Its bytes are those of a later `DELETE` of the retry itself under shorter settings, so no restore can be right in both. Erasing is the safer.
+
+**Tests.** `AnyTwoHistories`, `RetryOfADeletedStream` and `TwoHistories.WhatExpiryLeftInTheBackupSparesTheRetry`. `ARetryThatDoesNotOutlastAnErasureWithoutADateShouldBeKept` is expected to fail.

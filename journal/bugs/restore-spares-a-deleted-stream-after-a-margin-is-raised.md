@@ -9,6 +9,6 @@ closer to that than today's margin. With `queue_timeout_s` or `max_clock_skew_s`
 
 **Fix.** No setting takes part. A copy is spared only if it outlasts the erasure itself, or was made after the expiry that left it.
 
-**Cost.** A retry of a deleted stream's key that an emptied group took within the margin, under a minute after the `DELETE` by default, is erased with it.
+**Cost.** A retry of a deleted stream's key that an emptied group took within the margin, under a minute after the `DELETE` by default, was erased with it, until erasures got [a date](restore-of-an-expired-copy-deletes-a-live-retry.md).
 
 **Test.** `TwoHistories.AnErasureThatWasMadeWithASmallerMarginSparesNothing`.

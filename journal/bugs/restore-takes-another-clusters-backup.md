@@ -13,6 +13,8 @@ A random id in the store would be lost with the disks, and one beside the cluste
 
 **Cost.** A restore reads the secret. After a change of the secret and the loss of the folder, an older backup needs that option.
 
-**What remains.** A backup of 0.12.0 or earlier has no mark, and is taken as before.
+**Second fix.** A backup of 0.12.0 or earlier has no mark, and was still taken silently. It now needs `--accept-unmarked-backup`, which costs scripts that option. `--check` only says so, since a backup in mid-upgrade must pass it.
 
-**Tests.** `test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out` and `test_backups_and_logs_outlast_changes_of_the_secret`.
+**What remains.** The operator's word can be wrong, and log lines of those releases are taken as they are. Nothing in either names a cluster, so no check can be made.
+
+**Tests.** `test_a_backup_that_names_no_cluster_is_taken_only_on_the_operators_word`, `test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out` and `test_backups_and_logs_outlast_changes_of_the_secret`.

@@ -8,12 +8,14 @@ Rank 2, fixed.
 
 **Fix.** A request is judged by when it reached the cluster, which is its date less its age. Every 404 for an id without an erasure now saves a denial, and a peer that holds one refuses such a request too. The attempt gets 503.
 
-At first a 404 past an owner's 5,000 saved ids was again remembered for only 19 s. Now each of 10,000 is saved, and further ids get a 503 that says why.
-One denial for many ids at once would keep the 404s, but a careless poller would then fail requests that had only been waiting.
+An owner has room for 10,000 denials. At first a 404 past that was again remembered for only 19 s. Next it became a 503, which 0.12.0 had not given while every member was up.
+Now, if every member lacks the record, a majority is asked for [the mark of an attempt](delete-of-unknown-outcome-lapses-when-keys-move.md) with that id. A keyed id is named to a client only after its mark is saved, and such an id gets its denial whatever the count.
+Any other gets 404 with nothing saved: a random id is not sent again once its client has been answered, and a keyed request of which no attempt has been answered might as well be still on its way from the client.
+One denial for many ids at once was declined, since a careless poller would then fail requests that had only been waiting.
 
 **Limits.** A lane's dates are rough, so an attempt from the last 250 ms before the 404 passes for a retry from after it.
 A limited key's background request still stays in the queue when its client hangs up, as one whose outcome is unknown may.
 
-**Cost.** A 404 for an unknown id takes two guarded commits, and needs a majority that can write. In a cluster without keys, one client that names 10,000 unknown ids within a stream's life turns everyone's 404 for further ones into 503.
+**Cost.** A 404 for an unknown id takes two guarded commits, and needs a majority that can write.
 
-**Test.** `GoneStreams.AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOneDoes` and `HoweverManyIdsAKeyHasNamedA404IsFinal`.
+**Test.** `GoneStreams.AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOneDoes` and `HoweverManyIdsAKeyHasNamedEachGetsAFinal404`.

@@ -14,7 +14,7 @@ Rank 2, partly fixed.
 | The same in a new group whose third has never started | The group is new | It has served, and c0 and c1 were wiped. A mark that `init` leaves would tell these apart only if nobody ran `init` again on a wiped host. It was not tried |
 | With clocks an hour apart after a restart: new requests and expiry | c0's is right | c1's is right. A date by the slow clock shortens a stream's life, and one by the fast clock misdates it and erases others early |
 
-**Unknown ids.** A key that has named 10,000 gets 503 for more, however many coordinators run. A 404 must keep out an attempt that may be waiting at any node, so it must be saved, and anyone can make up ids.
-One denial for all of an owner's ids would be small, but a poller would then fail requests that had only been waiting.
+**Unknown ids.** A key that has named 10,000 gets 503 for more. The third coordinator may hold a request with any id, so each 404 must be saved, and anyone can make up ids.
+One denial for all of an owner's ids would be small, but would drop acknowledged requests that have no token yet.
 
 **Tests.** `TwoOfThree.PassADeadlineOnceBothOfTheirDifferingClocksHave`. `TwoOfThree.Should*` are expected to fail.

@@ -21,6 +21,7 @@
 #include "model/model_folder.h"
 #include "model/self_test.h"
 #include "net/network.h"
+#include "node/data_dir_lock.h"
 #include "node/descriptor_budget.h"
 #include "node/link_setup.h"
 #include "node/takeovers.h"
@@ -161,6 +162,8 @@ class Preflight {
   }
 
   void check_store() {
+    if (const Result<> whole = check_no_restore_is_unfinished(self_.data_dir); !whole)
+      findings_.push_back({Level::kFailure, "disk", whole.error().message});
     const fs::path folder = fs::path(self_.data_dir) / "records";
     if (!check_own_folder(folder)) return;
     std::vector<NodeId> members;

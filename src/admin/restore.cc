@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "coordinator/replica_options.h"
 #include "node/cluster_marks.h"
+#include "node/data_dir_lock.h"
 #include "node/key_holders.h"
 #include "node/link_setup.h"
 #include "node/old_usage_files.h"
@@ -44,7 +45,7 @@ class WorkingCopy {
 
   // Returns the number of streams.
   Result<uint64_t> make_and_check(const ClusterConfig& config, const NodeConfig& node) {
-    return make().and_then([&] {
+    return check_no_restore_is_unfinished(backup_).and_then([&] { return make(); }).and_then([&] {
       return check_backup(records_, options_of(config, node), node.id(), node.group)
           .map_error([&](const Error& error) {
             return Error{fmt::format("this is not a whole backup of {}: {}", node.name,
@@ -159,6 +160,7 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
   if (!lock) return tl::unexpected(lock.error());
   const fs::path aside = folder / fmt::format("damaged-{}", SystemClock().wall() / kSecond);
   terms.wall = SystemClock().wall();
+  terms.on_beginning = [&] { return write_file_atomically(folder / kUnfinishedRestore, "", 0600); };
   return merge_backup(copy.records(), folder / kRecords, aside, logs, options_of(config, node), node.id(),
                       terms)
       .and_then([&] { return restore_old_usage(backup, folder, node.name); })
@@ -170,6 +172,8 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
                    fs::copy_options::recursive | fs::copy_options::skip_existing);
         }
         if (syncfs(lock->get()) != 0) return fail_to("sync", folder);
+        fs::remove(folder / kUnfinishedRestore);
+        if (fsync(lock->get()) != 0) return fail_to("sync", folder);
         return fs::exists(aside) ? std::optional(aside) : std::nullopt;
       });
 }

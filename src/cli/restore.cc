@@ -11,6 +11,7 @@
 #include "admin/restore.h"
 #include "base/files.h"
 #include "cli/command.h"
+#include "node/cluster_marks.h"
 #include "node/process.h"
 #include "streams/erasure/log_reader.h"
 
@@ -27,8 +28,19 @@ struct RestoreArguments {
   bool logs = false;
   bool accept_undone_erasures = false;
   bool accept_loss = false;
+  bool accept_unmarked_backup = false;
   std::vector<std::string> former_marks;
 };
+
+constexpr const char* kUnmarked =
+    "this backup is from before store format 6, so nothing shows which cluster it is of, nor whether the "
+    "logs go back to it; make sure of both, and restore it with --accept-unmarked-backup";
+
+// check_cluster() deals with a mark that is damaged.
+bool is_unmarked(const fs::path& backup) {
+  const Result<std::optional<ClusterNote>> note = read_cluster_note(backup);
+  return note && !note->has_value();
+}
 
 struct Owner {
   uid_t user = 0;
@@ -95,6 +107,7 @@ Result<ClusterLogs> read_given_logs(const std::set<ClusterMark>& marks) {
 
 Result<> restore(const ClusterConfig& config, const NodeConfig& node, const RestoreArguments& arguments,
                  const std::set<ClusterMark>& marks) {
+  if (is_unmarked(arguments.from) && !arguments.accept_unmarked_backup) return fail(kUnmarked);
   const Result<ClusterLogs> logs = arguments.logs ? read_given_logs(marks) : ClusterLogs{{}, marks};
   if (!logs) return tl::unexpected(logs.error());
   const Result<> whole =
@@ -135,6 +148,7 @@ Result<> check_or_restore(const ClusterConfig& config, const RestoreArguments& a
         return as_the_service(arguments.from, arguments.from, [&](const fs::path& backup) {
           return check_data_folder(config, *node, backup).map([&](uint64_t streams) {
             fmt::print("the backup of {} is whole, and holds {} streams\n", node->name, streams);
+            if (is_unmarked(backup) && !arguments.accept_unmarked_backup) fmt::print("{}\n", kUnmarked);
           });
         });
       });
@@ -158,6 +172,8 @@ CommandAction declare(CLI::App& app) {
       "Restore without --logs, though that undoes the erasures, cancels and revocations that no disk has");
   app.add_flag("--accept-loss", arguments->accept_loss,
                "Give up what the coordinator's own disk cannot read");
+  app.add_flag("--accept-unmarked-backup", arguments->accept_unmarked_backup,
+               "Take a backup of 0.12.0 or earlier, which does not say which cluster it is of");
   app.add_option(
       "--former-mark", arguments->former_marks,
       "Take a backup or log lines with this mark, which is of a secret that this cluster once had");

@@ -79,7 +79,7 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
       // Even if every member lacks the record, an attempt may be waiting outside the group.
       MOEHUB_PROBE("readers.denial_needed");
       const OwnerId owner = reader->owner;  // the next line removes the reader
-      replica_.deny(owner, stream.id, not_found_once_saved(*reader));
+      replica_.deny(owner, stream.id, not_found_once_saved(*reader), why == OpenFailure::kNoSuchStream);
     } else if (why == OpenFailure::kOutcomeUnknown && reader->submits()) {
       MOEHUB_PROBE("readers.submit_outcome_unknown");
       refuse(*reader, Refusal::kOutcomeUnknown,

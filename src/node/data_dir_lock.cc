@@ -13,12 +13,23 @@ constexpr std::chrono::seconds kUntilTheDiskHangs{5};
 
 Result<Descriptor> lock_data_dir(const NodeConfig& node) {
   const Result<> usable = make_private_folder(node.data_dir);
-  if (usable || node.role == Role::kCoordinator) return lock_folder(node.data_dir);
+  if (usable || node.role == Role::kCoordinator) {
+    return lock_folder(node.data_dir).and_then([&](Descriptor lock) {
+      return check_no_restore_is_unfinished(node.data_dir).map([&] { return std::move(lock); });
+    });
+  }
   spdlog::warn("keeping no checkpoints: {}", usable.error().message);
   return Descriptor();
 }
 
 }  // namespace
+
+Result<> check_no_restore_is_unfinished(const std::filesystem::path& data_dir) {
+  if (std::error_code ignored; !std::filesystem::exists(data_dir / kUnfinishedRestore, ignored)) return {};
+  return fail(fmt::format(
+      "a restore into {} was cut short, so it may lack streams and cancels; run that restore again",
+      data_dir.string()));
+}
 
 Result<DataDirLock> DataDirLock::take(const NodeConfig& node) {
   DataDirLock held;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <future>
 
 #include "base/descriptor.h"
@@ -7,6 +8,10 @@
 #include "plan/cluster_config.h"
 
 namespace moehub {
+
+// A restore keeps this file in the folder from before its first change until its last is on disk.
+constexpr const char* kUnfinishedRestore = "restore-unfinished";
+Result<> check_no_restore_is_unfinished(const std::filesystem::path& data_dir);
 
 // A node's hold on its data_dir, which lasts while any copy of this lives. A worker can do without the
 // folder, so it waits only briefly for a disk that hangs, and gets the folder if that disk ever answers.

@@ -112,6 +112,8 @@ struct Erasure {
   bool of_unknown_id = false;  // so it counts against its owner's limit, even with the follow-ups
   // Set if a later DELETE, which kept the follow-ups, has prolonged it.
   std::optional<Micros> follow_ups_before_wall;
+  // When it was last made, and so after every stream that it was meant for. Read it by made_at().
+  Micros made_wall = kNever;
 
   static Erasure of_owner(OwnerId owner, Micros cut_off_wall) {
     return {.owner = owner, .lapses_wall = kNever, .cause = Cause::kOwnerErased, .before_wall = cut_off_wall};
@@ -119,6 +121,13 @@ struct Erasure {
 
   bool is_of_a_record() const { return cause == Cause::kErased || cause == Cause::kExpired; }
   bool is_about(Micros created_wall) const { return created_wall < std::min(lapses_wall, before_wall); }
+  // kNever if that is unknown, as with an erasure of 0.13.0 or earlier.
+  Micros made_at() const { return expired_wall != 0 ? expired_wall : made_wall; }
+  // From now on it counts whatever a member's time.
+  void make_final() {
+    made_wall = made_at();
+    expired_wall = 0;
+  }
   // It covers the follow-ups that were created before this.
   Micros end_of_follow_ups() const {
     return with_follow_ups ? follow_ups_before_wall.value_or(lapses_wall) : 0;
@@ -213,6 +222,7 @@ struct FetchRecords {
   static constexpr MessageKind kKind = 0x0306;
   uint64_t number = 0;
   std::vector<StreamId> ids;
+  bool only_looks = false;  // as in PullChanges
 };
 
 // The answer to a fetch, or with number 0 a new record, or the ballot of a diverged one.
@@ -254,6 +264,8 @@ struct PullChanges {
   uint64_t number = 0;
   ChangeCursor after;
   HeldSums held;  // what need not be listed
+  bool only_looks =
+      false;  // the sender is restored and will not merge the answer, so a restored one gives it
 };
 
 // Enough to tell whether a copy is worth fetching.

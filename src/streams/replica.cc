@@ -96,7 +96,8 @@ class Replica::Parts final : private RecordTable::Observer {
     const auto incoming = group.receive(envelope);
     if (!incoming) return;
     const auto& [from, message] = *incoming;
-    exchange.on_message(from, message);
+    // A report or a ballot would give a backup's copy the times of its retry.
+    if (!group.is_restored()) exchange.on_message(from, message);
     repair.on_message(from, message);
     ledger.on_message(from, message);
     usage.on_message(from, message);
@@ -293,7 +294,7 @@ bool Replica::may_outwait_erasures(Micros age) const {
 
 bool Replica::are_follow_ups_erased(OwnerId owner, const StreamId& source) const {
   const Erasure* erasure = parts_->table.erasures().find({source, owner, 0, Erasure::Cause::kErasedUnseen});
-  return erasure != nullptr && erasure->with_follow_ups;
+  return erasure != nullptr && !parts_->table.time().has_passed(erasure->end_of_follow_ups());
 }
 
 bool Replica::is_copied(OwnerId owner, const StreamId& source) const {
@@ -309,7 +310,8 @@ void Replica::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, Era
   parts_->eraser.erase_follow_ups(owner, std::move(sources), std::move(done));
 }
 
-void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done) {
+void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done, bool lacked_by_all) {
+  if (lacked_by_all) return parts_->eraser.deny_lacked_by_all(owner, id, std::move(done));
   parts_->eraser.deny(owner, id, std::move(done));
 }
 
@@ -390,6 +392,7 @@ ReplicaHealth Replica::health() const {
                        .commit_us = static_cast<uint64_t>(table.committer().commit_time()),
                        .format = group.format()};
   if (health.store_error.empty()) health.store_error = group.why_program_is_too_old();
+  if (health.store_error.empty()) health.store_error = parts_->repair.why_restore_waits();
   if (!health.current) health.damage = damage_;
   for (Seat member = 0; member < group.size(); ++member) {
     if ((group.alive() & only(member)) == 0) health.absent.push_back(group.node(member));

@@ -243,7 +243,8 @@ class Replica : public Actor {
   void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
 
   // Once this is saved, the owner may be told that there is no such stream.
-  void deny(OwnerId owner, const StreamId& id, EraseDone done);
+  // `lacked_by_all` is for an open() that has just failed with kNoSuchStream.
+  void deny(OwnerId owner, const StreamId& id, EraseDone done, bool lacked_by_all = false);
 
   // A view can lag behind what another member has delivered. This asks the peers once about an opened record
   // that has not ended, and returns the question's number. Each answer leads to on_changed.

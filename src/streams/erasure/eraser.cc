@@ -60,6 +60,27 @@ void Eraser::deny(OwnerId owner, const StreamId& id, EraseDone done) {
   begin({EraseAim::kDenial, owner, {id}, kNever}, std::move(done));
 }
 
+// The members' memory of saying so outlasts any message, so only an attempt that a lane keeps sending is
+// left. A client learns the id of such an attempt only after a majority has saved its mark.
+void Eraser::deny_lacked_by_all(OwnerId owner, const StreamId& id, EraseDone done) {
+  deny(owner, id, [this, owner, id, done = std::move(done)](const EraseOutcome& outcome) {
+    if (!outcome.limit) return done(outcome);
+    begin({.owner = owner, .ids = {id}, .excess = Excess::kSeeksAttempt}, done);
+  });
+}
+
+void Eraser::finish(Job job, EraseOutcome outcome) {
+  if (job.excess != Excess::kSeeksAttempt || !outcome.saved) return job.done(outcome);
+  if (job.may_lack_key) return job.done({.limit = kTooManyUnsaved});
+  if (job.key.digest == 0) return job.done(outcome);
+  begin({.aim = EraseAim::kDenial,
+         .owner = job.owner,
+         .ids = job.ids,
+         .before_wall = kNever,
+         .excess = Excess::kHasAttempt},
+        std::move(job.done));
+}
+
 void Eraser::begin(Job job, EraseDone done) {
   job.done = std::move(done);
   job.fail_at = clock_.now() + timeout_;
@@ -92,11 +113,14 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   Job& job = found->second;
   Share& share = job.shares[from];
   if (job.storing || listed.after != share.listed_to) return;
+  // A stream has begun since the members lacked it, and this job must erase nothing.
+  if (job.excess == Excess::kSeeksAttempt && !listed.erasures.empty()) return;
   for (const Erasure& erasure : listed.erasures) {
     // Members may know of different streams of one key.
     const bool is_news = job.aim == EraseAim::kStream
                              ? job.erasures.empty() || listed.created_wall == 0 ||
-                                   !job.erasures.front().is_about(listed.created_wall)
+                                   !job.erasures.front().is_about(listed.created_wall) ||
+                                   job.erasures.front().made_at() <= listed.created_wall
                              : job.found.insert(erasure.id).second;
     if (is_news) add(job, erasure);
   }
@@ -127,7 +151,8 @@ bool Eraser::take_promise(Job& job, const Erasable& listed) {
   return true;
 }
 
-void Eraser::add(Job& job, const Erasure& erasure) {
+void Eraser::add(Job& job, Erasure erasure) {
+  erasure.made_wall = std::max(erasure.made_wall, job.outcome.cut_off_wall);
   if (job.aim == EraseAim::kStream && !job.storing && !job.erasures.empty()) {
     merge_into(job.erasures.front(), erasure);
     job.outcome.streams = job.erasures.front().cause == Erasure::Cause::kErased;
@@ -172,7 +197,8 @@ bool Eraser::add_for_unseen(Job& job) {
                                        job.last_expiry_wall);
   // Without its mark, a retry under another id would not find it.
   if (job.may_lack_key && job.key.digest == 0 && job.erasures.empty()) job.outcome.limit = kTooManyUnsaved;
-  if (!table_.erasures().has_room_for(unseen)) job.outcome.limit = kTooManyUnseen;
+  if (job.excess == Excess::kRefused && !table_.erasures().has_room_for(unseen))
+    job.outcome.limit = kTooManyUnseen;
   if (job.outcome.limit) return false;
   unseen.key = job.key;
   unseen.of_unknown_id = !denies;
@@ -231,7 +257,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   const bool denies = job.aim == EraseAim::kDenial;
   if (now >= job.fail_at || (denies && !job.storing && table_.holds(job.ids.front()))) return EraseOutcome{};
   // Before anyone is asked, since each pledge is saved too.
-  if (denies && !job.storing &&
+  if (denies && !job.storing && job.excess == Excess::kRefused &&
       !table_.erasures().has_room_for({job.ids.front(), job.owner, 0, Erasure::Cause::kDenied}))
     return EraseOutcome{.limit = kTooManyUnseen};
   for (Seat member = 0; member < group_.size() && table_.ready(); ++member) {
@@ -244,6 +270,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
     job.shares[member].listed &= job.shares[member].session == group_.session(member);
   if (!group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; })))
     return std::nullopt;
+  if (job.excess == Excess::kSeeksAttempt) return job.outcome;
   if (!job.storing) {
     if (!begin_storing(job)) return EraseOutcome{.limit = job.outcome.limit};
     job.held_back_until = leases_.hold_back_until();
@@ -284,7 +311,9 @@ Micros Eraser::poll() {
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     auto& [number, job] = *entry;
     if (const std::optional<EraseOutcome> outcome = advance(number, job, now)) {
-      jobs_.extract(entry++).mapped().done(*outcome);
+      auto finished = jobs_.extract(entry);
+      finish(std::move(finished.mapped()), *outcome);
+      entry = jobs_.upper_bound(finished.key());  // that may have begun another
       continue;
     }
     for (Seat member = 0; member < group_.size() && table_.ready(); ++member)

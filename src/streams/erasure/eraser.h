@@ -27,6 +27,8 @@ class Eraser {
   void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
   // Fails if a member within reach holds the record.
   void deny(OwnerId owner, const StreamId& id, EraseDone done);
+  // The same if every member has just said that it lacks the record, but this needs no room for a denial.
+  void deny_lacked_by_all(OwnerId owner, const StreamId& id, EraseDone done);
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
   void fail_all();
@@ -40,6 +42,8 @@ class Eraser {
     size_t stored = 0;     // of the job's erasures
     Micros ask_at = 0;
   };
+  // For a denial whose owner has too many.
+  enum class Excess : uint8_t { kRefused, kSeeksAttempt, kHasAttempt };
   struct Job {
     EraseAim aim = EraseAim::kStream;
     OwnerId owner = 0;
@@ -54,6 +58,7 @@ class Eraser {
     Micros last_expiry_wall = 0;  // the latest that a member has listed
     KeyMark key;                  // these two are as in Erasable
     bool may_lack_key = false;
+    Excess excess = Excess::kRefused;
     uint64_t own_commit = 0;
     Micros held_back_until = 0;
     bool storing = false;
@@ -78,7 +83,8 @@ class Eraser {
   void answer(Seat to, const Erasable& listed);
   void on_listed(Seat from, const Erasable& listed);
   static bool take_promise(Job& job, const Erasable& listed);
-  void add(Job& job, const Erasure& erasure);
+  void add(Job& job, Erasure erasure);
+  void finish(Job job, EraseOutcome outcome);
   bool begin_storing(Job& job);
   bool add_for_unseen(Job& job);
   void on_erasures(Seat from, const Erasures& erasures);

@@ -65,12 +65,14 @@ void ErasureDrafter::promise_denial(const AskErasable& ask, Erasable& listed) {
 std::optional<Erasure> ErasureDrafter::for_record(const StreamId& id) const {
   if (std::optional<Erasure> erasure = table_.erasure_of(id)) {
     // The user wants it gone, even if it has expired only here.
-    erasure->expired_wall = 0;
+    erasure->make_final();
+    erasure->made_wall = std::max(erasure->made_wall, made_now(erasure->owner));
     return erasure;
   }
   const std::optional<EndedEntry> held = table_.entry_held(id);
   if (!held || table_.time().has_passed(held->expires_wall)) return std::nullopt;
   Erasure erasure = erasure_from(id, *held, Cause::kErased, margin_);
+  erasure.made_wall = made_now(held->owner);
   // Its key is refused for a while, however soon it would have expired.
   erasure.lapses_wall = std::max(erasure.lapses_wall, group_.majority_wall() + retention_ + margin_);
   // A member that is away may hold a later attempt with that key.
@@ -100,12 +102,18 @@ Erasure ErasureDrafter::for_unseen(const StreamId& id, OwnerId owner, Cause caus
                                    Micros last_expiry_wall) const {
   if (cause == Cause::kErasedUnseen)
     last_expiry_wall = std::max(last_expiry_wall, date_of_latest_follow_up(table_, owner, id));
-  return {id, owner, outlasting_every_copy(last_expiry_wall), cause};
+  Erasure erasure{id, owner, outlasting_every_copy(last_expiry_wall), cause};
+  if (cause == Cause::kErasedUnseen) erasure.made_wall = made_now(owner);
+  return erasure;
 }
 
 Erasure ErasureDrafter::notice_of_cut_off(OwnerId owner, Micros wall) const {
   return {
       .owner = owner, .lapses_wall = later_by(wall, margin_), .cause = Cause::kCutOff, .before_wall = wall};
+}
+
+Micros ErasureDrafter::made_now(OwnerId owner) const {
+  return group_.time().is_known() ? table_.pledges().cut_off_now(owner) : kNever;
 }
 
 Micros ErasureDrafter::outlasting_every_copy(Micros last_expiry_wall) const {

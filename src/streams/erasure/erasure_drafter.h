@@ -31,6 +31,7 @@ class ErasureDrafter {
   // The same for the owner's first records after that id, of those that were created before that time.
   std::vector<Erasure> for_page_of(OwnerId owner, Micros before_wall, const StreamId& after);
   Micros outlasting_every_copy(Micros last_expiry_wall) const;
+  Micros made_now(OwnerId owner) const;
 
   const ReplicaGroup& group_;
   RecordTable& table_;

@@ -15,15 +15,17 @@ namespace moehub {
 // Whether `known` has gained from `other`, which covers the same ids.
 inline bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
-  const bool gains = gains_key || other.lapses_wall > known.lapses_wall || other.cause < known.cause ||
-                     other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
-                     other.had_ended > known.had_ended ||
-                     other.end_of_follow_ups() > known.end_of_follow_ups() ||
-                     other.of_unknown_id > known.of_unknown_id;
+  const bool gains =
+      gains_key || other.lapses_wall > known.lapses_wall || other.cause < known.cause ||
+      other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
+      other.had_ended > known.had_ended || (known.expired_wall == 0 && other.made_at() > known.made_wall) ||
+      other.end_of_follow_ups() > known.end_of_follow_ups() || other.of_unknown_id > known.of_unknown_id;
   const Micros end_of_follow_ups = std::max(known.end_of_follow_ups(), other.end_of_follow_ups());
   known.lapses_wall = std::max(known.lapses_wall, other.lapses_wall);
   known.cause = std::min(known.cause, other.cause);
   known.before_wall = std::max(known.before_wall, other.before_wall);
+  if (known.expired_wall == 0 || other.expired_wall == 0)
+    known.made_wall = std::max(known.made_at(), other.made_at());
   known.expired_wall = std::min(known.expired_wall, other.expired_wall);
   known.had_ended |= other.had_ended;
   known.with_follow_ups |= other.with_follow_ups;
@@ -49,6 +51,12 @@ class ErasureIndex {
   const Item* find(const Erasure& like) const {
     const auto found = items_.find(Scope(like));
     return found == items_.end() ? nullptr : found->second.get();
+  }
+
+  // Of any owner or cause.
+  bool has_any_of(const StreamId& id) const {
+    const auto first = items_.lower_bound(Scope(Erasure{id}));
+    return first != items_.end() && first->first.id == id;
   }
 
   // No other may cover the same ids.

@@ -35,8 +35,7 @@ std::string marked(const std::string& message) {
 
 // A restore needs these lines. So only the level `off` leaves them out, and no other line pushes them out of
 // a log that is held up. A line is dropped if `most_ahead` are still waiting.
-void log_for_a_restore(const std::string& message, size_t most_ahead = kQueuedLines) {
-  const std::string line = marked(message);
+void log_line(const std::string& line, size_t most_ahead) {
   spdlog::logger& usual = *spdlog::default_logger_raw();
   if (usual.level() == spdlog::level::off) return;
   const std::vector<spdlog::sink_ptr>& sinks = usual.sinks();
@@ -47,6 +46,10 @@ void log_for_a_restore(const std::string& message, size_t most_ahead = kQueuedLi
   std::make_shared<spdlog::async_logger>(usual.name(), sinks.begin(), sinks.end(), queue,
                                          spdlog::async_overflow_policy::overrun_oldest)
       ->info(line);
+}
+
+void log_for_a_restore(const std::string& message, size_t most_ahead = kQueuedLines) {
+  log_line(marked(message), most_ahead);
 }
 
 std::string line_of(const char* event, const LoggedCancel& logged) {
@@ -84,6 +87,13 @@ void log_erasure(const Erasure& erasure) {
     log_for_a_restore(
         fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.before_wall));
   } else {
+    // Apart and unmarked, since 0.13.0 would refuse a new field, and take a marked line that it skips for a
+    // gap.
+    if (erasure.made_wall != kNever) {
+      log_line(fmt::format("erasure made={} stream={} before={}", erasure.made_wall, erasure.id.to_string(),
+                           erasure.lapses_wall),
+               kQueuedLines / 2);
+    }
     const std::string line = fmt::format("erased stream={} owner={:016x} before={} found={}{}",
                                          erasure.id.to_string(), erasure.owner, erasure.lapses_wall, found,
                                          erasure.with_follow_ups ? " follow_ups=yes" : "");

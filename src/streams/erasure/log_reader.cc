@@ -45,7 +45,7 @@ class LogReader {
   bool take_line(const std::string& line, bool has_line_end) {
     const auto has = [&](const char* text) { return line.find(text) != std::string::npos; };
     if (!has("erased stream") && !has("cancelled stream") && !has("saved stream") && !has("ledger row") &&
-        !has("cluster marks") && !has("\\u00"))
+        !has("cluster marks") && !has("erasure made") && !has("\\u00"))
       return true;
     const Entries entries = entries_in(line);
     may_be_torn_ = !has_line_end && entries == Entries{line} && !line.ends_with('"');
@@ -78,6 +78,10 @@ class LogReader {
       std::ranges::move(part.lengths, std::back_inserter(logs.lengths));
       std::ranges::move(part.rows, std::back_inserter(logs.rows));
       for (auto& [name, chain] : part.chains) logs.chains[name].merge(chain);
+    }
+    for (Erasure& erasure : logs.erasures) {
+      if (const auto made = made_walls_.find({erasure.id, erasure.lapses_wall}); made != made_walls_.end())
+        erasure.made_wall = made->second;
     }
     logs.marks = std::move(marks);
     return logs;
@@ -163,6 +167,11 @@ class LogReader {
         its_cluster().erasures.back().key = {number(6), static_cast<uint32_t>(number(7)), number(8)};
       return true;
     }
+    if (has_form(made_)) {
+      Micros& made = made_walls_[{StreamId::parse(parts.str(2)).value_or(StreamId()), std::stoll(parts[3])}];
+      made = std::max<Micros>(made, std::stoll(parts[1]));
+      return parts.str(3).size() >= kDigitsOfATime;
+    }
     if (!has_form(row_)) return false;
     const Place digits = parts[0].second;
     first = std::find_if_not(digits, last, [](unsigned char one) { return std::isxdigit(one) != 0; });
@@ -175,7 +184,7 @@ class LogReader {
   const std::regex head_{
       R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} (\S{1,256}) (?:trace|debug|info|warning|error|critical): )"};
   const std::regex start_{
-      R"((?:(?:erased|cancelled|saved) stream|ledger row|cluster marks)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
+      R"((?:(?:erased|cancelled|saved) stream|ledger row|cluster marks|erasure made)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
   // Of the line, or of a collector's quoted field.
   const std::string end_ = R"((?: cluster=([\da-f]{8}) at=(\d{1,18}) after=(\d{1,18}))?)"
                            R"((?:\s{0,64}$|(?:\\r)?(?:\\n)?"(?:\s{0,64}(?:[,}]|$)|\s{1,64}[\w.-]{1,256}=)))";
@@ -184,13 +193,15 @@ class LogReader {
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
       R"(( follow_ups=yes)?(?: key_mark=([\da-f]{1,16})-([\da-f]{1,8})-([\da-f]{1,16}))?)" +
       end_};
+  const std::regex made_{R"(erasure made=(\d{1,18}) stream=([\da-f]{32}) before=(\d{1,18}))" + end_};
   const std::regex with_length_{
       R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9})(?: restore=(\d{1,18}))?)" +
       end_};
   const std::regex row_{"ledger row="};
   const std::regex marks_{R"(cluster marks=((?:[\da-f]{8},){0,200}[\da-f]{8}))" + end_};
   std::map<std::optional<ClusterMark>, ClusterLogs> by_mark_;
-  bool may_be_torn_ = false;  // the present line
+  std::map<std::pair<StreamId, Micros>, Micros> made_walls_;  // by an erasure's id and lapse
+  bool may_be_torn_ = false;                                  // the present line
 };
 
 }  // namespace

@@ -22,11 +22,11 @@ constexpr size_t kBootsKept = 64;
 
 bool is_guess(const std::optional<OldRetention>& old) { return old && old->guessed; }
 
-bool tells_of_no_record(MessageKind kind) {
+}  // namespace
+
+bool ReplicaGroup::tells_of_no_record(MessageKind kind) {
   return kind == PullChanges::kKind || kind == FetchRecords::kKind || kind == PullRows::kKind;
 }
-
-}  // namespace
 
 ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock,
                            Transport& transport, uint64_t seed)
@@ -303,7 +303,6 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {
-  if (is_restored() && !tells_of_no_record(kind)) return;
   for (Seat member = 0; member < size(); ++member) {
     if ((to & live_peers() & only(member)) == 0) continue;
     std::memcpy(scratch_.data(), &peers_[member].status.session, sizeof(uint64_t));
@@ -390,10 +389,6 @@ uint64_t ReplicaGroup::boots_mark() const {
   uint64_t mark = 0;
   for (const Peer& peer : peers_) mark += peer.status.boot;
   return mark;
-}
-
-MemberSet ReplicaGroup::restored_peers() const {
-  return live_peers() & select([&](Seat member) { return peers_[member].status.restored; });
 }
 
 void ReplicaGroup::begin_restore() {

@@ -44,6 +44,10 @@ class ReplicaGroup {
   // Skips this member and those that are not alive.
   template <typename Message>
   void send(MemberSet to, const Message& message) {
+    if (!is_restored() || tells_of_no_record(Message::kKind)) send_even_if_restored(to, message);
+  }
+  template <typename Message>
+  void send_even_if_restored(MemberSet to, const Message& message) {
     if ((to & live_peers()) == 0) return;
     scratch_.resize(sizeof(uint64_t));
     encode_message(message, scratch_);
@@ -103,9 +107,8 @@ class ReplicaGroup {
   // Whether its word counts on streams that it does not hold, however old.
   bool remembers_every_stream() const { return trust_for({.keyed = true}) != Trust::kNone; }
   DiskState disk() const { return standing_.disk; }
-  // Until end_restore(), this member only asks for records, and tells of none. See homecoming.h.
+  // Until end_restore(), this member tells of no record that a peer would merge. See homecoming.h.
   bool is_restored() const { return standing_.provenance->restored; }
-  MemberSet restored_peers() const;
   void begin_restore();
   void end_restore();
   // Its disk was suspect, and has become intact since this start.
@@ -148,6 +151,7 @@ class ReplicaGroup {
     bool owed_status = false;
   };
 
+  static bool tells_of_no_record(MessageKind kind);
   void on_status(Seat from, MemberStatus status);
   void on_witness(Address worker, uint64_t remembered);
   const std::optional<FormerGroup>& former() const { return standing_.provenance->former; }

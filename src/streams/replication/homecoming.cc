@@ -5,33 +5,33 @@
 namespace moehub {
 
 bool Homecoming::must_see(const RecordSummary& summary) const {
-  if (!group_.is_restored()) return false;
+  if (table_.erasures().stored().has_any_of(summary.id) ||
+      std::ranges::count(fitted_, summary.id, &RecordCopy::id) > 0)
+    return true;
   const std::optional<EndedEntry> own = table_.entry_held(summary.id);
-  return !own || summary.created_wall > own->created_wall || summary.restore != 0;
+  return own &&
+         (summary.created_wall > own->created_wall || summary.restore != 0 || table_.is_behind(summary));
 }
 
 void Homecoming::give_way_to(const RecordCopy& theirs, const RecordCopy* own) {
   if (!may_have_been_shown(theirs.progress)) return;
-  const Request& request = theirs.origin.request;
-  for (const Erasure& like :
-       {Erasure{theirs.id}, Erasure{theirs.id, request.owner, 0, Erasure::Cause::kErasedUnseen}}) {
-    const Erasure* known = table_.erasures().find_stored(like);
-    if (known == nullptr) continue;
-    Erasure narrowed = *known;
-    spare_later_stream(theirs, narrowed);
-    if (narrowed.before_wall != known->before_wall) table_.replace(narrowed);
+  for (Erasure& erasure : erasures_that_name(theirs, table_.erasures())) {
+    if (spare_later_stream(theirs, erasure)) table_.replace(erasure);
   }
   if (own == nullptr) {
     const std::optional<EndedEntry> expired = table_.entry_held(theirs.id);
-    if (expired && !table_.holds(theirs.id) && expired->created_wall < request.created_wall)
-      table_.drop(theirs.id);
+    if (table_.holds(theirs.id) || (expired ? expired->created_wall >= theirs.origin.request.created_wall
+                                            : table_.is_leaving(theirs.id)))
+      return;
+  } else if (place_in_time(theirs) <= place_in_time(*own)) {
     return;
   }
-  if (place_in_time(theirs) <= place_in_time(*own)) return;
+  std::optional<RecordCopy> fitted = own == nullptr ? std::nullopt : fit_to(theirs, *own, group_.wall());
+  // Then an ordinary merge harms neither.
+  if (fitted && tagged::encode(*fitted) == tagged::encode(*own)) return;
   table_.drop(theirs.id);
   fitted_.push_back(theirs);
-  if (std::optional<RecordCopy> fitted = fit_to(theirs, *own, group_.wall()))
-    fitted_.push_back(std::move(*fitted));
+  if (fitted) fitted_.push_back(std::move(*fitted));
   merge_fitted();
 }
 

@@ -185,7 +185,7 @@ bool Opener::settle(Erasure erasure, Opening& opening) {
   if (erasure.expired_wall == 0) return group_.is_majority(opening.erasing_for_good | own);
   if (!group_.is_majority(opening.erasing | only(group_.self()))) return false;
   MOEHUB_PROBE("records.expiry_made_final");
-  erasure.expired_wall = 0;
+  erasure.make_final();
   table_.erase(erasure);
   opening.retry_at = 0;
   return false;

@@ -34,6 +34,12 @@ size_t bytes_of(const RecordCopy& copy) {
   return bytes_of(copy.origin.request) + copy.progress.tokens.size() * sizeof(Token);
 }
 
+size_t bytes_of(const RecordCopies& copies) {
+  size_t bytes = 1;
+  for (const RecordCopy& copy : copies.copies) bytes += bytes_of(copy);
+  return bytes;
+}
+
 RecordCopies reply_of(uint64_t number, std::vector<RecordCopy> copies) {
   RecordCopies reply{number};
   size_t bytes = 0;
@@ -68,13 +74,16 @@ void Repair::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<PullChanges>([&](auto& pull) { on_pull(from, pull); }) ||
       envelope.handle<RecordChanges>([&](auto& changes) { on_changes(from, changes); }) ||
       envelope.handle<FetchRecords>([&](auto& fetch) { on_fetch(from, fetch); }) ||
-      envelope.handle<RecordCopies>([&](auto& copies) { on_copies(from, copies); });
+      envelope.handle<RecordCopies>([&](auto& copies) {
+        group_.is_restored() ? look_at_copies(from, copies) : take_copies(from, copies);
+      });
 }
 
 void Repair::on_pull(Seat from, const PullChanges& pull) {
+  if (group_.is_restored() && !pull.only_looks) return;
   RecordChanges changes = table_.changes_after(pull.after, pull.held);
   changes.number = pull.number;
-  group_.send(only(from), changes);
+  group_.send_even_if_restored(only(from), changes);
 }
 
 void Repair::on_changes(Seat from, const RecordChanges& changes) {
@@ -85,14 +94,16 @@ void Repair::on_changes(Seat from, const RecordChanges& changes) {
   source.more = changes.more;
   source.page_open = true;
   source.listed_due = clock_.now() + (catching_up() || changes.more ? 0 : kInFlightAllowance);
-  for (const Erasure& erasure : changes.erasures) table_.erase(erasure);
+  if (!group_.is_restored()) {
+    for (const Erasure& erasure : changes.erasures) table_.erase(erasure);
+  }
   for (const RecordSummary& summary : changes.summaries) {
     if (is_worth_fetching(summary)) source.listed.push_back(summary);
   }
 }
 
 void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
-  if (fetch.ids.size() > kMostPerFetch) return;
+  if (fetch.ids.size() > kMostPerFetch || (group_.is_restored() && !fetch.only_looks)) return;
   table_.read_copies(fetch.ids, [this, from, session = group_.session(from), fetch](auto copies) {
     if (!copies || group_.session(from) != session) return;
     RecordCopies reply = reply_of(fetch.number, std::move(*copies));
@@ -100,36 +111,36 @@ void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
     for (const StreamId& id : fetch.ids) {
       if (const std::optional<Erasure> erasure = table_.erasure_of(id)) reply.erasures.push_back(*erasure);
     }
-    group_.send(only(from), reply);
+    group_.send_even_if_restored(only(from), reply);
   });
 }
 
-void Repair::on_copies(Seat from, RecordCopies& copies) {
-  if (!group_.is_restored()) return take_copies(from, copies);
+void Repair::look_at_copies(Seat from, RecordCopies& copies) {
   std::vector<StreamId> ids;
   std::ranges::transform(copies.copies, std::back_inserter(ids), &RecordCopy::id);
-  table_.read_copies(ids, [this, from, copies = std::move(copies)](const auto& held) mutable {
-    if (!held) return;
+  table_.read_copies(ids, [this, from, copies = std::move(copies)](const auto& held) {
+    if (!held || !group_.is_restored()) return;
     for (const RecordCopy& theirs : copies.copies) {
       const auto own = std::ranges::find(*held, theirs.id, &RecordCopy::id);
       homecoming_.give_way_to(theirs, own == held->end() ? nullptr : &*own);
     }
-    take_copies(from, copies);
+    note_answer(source_of(from), copies, bytes_of(copies));
   });
 }
 
 void Repair::take_copies(Seat from, RecordCopies& copies) {
+  if (copies.number != 0 && copies.number <= last_look_) return;
   for (const Erasure& erasure : copies.erasures) table_.erase(erasure);
   if (copies.number == 0 && table_.committer().is_full()) {
     MOEHUB_PROBE("records.left_for_a_later_commit");
     return;
   }
-  size_t bytes = 1;
-  for (RecordCopy& copy : copies.copies) {
-    bytes += bytes_of(copy);
-    table_.absorb(std::move(copy));
-  }
-  Source& source = source_of(from);
+  const size_t bytes = bytes_of(copies);
+  for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
+  note_answer(source_of(from), copies, bytes);
+}
+
+void Repair::note_answer(Source& source, const RecordCopies& copies, size_t bytes) {
   // A table that cannot write turns copies away, so that fetch is left to time out.
   if (copies.number == 0 || !table_.error().empty()) return;
   if (copies.number != source.fetch) return take_late_answer(source, copies);
@@ -218,7 +229,7 @@ Micros Repair::fetch_from(Seat member, Micros now) {
     return source.listed.empty() ? kNever : std::max(source.listed_due, now + kFetchGap);
   MOEHUB_PROBE("records.fetched");
   source.fetch = ++numbers_;
-  group_.send(only(member), FetchRecords{source.fetch, source.fetching});
+  group_.send(only(member), FetchRecords{source.fetch, source.fetching, group_.is_restored()});
   return source.fetch_at = now + kReplyTimeout;
 }
 
@@ -237,7 +248,7 @@ void Repair::choose_listed(Source& source) {
 }
 
 bool Repair::is_worth_fetching(const RecordSummary& summary) {
-  return table_.is_behind(summary) || homecoming_.must_see(summary);
+  return group_.is_restored() ? homecoming_.must_see(summary) : table_.is_behind(summary);
 }
 
 bool Repair::is_being_fetched(const StreamId& id) const {
@@ -271,8 +282,8 @@ Micros Repair::pull_from(Seat member, Micros now) {
     source.intact_at_pull = (group_.intact() & only(member)) != 0;
   }
   const bool is_far_behind = source.more || source.cursor == ChangeCursor{};
-  group_.send(only(member),
-              PullChanges{source.pull, source.cursor, is_far_behind ? table_.sums() : HeldSums{}});
+  group_.send(only(member), PullChanges{source.pull, source.cursor,
+                                        is_far_behind ? table_.sums() : HeldSums{}, group_.is_restored()});
   return source.pull_at = now + kReplyTimeout;
 }
 
@@ -294,7 +305,7 @@ Micros Repair::confirm_idle(Seat member, Micros now) {
 // A pass of catching up ends with the ledger, since a record that went during it has left only a row.
 bool Repair::awaits_ledger(Seat member) {
   Source& source = sources_[member];
-  if (source.more || group_.current()) return false;
+  if (source.more || group_.current() || group_.is_restored()) return false;
   if (source.ledger_hurried == 0) source.ledger_hurried = ledger_.hurry(member);
   return !ledger_.has_pulled(member, source.ledger_hurried);
 }
@@ -312,30 +323,47 @@ bool Repair::needs_merge(Seat member) const {
          ((group_.intact() & only(member)) != 0 && !sources_[member].merged_intact);
 }
 
-// A declaration may have lapsed unknown to these members. A majority of intact disks lacks nothing even then.
-bool Repair::may_do_without_the_lost(MemberSet read) const {
-  const MemberSet intact = read & group_.intact() & group_.select([&](Seat member) {
+MemberSet Repair::intact_among(MemberSet read) const {
+  return read & group_.intact() & group_.select([&](Seat member) {
     return member == group_.self() || sources_[member].merged_intact;
   });
-  return (read | group_.lost()) == group_.everyone() &&
-         (group_.is_majority(intact) || group_.is_loss_accepted_by(read));
 }
 
-// Two restored members would wait for each other.
+// A declaration may have lapsed unknown to these members. A majority of intact disks lacks nothing even then.
+bool Repair::may_do_without_the_lost(MemberSet read) const {
+  return (read | group_.lost()) == group_.everyone() &&
+         (group_.is_majority(intact_among(read)) || group_.is_loss_accepted_by(read));
+}
+
+// Unless a majority is intact, any one peer may hold the last copy of a retry.
 bool Repair::has_fitted_restore(MemberSet read) {
-  const MemberSet done = read | group_.restored_peers();
-  return homecoming_.merge_fitted() && group_.is_majority(done) &&
-         (awaited() & ~done & ~group_.absent()) == 0;
+  return homecoming_.merge_fitted() && (read == group_.everyone() || group_.is_majority(intact_among(read)) ||
+                                        may_do_without_the_lost(read));
+}
+
+// It has only looked so far, so catching up begins now.
+void Repair::end_restore() {
+  group_.end_restore();
+  last_look_ = numbers_;
+  std::ranges::fill(sources_, Source{});
+}
+
+std::string Repair::why_restore_waits() const {
+  if (!group_.is_restored() || (group_.absent() & ~merged()) == 0) return {};
+  return "it has been restored, and a coordinator that is away may hold streams that the backup would cut; "
+         "start that one, or give those up by `moehub declare-lost --accept-loss` with its name";
 }
 
 void Repair::advance_standing() {
   const MemberSet unmerged = group_.peers() & ~merged();
   const MemberSet read = group_.everyone() & ~unmerged;
   if (group_.awaits_former_group()) return;
-  if (group_.is_restored() && has_fitted_restore(read)) group_.end_restore();
+  if (group_.is_restored()) {
+    if (has_fitted_restore(read)) end_restore();
+    return;
+  }
   if (!group_.is_majority(read)) return;
   waiting_since_ = (unmerged & ~group_.absent()) == 0 ? kNever : std::min(waiting_since_, clock_.now());
-  if (group_.is_restored()) return;
   if (unmerged == 0 || may_do_without_the_lost(read)) {
     spdlog::info("stream records are current");
     if (!group_.is_majority(read & group_.intact())) table_.copy_marks().doubt();
@@ -353,8 +381,9 @@ MemberSet Repair::awaited() const {
 
 bool Repair::is_in_step() const {
   const Micros since = std::max<Micros>(0, clock_.now() - kLongestStepBehind);
-  return group_.is_majority(group_.select(
-      [&](Seat member) { return member == group_.self() || sources_[member].merged_as_of > since; }));
+  return !group_.is_restored() && group_.is_majority(group_.select([&](Seat member) {
+    return member == group_.self() || sources_[member].merged_as_of > since;
+  }));
 }
 
 bool Repair::catching_up() const {

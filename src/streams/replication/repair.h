@@ -25,6 +25,8 @@ class Repair {
   bool catching_up() const;
   // It has all that a majority had a few seconds ago. A current member that was cut off or frozen may not.
   bool is_in_step() const;
+  // Empty unless this member is restored, and needs a peer that is absent.
+  std::string why_restore_waits() const;
 
  private:
   // What is being taken from one peer, in one of its sessions.
@@ -62,8 +64,9 @@ class Repair {
   void on_pull(Seat from, const PullChanges& pull);
   void on_changes(Seat from, const RecordChanges& changes);
   void on_fetch(Seat from, const FetchRecords& fetch);
-  void on_copies(Seat from, RecordCopies& copies);
+  void look_at_copies(Seat from, RecordCopies& copies);
   void take_copies(Seat from, RecordCopies& copies);
+  void note_answer(Source& source, const RecordCopies& copies, size_t bytes);
   void take_late_answer(Source& source, const RecordCopies& copies);
   Micros pull_from(Seat member, Micros now);
   Micros confirm_idle(Seat member, Micros now);
@@ -75,8 +78,10 @@ class Repair {
   bool is_being_fetched(const StreamId& id) const;
   MemberSet merged() const;
   bool needs_merge(Seat member) const;
+  MemberSet intact_among(MemberSet read) const;
   bool may_do_without_the_lost(MemberSet read) const;
   bool has_fitted_restore(MemberSet read);
+  void end_restore();
   void advance_standing();
   MemberSet awaited() const;
 
@@ -87,6 +92,7 @@ class Repair {
   Homecoming homecoming_{group_, table_};
   std::vector<Source> sources_;
   uint64_t numbers_ = 0;
+  uint64_t last_look_ = 0;         // the last of those that it used while it was restored
   Micros waiting_since_ = kNever;  // for the rest, with a majority merged
 };
 

@@ -172,7 +172,14 @@ Result<> merge_records(StoppedMember& target, std::vector<Erasure> erasures, std
                        Micros wall) {
   if (Result<> fitted = fit_to_what_is_held(target, erasures, copies, wall); !fitted) return fitted;
   for (const Erasure& erasure : erasures) target.table().erase(erasure);
-  for (const RecordCopy& copy : copies) target.table().absorb(copy);
+  for (const RecordCopy& copy : copies) {
+    // The backup may be the emptied group's, and the logs or the folder from before that.
+    for (Erasure& erasure : erasures_that_name(copy, target.table().erasures())) {
+      if (erasure.made_at() <= copy.origin.request.created_wall && spare_later_stream(copy, erasure))
+        target.table().replace(erasure);
+    }
+    target.table().absorb(copy);
+  }
   // An earlier stream of the same key makes way only with a commit.
   std::erase_if(copies, [&](const RecordCopy& copy) { return !target.table().is_leaving(copy.id); });
   return target.commit().and_then([&] {
@@ -316,7 +323,20 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
   ReplicaOptions source_options = options;
   StoppedMember source(source_options, self);
   std::map<std::pair<StreamId, Micros>, size_t> lengths_in_backup;
+  std::map<std::pair<StreamId, OwnerId>, Micros> erased_at;
+  for (const Erasure& erasure : logged.erasures) {
+    Micros& wall = erased_at[{erasure.id, erasure.owner}];
+    wall = std::max(wall, erasure.made_at());
+  }
+  // Its erasure has given way to the retry, which must not get its tokens.
+  const auto was_erased_before_retry = [&](const RecordCopy& copy) {
+    const auto erased = erased_at.find({copy.id, copy.origin.request.owner});
+    const std::optional<EndedEntry> held = target.table().entry_held(copy.id);
+    return erased != erased_at.end() && held &&
+           copy.origin.request.created_wall < std::min(erased->second, held->created_wall);
+  };
   const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
+    std::erase_if(copies, was_erased_before_retry);
     for (const RecordCopy& copy : copies) {
       if (copy.progress.ending == Finish::kNone)
         lengths_in_backup[{copy.id, copy.origin.request.created_wall}] = copy.progress.tokens.size();
@@ -329,15 +349,15 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
                                             : check_tenure(backup, logged, target, options, self);
       })
       .and_then([&] {
+        if (target.table().damage().empty()) return target.condition().and_then(terms.on_beginning);
+        if (!target.damage_may_pass() || terms.accept_loss) return terms.on_beginning();
+        return Result<>(
+            fail(target.table().damage() +
+                 "; try again once the disk works, or give up what it cannot read with --accept-loss"));
+      })
+      .and_then([&] {
         if (target.table().damage().empty())
-          return target.condition()
-              .and_then([&] { return take_names(backup, target, options, self); })
-              .and_then([&] { return target.distrust(); });
-        if (target.damage_may_pass() && !terms.accept_loss) {
-          return Result<>(
-              fail(target.table().damage() +
-                   "; try again once the disk works, or give up what it cannot read with --accept-loss"));
-        }
+          return take_names(backup, target, options, self).and_then([&] { return target.distrust(); });
         return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(folder); });
       })
       .and_then([&] { return target.begin_restore(); })

@@ -20,6 +20,8 @@ struct MergeTerms {
   bool accept_loss = false;             // of what the folder's disk cannot read at present
   bool accept_undone_erasures = false;  // that were made while the group was forgotten
   Micros wall = SystemClock().wall();
+  // Called once nothing can refuse the restore, and before the folder's records change.
+  std::function<Result<>()> on_beginning = [] { return Result<>(); };
 };
 
 // Merges `backup` into `folder` as a peer's records would be, so the tokens, endings and erasures of both

@@ -15,7 +15,10 @@ EndedEntry ended_entry_of(const RecordOrigin& origin, const RecordProgress& prog
 
 Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause, Micros margin) {
   Erasure erasure{id, entry.owner, later_by(entry.last_expiry_wall, margin), cause, entry.key};
-  if (cause != Erasure::Cause::kExpired) return erasure;
+  if (cause != Erasure::Cause::kExpired) {
+    erasure.made_wall = later_by(entry.created_wall, 1);
+    return erasure;
+  }
   erasure.expired_wall = entry.expires_wall;
   erasure.had_ended = entry.reason != Finish::kNone;
   // Those versions let a key begin a second stream as soon as its first had expired. So do members that took

@@ -1,5 +1,6 @@
 #include "streams/store/two_histories.h"
 
+#include "streams/erasure/held_erasures.h"
 #include "streams/store/disk_format.h"
 
 namespace moehub {
@@ -56,16 +57,28 @@ std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, M
   return backed_up;
 }
 
-void spare_later_stream(const RecordCopy& held, Erasure& erasure) {
+std::vector<Erasure> erasures_that_name(const RecordCopy& copy, const HeldErasures& erasures) {
+  std::vector<Erasure> found;
+  for (const Erasure& like :
+       {Erasure{copy.id}, Erasure{copy.id, copy.origin.request.owner, 0, Erasure::Cause::kErasedUnseen}}) {
+    if (const Erasure* known = erasures.find_stored(like)) found.push_back(*known);
+  }
+  return found;
+}
+
+bool spare_later_stream(const RecordCopy& held, Erasure& erasure) {
   const bool is_of_one_id = erasure.is_of_a_record() || erasure.cause == Erasure::Cause::kErasedUnseen;
   // The oldest formats saved no lifetimes to go by.
-  if (!is_of_one_id || !held.origin.keyed || is_of_old_format(held.origin.key)) return;
-  // It was made to outlast every copy that there was, by a margin that may not be today's.
-  const bool came_later = last_expiry_of(held.origin, held.progress) > erasure.lapses_wall;
-  const bool came_after_expiry =
-      erasure.expired_wall != 0 && held.origin.request.created_wall >= erasure.expired_wall;
-  if ((came_later || came_after_expiry) && may_have_been_shown(held.progress))
-    erasure.before_wall = std::min(erasure.before_wall, held.origin.request.created_wall);
+  if (!is_of_one_id || !held.origin.keyed || is_of_old_format(held.origin.key)) return false;
+  const Micros created_wall = held.origin.request.created_wall;
+  // One without a date still outlasts every copy that there was, by a margin that may not be today's.
+  const bool came_later =
+      created_wall >= erasure.made_at() ||
+      (erasure.made_wall == kNever && last_expiry_of(held.origin, held.progress) > erasure.lapses_wall);
+  if (!came_later || !may_have_been_shown(held.progress) || created_wall >= erasure.before_wall) return false;
+  erasure.before_wall = created_wall;
+  if (created_wall < erasure.end_of_follow_ups()) erasure.follow_ups_before_wall = created_wall;
+  return true;
 }
 
 }  // namespace moehub

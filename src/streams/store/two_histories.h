@@ -9,6 +9,8 @@
 
 namespace moehub {
 
+class HeldErasures;
+
 inline auto place_in_time(const RecordCopy& copy) {
   return std::pair(copy.origin.request.created_wall, copy.origin.restore);
 }
@@ -17,7 +19,10 @@ inline auto place_in_time(const RecordCopy& copy) {
 // that. Empty if it must stay out.
 std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, Micros wall);
 
-// Narrows the erasure if `held` came from sending its key again afterwards.
-void spare_later_stream(const RecordCopy& held, Erasure& erasure);
+// Those that may cover the copy by its id.
+std::vector<Erasure> erasures_that_name(const RecordCopy& copy, const HeldErasures& erasures);
+
+// Narrows the erasure, and returns true, if `held` came from sending its key again afterwards.
+bool spare_later_stream(const RecordCopy& held, Erasure& erasure);
 
 }  // namespace moehub

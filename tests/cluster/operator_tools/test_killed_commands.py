@@ -103,3 +103,21 @@ def test_a_restore_killed_at_each_step_can_be_run_again(start_cluster, tmp_path,
     cluster.wait_calm()
     for stream in (backed_up, later):
         assert node.resume(stream.stream_id).read().chunks == stream.chunks
+
+
+def test_no_coordinator_starts_on_a_restore_that_was_cut_short(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=2)
+    (node,) = cluster.coordinators
+    backed_up = node.stream(completion(1)).read()
+    node.kill()
+    backup = node.data_dir.rename(cluster.dir / "backup")
+    which = ("--config", cluster.dir / "cluster.toml", "--name", "c0")
+    restore = ("restore", "--accept-undone-erasures", *which, "--from", backup)
+    for _ in kill_at_each("syncfs", *restore):
+        refused = moehub("node", *which, check=False)
+        assert refused.returncode != 0 and "run that restore again" in refused.stderr
+        half = shutil.copytree(node.data_dir, tmp_path / "half")
+        assert "cut short" in moehub("restore", "--check", *which, "--from", half, check=False).stderr
+    node.restart()
+    cluster.wait_calm()
+    assert node.resume(backed_up.stream_id).read().chunks == backed_up.chunks

@@ -23,7 +23,7 @@ def test_checking_or_restoring_a_backup_leaves_it_as_it_was(cluster, tmp_path):
     assert "is whole" in moehub("restore", "--check", *options).stdout
     assert contents_of(tmp_path) == before
     cluster.node("c0").kill()
-    moehub("restore", "--accept-undone-erasures", *options)
+    moehub("restore", "--accept-undone-erasures", "--accept-unmarked-backup", *options)
     assert contents_of(tmp_path) == before
 
 

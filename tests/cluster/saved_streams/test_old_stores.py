@@ -131,7 +131,7 @@ def test_a_backup_is_restored_whole_and_stays_as_it_was(start_cluster, release):
 
     before = files()
     options = ("--config", cluster.dir / "cluster.toml", "--name", first.name, "--from", backup)
-    moehub("restore", "--logs", *options, input="")
+    moehub("restore", "--logs", "--accept-unmarked-backup", *options, input="")
     assert files() == before
     for node in cluster.coordinators:
         node.restart()

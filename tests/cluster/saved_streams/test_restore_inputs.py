@@ -69,6 +69,26 @@ def test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out(ours,
     assert ours.has_the_stream()
 
 
+def test_a_backup_that_names_no_cluster_is_taken_only_on_the_operators_word(ours):
+    (ours.backup / "cluster-marks").unlink()
+    ours.lose_disk()
+    assert "--accept-unmarked-backup" in ours.restore("--check").stdout
+    for option in ("--logs", "--accept-undone-erasures"):
+        assert "--accept-unmarked-backup" in ours.refusal(option, input=ours.log())
+        assert not any(ours.node.data_dir.iterdir())
+    ours.restore("--logs", "--accept-unmarked-backup", input=ours.log())
+    assert ours.has_the_stream()
+
+
+@pytest.mark.xfail(reason="they look like whole logs of an earlier crash", raises=AssertionError, strict=True)
+def test_logs_that_have_lost_their_ends_undo_no_erasure(ours):
+    without_the_end = ours.log()
+    ours.erase_all()
+    ours.lose_disk()
+    ours.restore("--logs", input=without_the_end[: without_the_end.rindex("\n") + 1], check=False)
+    assert not ours.has_the_stream()
+
+
 def test_backups_and_logs_outlast_changes_of_the_secret(ours):
     def change_secret(letter):
         (ours.cluster.dir / "secret").write_text(letter * 32)

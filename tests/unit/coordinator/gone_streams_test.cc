@@ -180,23 +180,26 @@ TEST_F(GoneStreams, AFollowUpNeedsNoMarkOnceItsCoordinatorHasCaughtUpWithAnEarli
   EXPECT_EQ(at(6).mail.count<Opened>(), 1);
 }
 
-TEST_F(GoneStreams, HoweverManyIdsAKeyHasNamedA404IsFinal) {
-  constexpr uint64_t kMostIds = 10'000;
-  for (uint64_t number = 1; number <= kMostIds + 1; ++number) {
+TEST_F(GoneStreams, HoweverManyIdsAKeyHasNamedEachGetsAFinal404) {
+  constexpr uint64_t kMostSaved = 10'000;
+  constexpr uint64_t kIds = kMostSaved + 200;
+  at(1).ask(FindKeyed{2, {.owner = kOwner, .id = {3, kIds}, .digest = 7}});
+  for (uint64_t number = 1; number <= kIds; ++number) {
     at(2).ask(Attach{number, {3, number}, kOwner});
-    if (number % 100 == 0) network.run_for(50 * kMillisecond);
+    if (number % 100 == 50) network.run_for(50 * kMillisecond);
   }
-  network.run_for(20 * kSecond);
-  EXPECT_EQ(std::ranges::count(at(2).refusals(), Refusal::kNotFound), kMostIds);
-  EXPECT_THAT(at(2).mail.all<Refused>().back().message, testing::HasSubstr("too many unknown"));
-  at(3).ask(Submit{.reader = 1,
-                   .id = {3, kMostIds},
-                   .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
-                   .idempotent = true,
-                   .sent_wall = at(3).service.replica().wall(),
-                   .age = 21 * kSecond});
+  network.run_for(21 * kSecond);
+  EXPECT_EQ(std::ranges::count(at(2).refusals(), Refusal::kNotFound), kIds);
+  for (const uint64_t number : {uint64_t{1}, kIds}) {
+    at(3).ask(Submit{.reader = number,
+                     .id = {3, number},
+                     .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                     .idempotent = true,
+                     .sent_wall = at(3).service.replica().wall(),
+                     .age = 28 * kSecond});
+  }
   network.run_for(4 * kSecond);
-  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
+  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable, Refusal::kUnavailable));
 }
 
 TEST_F(GoneStreams, AFollowUpThatHasWaitedSinceBeforeItsOwnerWasErasedIsNotSaved) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_claim_book.h"
 #include "unit/streams/group_fixture.h"
@@ -222,6 +224,8 @@ TEST_F(KeyClaims, ADeleteOfAnAttemptWhoseMarkMadeWayForOthersIsRefusedForAStream
   }
   wait(2 * kClaimLife);
   EXPECT_TRUE(erased(0, kId).limit);
+  // This is open: journal/bugs/forgotten-attempts-turn-404-into-503.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(erased(0, {9, 9}).saved), "saved");
   EXPECT_TRUE(erased(1, kId).saved);
   wait(2 * kStreamLife);
   EXPECT_TRUE(erased(0, kId).saved);

@@ -34,12 +34,8 @@ TEST_F(TwoOfThree, PassADeadlineOnceBothOfTheirDifferingClocksHave) {
   }
 }
 
-class UnknownIds : public GroupFixture, public testing::WithParamInterface<bool> {};
-
-INSTANTIATE_TEST_SUITE_P(WithAMemberAway, UnknownIds, testing::Bool());
-
-TEST_P(UnknownIds, ShouldBeDeniedInAnyNumber) {
-  if (GetParam()) c_.crash();
+TEST_F(TwoOfThree, ShouldDenyAnyNumberOfUnknownIds) {
+  c_.crash();
   uint64_t saved = 0;
   for (uint64_t n = 0; n < 10'001; ++n) {
     a_->deny(0, {3, n}, [&](EraseOutcome done) { saved += done.saved; });

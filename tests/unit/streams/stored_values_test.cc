@@ -135,6 +135,8 @@ TEST(StoredValues, ErasureThatOutlastsItsFollowUps) {
   expect_stored_as(Erasure{.id = kId, .follow_ups_before_wall = 2}, "0a04086510665802");
 }
 
+TEST(StoredValues, DatedErasure) { expect_stored_as(Erasure{.id = kId, .made_wall = 2}, "0a04086510666002"); }
+
 TEST(StoredValues, Pledge) { expect_stored_as(SavedPledge{kId, 2, 3}, "0a040865106610021803"); }
 
 TEST(StoredValues, Bar) { expect_stored_as(DeleteTicket{kId, 2, 3, 4, 5}, "0a04086510661002180320042805"); }
@@ -193,7 +195,7 @@ TEST(StoredValues, EveryFieldHasACase) {
               ElementsAre(18, 6, 4, 10, 2, 2));
   EXPECT_THAT((field_counts<Framing, Framing::Mark>()), ElementsAre(2, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
-  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 11, 3, 3));
+  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 12, 3, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
               ElementsAre(2, 7, 6, 4, 2));

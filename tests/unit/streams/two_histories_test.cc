@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "unit/streams/group_fixture.h"
+#include "unit/streams/restore_log.h"
 #include "unit/streams/restored_disk.h"
 
 namespace moehub {
@@ -73,7 +74,7 @@ TEST_P(AnyTwoHistories, KeepTheRetryAndEveryTokenThatIsNeitherErasedNorExpired) 
   const auto [first, retry, is_late, only_peers_hold_retry] = GetParam();
   serve(first);
   back_up_and_lose_every_disk();
-  wait(first.fate == Fate::kErased ? a_.options().erasure_margin() : kRetention / 2);
+  wait(kRetention / 2);
   serve(retry);
   if (is_late) wait(kRetention / 2);
   const bool first_is_gone = first.fate == Fate::kErased || (is_late && first.fate != Fate::kRunning);
@@ -149,13 +150,86 @@ TEST_F(TwoHistories, AnErasureThatWasMadeWithASmallerMarginSparesNothing) {
   for (const auto& member : members_) EXPECT_FALSE((*member)->holds(kId));
 }
 
-// This is open: journal/bugs/restore-of-an-expired-copy-deletes-a-live-retry.md.
-TEST_F(TwoHistories, ARetryThatDoesNotOutlastTheBackupsErasureShouldBeKept) {
-  serve({40, Fate::kErased});
+// A stream is deleted with its follow-ups. Its retry comes at once, has a short life, and gets a follow-up.
+class RetryOfADeletedStream : public TwoHistories {
+ protected:
+  static constexpr StreamId kFollowUp{2, 2};
+
+  RetryOfADeletedStream() {
+    serve({40, Fate::kRunning});
+    before_delete_ = a_.disk.contents;
+    logged_ = delete_it();
+    back_up_and_lose_every_disk();
+    Request request = make_request(b_->wall(), kMaxTokens);
+    request.deadline_wall = request.created_wall + kRetention;
+    b_->create(kId, request, true);
+    wait();
+    drive(b_, 10);
+    request.created_wall = b_->wall();
+    request.sources = {kId};
+    b_->create(kFollowUp, request, false);
+    wait();
+  }
+
+  Logged delete_it() {
+    const CapturedLog log;
+    b_->erase(0, kId, [](EraseOutcome) {});
+    wait();
+    b_->erase_follow_ups(0, {kId}, [](EraseOutcome) {});
+    wait();
+    return log.read();
+  }
+
+  void expect_both(bool kept) {
+    for (const auto& member : members_) {
+      EXPECT_EQ((*member)->holds(kId), kept);
+      EXPECT_EQ((*member)->holds(kFollowUp), kept);
+      EXPECT_EQ((*member)->are_follow_ups_erased(0, kId), !kept);
+    }
+    if (kept) expect_everywhere(10, Finish::kNone);
+  }
+
+  DiskContents before_delete_;
+  Logged logged_;
+};
+
+TEST_F(RetryOfADeletedStream, OutlastsTheErasureInABackupOrInTheLogs) {
+  for (const bool onto_empty_disk : {false, true}) {
+    restore_backup(onto_empty_disk);
+    expect_both(true);
+    restart_all([&] {
+      if (onto_empty_disk) a_.disk.contents.clear();
+      restore(a_, before_delete_, logged_);
+    });
+    expect_both(true);
+  }
+}
+
+TEST_F(RetryOfADeletedStream, ComesBackFromItsOwnBackupDespiteTheOldLogs) {
   back_up_and_lose_every_disk();
-  wait(kRetention / 2);
+  restart_all([&] { restore(a_, backup_, logged_); });
+  expect_both(true);
+}
+
+TEST_F(RetryOfADeletedStream, StaysGoneIfItWasDeletedToo) {
+  backup_ = a_.disk.contents;
+  std::ranges::copy(delete_it().erasures, std::back_inserter(logged_.erasures));
+  for (const DiskContents& disk : {DiskContents(), backup_}) {
+    restart_all([&] {
+      clear_disks();
+      a_.disk.contents = disk;
+      restore(a_, backup_, logged_);
+    });
+    expect_both(false);
+  }
+}
+
+// This is open: journal/bugs/restore-of-an-expired-copy-deletes-a-live-retry.md.
+TEST_F(TwoHistories, ARetryThatDoesNotOutlastAnErasureWithoutADateShouldBeKept) {
+  const Logged logged{.erasures = {{kId, 0, b_->wall() + 3600 * kSecond + 2 * kRetention}}};
+  back_up_and_lose_every_disk();
   serve({10, Fate::kRunning});
-  restore_backup(false);
+  restart_all([&] { restore(a_, backup_, logged); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(b_->holds(kId)), "holds");
 }
 
@@ -192,44 +266,62 @@ TEST_F(TwoHistories, ARetryThatOnlyThePeersHoldOutlastsAStartWithoutThem) {
   expect_everywhere(70, Finish::kNone);
 }
 
-// These are open: journal/bugs/restoring-every-coordinator-still-cuts-a-retry.md.
-class RetryThatOneMemberMissed : public TwoHistories {
+// The parameter is what the backups hold.
+class RetryThatOneMemberMissed : public TwoHistories, public testing::WithParamInterface<Fate> {
  protected:
   RetryThatOneMemberMissed() {
-    serve({40, Fate::kCancelled});
+    serve({40, GetParam()});
     for (const auto& member : members_) backups_.push_back(member->disk.contents);
     back_up_and_lose_every_disk();
     serve({70, Fate::kRunning});
+    for (const auto& member : members_) member->crash();
   }
 
-  void expect_it_to_be_cut() {
-    ASSERT_EQ(open(b_), std::nullopt);
-    wait();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved(b_), 70), "saved");
+  void restore_without_its_last_holder() {
+    a_.disk.contents.clear();
+    b_.disk.contents.clear();
+    restore(a_, backup_);
+    a_.start();
+    b_.start();
+    wait(10 * kSecond);
+    EXPECT_THAT(a_->health().store_error, testing::HasSubstr("declare-lost"));
   }
 
   std::vector<DiskContents> backups_;
 };
 
-TEST_F(RetryThatOneMemberMissed, ShouldOutlastARestoreOfEveryMember) {
-  restart_all([&] {
-    a_.disk.contents.clear();
-    for (size_t seat = 0; seat < members_.size(); ++seat) restore(*members_[seat], backups_[seat]);
-  });
-  expect_it_to_be_cut();
+INSTANTIATE_TEST_SUITE_P(, RetryThatOneMemberMissed, testing::Values(Fate::kCancelled, Fate::kErased));
+
+TEST_P(RetryThatOneMemberMissed, OutlastsARestoreOfAnyMembersWhicheverHoldIt) {
+  const std::array with_retry{a_.disk.contents, b_.disk.contents, c_.disk.contents};
+  for (const uint32_t holders : {0b100, 0b110}) {
+    for (uint32_t restored = 1; restored <= 0b111; ++restored) {
+      SCOPED_TRACE(testing::Message() << "holders " << holders << ", restored " << restored);
+      restart_all([&] {
+        for (size_t seat = 0; seat < members_.size(); ++seat) {
+          members_[seat]->disk.contents = (holders >> seat & 1) != 0 ? with_retry[seat] : DiskContents();
+          if ((restored >> seat & 1) != 0) restore(*members_[seat], backups_[seat]);
+        }
+      });
+      expect_everywhere(70, Finish::kNone);
+    }
+  }
 }
 
-TEST_F(RetryThatOneMemberMissed, ShouldOutlastALateStartOfItsLastHolder) {
-  for (const auto& member : members_) member->crash();
-  a_.disk.contents.clear();
-  b_.disk.contents.clear();
-  restore(a_, backup_);
-  a_.start();
-  b_.start();
-  wait(3 * kSecond);
+TEST_P(RetryThatOneMemberMissed, OutlastsALateStartOfItsLastHolder) {
+  restore_without_its_last_holder();
   c_.start();
   wait(4 * kSecond);
-  expect_it_to_be_cut();
+  expect_everywhere(70, Finish::kNone);
+}
+
+TEST_P(RetryThatOneMemberMissed, IsGivenUpOnlyOnAnOperatorsWord) {
+  restore_without_its_last_holder();
+  EXPECT_FALSE(b_->declare_lost(c_.node));
+  EXPECT_TRUE(b_->declare_lost(c_.node, /*accept_loss=*/true));
+  wait(4 * kSecond);
+  EXPECT_TRUE(a_->health().current);
+  EXPECT_TRUE(b_->health().current);
 }
 
 }  // namespace
