@@ -1,6 +1,6 @@
 # `multipleOf: 1000`, or two URLs, was too large
 
-Rank 3, partly fixed.
+Rank 3, fixed.
 
 The tester of schemas, a model, got a 400 that named no keyword or place. A number had a state for each sign, length and
 remainder, and a string one for every node of its pattern at every place.
@@ -11,8 +11,7 @@ gives both limits.
 
 Long strings with the same rules are now written once, with their quotation marks as brackets, so any number of Pydantic's URLs
 fit. The saved grammar's form is the same. A byte cannot be both a bracket and a step, so that is left out if two options of an
-`anyOf` may overlap. Three URLs are still too large then, or if their limits differ.
-
-`test_a_small_schema_fits` in `tests/trained/test_valid_values.py` is expected to fail for that.
+`anyOf` may overlap. A URL's length is also [counted in blocks](formats-forbid-everyday-urls-and-host-names.md), so over ten fit even then, or if their limits differ.
+`test_a_small_schema_fits` in `tests/trained/test_valid_values.py` has three.
 
 Tests: `RoundMultiplesAreExactlyThose`, `LongStringsThatAreAlikeShareTheirRoom` and `HasTheRoomThatTheManualGives` in `tests/unit/text/grammar_test.cc`.

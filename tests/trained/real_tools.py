@@ -127,6 +127,24 @@ class Item(pydantic.BaseModel):
     units: int
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="format-beside-tools-turns-the-answer-into-endless-calls"
+)
+def test_a_format_does_not_turn_its_answer_into_a_call(cluster):
+    chats = client_of(cluster.coordinators[1]).chat.completions
+    asked = GREEDY | {"tools": CHAT_TOOLS, "max_tokens": 200}
+    called = chats.create(**asked, messages=[SYSTEM, QUESTION]).choices[0].message
+    results = [
+        {"role": "tool", "tool_call_id": call.id, "content": str(units)}
+        for call, units in zip(called.tool_calls, STOCK.values(), strict=True)
+    ]
+    for form in ("text", "json_object"):
+        answer = chats.create(
+            **asked, messages=[SYSTEM, QUESTION, called, *results], response_format={"type": form}
+        )
+        assert not answer.choices[0].message.tool_calls
+
+
 class Inventory(pydantic.BaseModel):
     items: list[Item]
 

@@ -85,17 +85,14 @@ def test_a_long_url_has_its_format_its_pattern_and_its_length(allows, pattern):
         assert [allows(schema, text) for text in texts] == [True, longest > 300, False, False]
 
 
-STILL_TOO_LARGE = pytest.mark.xfail(strict=True, reason="url-with-pattern-and-length-is-now-too-large")
-
-
 @pytest.mark.parametrize(
     ("name", "pattern", "longest", "count"),
     [
         ("uri", "https?://.*", 255, 1),
         ("email", r".+@.+\..+", 254, 1),
         ("email", r"^\S+@\S+\.\S+$", 254, 2),
-        pytest.param("uri", r"\.pdf$", 2083, 1, marks=STILL_TOO_LARGE),
-        pytest.param("uri", "https?://.*", 254, 2, marks=STILL_TOO_LARGE),
+        ("uri", r"\.pdf$", 2083, 1),
+        ("uri", "https?://.*", 254, 2),
     ],
 )
 def test_loose_patterns_fit_beside_a_format(allows, name, pattern, longest, count):

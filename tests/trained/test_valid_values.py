@@ -16,13 +16,15 @@ TEXTS = [
     "x1\r\n",
     'a\\"',
     "AB-17",
+    "Zoë",
+    "😀",
     "0800-02-29",
     "2023-02-29",
     "192.0.2.1",
     "::ffff:192.0.2.1",
     "o'b@c",
 ]
-VALUES = [None, True, 0, 7, 14, -1000, -1.5, 0.25, 1000, [], [1, "a"], {}, *TEXTS]
+VALUES = [None, True, 0, 7, 14, -1000, -1.5, 0.25, 1e-5, 2.5e-120, 1000, [], [1, "a"], {}, *TEXTS]
 
 
 def is_valid(text, schema):
@@ -34,8 +36,6 @@ def is_valid(text, schema):
 
 
 URL = {"type": "string", "format": "uri", "maxLength": 2083}
-NARROW = pytest.mark.xfail(reason="the formats are narrower than their RFCs", strict=True)
-UNSHARED = pytest.mark.xfail(reason="only strings that are alike share their states", strict=True)
 
 
 @pytest.mark.parametrize(
@@ -43,8 +43,8 @@ UNSHARED = pytest.mark.xfail(reason="only strings that are alike share their sta
     [
         ({"format": "email"}, '"a b"@c.example'),
         ({"format": "hostname"}, ".".join("a" * 19)),
-        pytest.param({"format": "hostname"}, ".".join(["ab"] * 19), marks=NARROW),
-        pytest.param(URL, f"https://{'a' * 300}@b.example", marks=NARROW),
+        ({"format": "hostname"}, ".".join(["ab"] * 19)),
+        (URL, f"https://{'a' * 300}@b.example"),
     ],
     ids=["email", "reverse-name", "hostname", "uri"],
 )
@@ -61,7 +61,7 @@ def test_a_formats_rare_value_can_be_written(tmp_path, schema, value):
     [
         {"multipleOf": 999, "minimum": 0},
         {"prefixItems": [URL] * 3},
-        pytest.param({"prefixItems": [URL | {"maxLength": 2083 + n} for n in range(3)]}, marks=UNSHARED),
+        {"prefixItems": [URL | {"maxLength": 2083 + n} for n in range(3)]},
     ],
 )
 def test_a_small_schema_fits(tmp_path, schema):

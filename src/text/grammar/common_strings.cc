@@ -44,7 +44,7 @@ class Successors {
 std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& work,
                                                std::optional<uint64_t> most) const {
   using Pair = std::pair<uint32_t, uint32_t>;
-  Pattern common{.nodes = {}, .longest = longest};
+  Pattern common{.nodes = {}, .is_costly_to_repeat = is_costly_to_repeat, .longest = longest};
   std::map<Pair, uint32_t> class_ids;
   const auto class_of = [&](Pair pair) {
     const Pair both{nodes[pair.first].characters.value(), other.nodes[pair.second].characters.value()};
@@ -57,7 +57,6 @@ std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& wor
   };
   Successors ours(*this, work);
   Successors theirs(other, work);
-  // In the order of our own nodes, which keeps the early ones first.
   std::map<Pair, std::vector<Pair>> links{{{kStart, kStart}, {}}, {{kEnd, kEnd}, {}}};
   bool has_a_string = false;
   for (std::deque<std::pair<Pair, uint64_t>> waiting{{Pair{kStart, kStart}, 0}}; !waiting.empty();
@@ -71,16 +70,13 @@ std::optional<Pattern> Pattern::in_common_with(const Pattern& other, Sketch& wor
         work.spend(32);
         links[from].emplace_back(our, their);
         if (links.try_emplace({our, their}).second) waiting.emplace_back(Pair{our, their}, shortest + 1);
-        has_a_string |= our == kEnd && shortest <= most.value_or(shortest);
+        has_a_string |= our == kEnd && shortest <= std::min(most.value_or(longest), longest);
       }
     }
   }
   if (!has_a_string) return {};
   std::map<Pair, uint32_t> ids;
-  for (const auto& [pair, next] : links) {
-    ids.emplace(pair, ids.size());
-    common.first_late_node += pair.first < first_late_node;
-  }
+  for (const auto& [pair, next] : links) ids.emplace(pair, ids.size());
   for (const auto& [pair, next] : links) {
     Node& node = common.nodes.emplace_back();
     if (pair.first > kEnd) node.characters = class_of(pair);

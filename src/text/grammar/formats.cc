@@ -40,33 +40,30 @@ const std::map<std::string_view, std::string>& expressions() {
   return kExpressions;
 }
 
-// RFC 3986. With a limit on its length each node is repeated for each place, so only those for the path and
-// what follows go on to the end.
+// RFC 3986.
 Pattern uri_pattern() {
   const auto one_of = [](std::string_view more) {
     return fmt::format(R"(([\w.~!$&'()*+,;={}-]|%[0-9A-Fa-f]{{2}}))", more);
   };
-  Pattern uri;
+  Pattern uri{.is_costly_to_repeat = true};
   const uint32_t scheme = uri.add(Pattern::kStart, "[a-zA-Z][a-zA-Z0-9+.-]{0,39}:");
   const uint32_t host = uri.add(scheme, fmt::format("//({}*@)?{}*", one_of(":"), one_of("")));
   uri.link(uri.add(Pattern::kStart, fmt::format(R"(https?://\[({})\])", expressions().at("ipv6"))), host);
   const uint32_t authority = uri.add(host, R"((:\d*)?)");
   const uint32_t opened = uri.add(authority, "[/?]");
   uri.link(uri.add(scheme, "/?" + one_of(":@?")), opened);
-  uri.first_late_node = uri.nodes.size();
   const uint32_t query = uri.add(opened, one_of(":@/?") + "*");
   uri.link(authority, query);
   uri.link(uri.add(query, fmt::format("(#{}*)?", one_of(":@/?"))), Pattern::kEnd);
   return uri;
 }
 
-// RFC 5321. Its rare forms are early nodes.
+// RFC 5321.
 Pattern email_pattern() {
-  Pattern email;
+  Pattern email{.is_costly_to_repeat = true};
   const uint32_t name = email.add(Pattern::kStart, R"("([ !#-\[\]-~]|\\[ -~])+")");
   const uint32_t literal = email.add_node();
   email.link(email.add(literal, fmt::format(R"(\[{}\])", expressions().at("ipv4"))), Pattern::kEnd);
-  email.first_late_node = email.nodes.size();
   const uint32_t atoms =
       email.add(Pattern::kStart, fmt::format(R"({0}(\.{0})*)", R"([\w!#$%&'*+/=?^`{|}~-]+)"));
   const uint32_t before_sign = email.add_node();
@@ -77,55 +74,21 @@ Pattern email_pattern() {
   return email;
 }
 
-// RFC 1123: labels of up to 63 characters, and 253 in all. Counting both exactly takes too many states, so
-// each label and its dot are rounded up to whole units. Labels of one character at the start, as in a reverse
-// name for IPv6, share theirs.
-Pattern host_name_pattern(std::optional<uint64_t> longest) {
-  constexpr uint32_t kLongestLabel = 63;
-  constexpr uint32_t kUnit = 14;
-  constexpr uint32_t kUnits = 18;
-  if (longest && *longest < uint64_t{kUnit} * kUnits) {
-    Pattern labels;
-    const uint32_t label = labels.add(Pattern::kStart, "[a-zA-Z0-9]([a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?");
-    labels.link(labels.add(label, R"(\.)"), Pattern::kStart);
-    labels.link(label, Pattern::kEnd);
-    return labels;
-  }
-  Pattern name{.longest = kUnit * kUnits};
-  std::vector<uint32_t> after_units(kUnits + 1);
-  for (uint32_t& node : after_units) name.link(node = name.add_node(), Pattern::kEnd);
-  std::vector<uint32_t> after_first_letter(kUnits);
-  for (uint32_t& node : after_first_letter) node = name.add_node();
-  for (uint32_t place = 0, before = Pattern::kStart; place < kUnit * kUnits; place += 2) {
-    const uint32_t letter = name.add(before, "[a-zA-Z0-9]");
-    name.link(letter, Pattern::kEnd);
-    if (const uint32_t used = (place + kUnit - 1) / kUnit; used < kUnits)
-      name.link(letter, after_first_letter[used]);
-    before = name.add(letter, R"(\.)");
-  }
-  for (uint32_t used = 0; used < kUnits; ++used) {
-    uint32_t before = after_first_letter[used];
-    if (used > 0) {
-      const uint32_t letter = name.add(after_units[used], R"(\.[a-zA-Z0-9])");
-      name.link(letter, after_units[used + 1]);
-      name.link(letter, before);
-    }
-    for (uint32_t length = 2; length <= kLongestLabel && used + length / kUnit < kUnits; ++length) {
-      const uint32_t letter = name.add(before, "[a-zA-Z0-9]");
-      name.link(letter, after_units[used + length / kUnit + 1]);
-      before = name.add(before, "-");
-      name.link(letter, before);
-    }
-  }
+// RFC 1123.
+Pattern host_name_pattern() {
+  Pattern name{.is_costly_to_repeat = true, .longest = 253};
+  const uint32_t label = name.add(Pattern::kStart, "[a-zA-Z0-9]([a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?");
+  name.link(name.add(label, R"(\.)"), Pattern::kStart);
+  name.link(label, Pattern::kEnd);
   return name;
 }
 
 }  // namespace
 
-std::optional<Pattern> pattern_of_format(std::string_view format, std::optional<uint64_t> longest) {
+std::optional<Pattern> pattern_of_format(std::string_view format) {
   if (format == "uri") return uri_pattern();
   if (format == "email") return email_pattern();
-  if (format == "hostname") return host_name_pattern(longest);
+  if (format == "hostname") return host_name_pattern();
   const auto found = expressions().find(format);
   if (found == expressions().end()) return {};
   return Pattern::parse(fmt::format("^({})$", found->second));

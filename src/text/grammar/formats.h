@@ -8,7 +8,6 @@
 namespace moehub {
 
 // The strings of a JSON Schema `format`, or empty if it is not known. It may leave out rare spellings.
-// `longest` is a limit on their length that the caller enforces.
-std::optional<Pattern> pattern_of_format(std::string_view format, std::optional<uint64_t> longest = {});
+std::optional<Pattern> pattern_of_format(std::string_view format);
 
 }  // namespace moehub

@@ -239,6 +239,8 @@ uint32_t Pattern::add_node() {
 }
 
 bool Pattern::matches(std::string_view text, Sketch& work) const {
+  // Those with such a limit take only ASCII.
+  if (text.size() > longest) return false;
   // A node, and how many bytes are left.
   using Place = std::pair<uint32_t, size_t>;
   std::set<Place> seen;

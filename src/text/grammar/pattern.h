@@ -30,19 +30,18 @@ struct Pattern {
   uint32_t add_node();
   void link(uint32_t from, uint32_t to) { nodes[from].next.push_back(to); }
 
-  // These three spend the sketch's work.
+  // These two spend the sketch's work.
   bool matches(std::string_view text, Sketch& work) const;
   // Empty if no string of at most `most` characters is in both.
   std::optional<Pattern> in_common_with(const Pattern& other, Sketch& work,
                                         std::optional<uint64_t> most = {}) const;
-  // The same strings, for a limit on the length, which repeats nodes. Only for a result of in_common_with().
-  Pattern cheapest_to_repeat(Sketch& work) const;
 
   std::vector<Characters> classes;
   std::vector<Node> nodes{2};
-  // These two save states under a limit on the length. Earlier nodes may then be kept to a string's start.
-  uint32_t first_late_node = 0;
-  uint64_t longest = UINT64_MAX;
+  // Then a limit on its length is counted in blocks. Other patterns are repeated for each place, which keeps
+  // the quick masks of those that take all characters alike.
+  bool is_costly_to_repeat = false;
+  uint64_t longest = UINT64_MAX;  // a limit on the length of such a one, which its nodes do not enforce
 };
 
 }  // namespace moehub

@@ -31,9 +31,17 @@ struct StringForm {
   std::string_view forbidden;
 };
 
+// Whether its length is counted in blocks.
+inline bool is_counted(const Pattern& pattern, Count length) {
+  return pattern.is_costly_to_repeat && (length.most || pattern.longest != UINT64_MAX);
+}
+
 // Without the quotation marks.
 void add_string(Sketch& sketch, Sketch::State from, const Pattern& pattern, Count length, StringForm form,
                 Sketch::State to);
+
+// The JSON of a scalar. A numbered escape in it has brackets, as in any other string that is possible there.
+void add_scalar(Sketch& sketch, Sketch::State from, std::string_view json, Sketch::State to);
 
 struct NumberRules {
   struct Bound {

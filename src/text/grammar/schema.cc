@@ -30,8 +30,6 @@ constexpr std::string_view kNotInKey = "<";
 constexpr std::string_view kNotInValue = "</arg_";
 
 constexpr uint64_t kLongestUnsharedString = 255;
-// Up to this length, minimizing a pattern takes more work than it saves.
-constexpr uint64_t kLongestUnminimizedString = 48;
 
 // What a value may be, and how it is spelt.
 struct ValueSlot {
@@ -229,9 +227,9 @@ class SchemaWriter {
     return pattern;
   }
 
-  std::optional<Pattern> known_format(ValueSlot slot, std::optional<uint64_t> longest = {}) {
+  std::optional<Pattern> known_format(ValueSlot slot) {
     std::optional<Pattern> pattern =
-        slot.format != nullptr ? pattern_of_format(slot.format->text(), longest) : std::nullopt;
+        slot.format != nullptr ? pattern_of_format(slot.format->text()) : std::nullopt;
     return pattern ? std::optional(paid_for(std::move(*pattern))) : std::nullopt;
   }
 
@@ -239,14 +237,13 @@ class SchemaWriter {
     if (const Schema pattern = schema.at("pattern"); pattern.is_given()) {
       sketch_.spend(16 * pattern.text().size());
       Pattern given = paid_for(parsed(pattern));
-      const std::optional<Pattern> known = known_format(slot, length.most);
+      const std::optional<Pattern> known = known_format(slot);
       std::optional<Pattern> both = known ? known->in_common_with(given, sketch_, length.most) : std::nullopt;
       // Generators also use a pattern to say what they mean by a format, such as a `time` with no zone.
-      if (!both) return given;
-      return length.most > kLongestUnminimizedString ? both->cheapest_to_repeat(sketch_) : std::move(*both);
+      return std::move(both).value_or(std::move(given));
     }
     if (slot.format == nullptr) return paid_for(Pattern::parse("^[^]*$"));
-    std::optional<Pattern> known = known_format(slot, length.most);
+    std::optional<Pattern> known = known_format(slot);
     if (!known) slot.format->refuse("is not a supported format");
     return std::move(*known);
   }
@@ -277,7 +274,8 @@ class SchemaWriter {
                       {.is_quoted = !slot.is_bare, .forbidden = forbidden_in(slot)},
                       schema.place};
     if (slot.is_bare) return add_string(sketch_, from, string.pattern, length, string.form, to);
-    if (length.most <= kLongestUnsharedString) return add_quoted(from, string, to);
+    if (length.most <= kLongestUnsharedString && !is_counted(string.pattern, length))
+      return add_quoted(from, string, to);
     const Schema pattern = schema.at("pattern");
     const std::string format = slot.format == nullptr ? "" : slot.format->text();
     long_strings_
@@ -313,7 +311,9 @@ class SchemaWriter {
   }
 
   State add_key(State from, const std::string& name) {
-    return add_separator(sketch_, sketch_.text(from, jinja::to_json(name)), ":");
+    const State named = sketch_.add_state();
+    add_scalar(sketch_, from, jinja::to_json(name), named);
+    return add_separator(sketch_, named, ":");
   }
 
   void add_constant(State from, const Schema& constant, ValueSlot slot, State to) {
@@ -326,7 +326,7 @@ class SchemaWriter {
 
   void add_literal(State from, const Value& value, State to) {
     const Dictionary* object = value.as<Dictionary>();
-    if (object == nullptr && !value.is<List>()) return sketch_.text(from, jinja::to_json(value), to);
+    if (object == nullptr && !value.is<List>()) return add_scalar(sketch_, from, jinja::to_json(value), to);
     const State inside = sketch_.add_state();
     State last = inside;
     for (size_t i = 0; std::cmp_less(i, length_of(value)); ++i) {

@@ -47,8 +47,19 @@ std::optional<uint64_t> Schema::count(double least) const {
 std::string Schema::decimal() const {
   if (value.is<int64_t>() || value.is<jinja::LargeInteger>()) return jinja::to_json(value);
   std::array<char, 400> digits{};
-  return {digits.data(),
-          std::to_chars(digits.begin(), digits.end(), as<double>("a number"), std::chars_format::fixed).ptr};
+  const auto spelt = [&](std::chars_format format) {
+    return std::string(digits.data(),
+                       std::to_chars(digits.begin(), digits.end(), as<double>("a number"), format).ptr);
+  };
+  std::string exact = spelt(std::chars_format::fixed);
+  if (std::abs(as<double>("a number")) <= 1e20) return exact;
+  // Only a number with an exponent comes near it. Both are read as doubles, so 1e100 must equal itself.
+  std::string shortest = spelt(std::chars_format::scientific);
+  const size_t letter = shortest.find('e');
+  const size_t length = std::stoul(shortest.substr(letter + 1)) + (shortest[0] == '-' ? 2 : 1);
+  std::erase(shortest.erase(letter), '.');
+  shortest.resize(length, '0');
+  return shortest;
 }
 
 unsigned types_in(const Schema& names) {

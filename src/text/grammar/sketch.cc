@@ -8,18 +8,16 @@
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/check.h"
+#include "text/grammar/counting.h"
+
 namespace moehub {
 namespace {
 
 using Move = Grammar::Move;
+using Place = Sketch::Tally::Place;
 using State = Sketch::State;
 using States = std::vector<State>;
-
-[[noreturn]] void refuse_size() {
-  throw GrammarTooLarge(
-      "is too large or too ambiguous: it has too many properties, values or alternatives, a "
-      "long pattern, length or count of items, or a large `multipleOf`");
-}
 
 // The subset construction. What lies between two brackets is a level of its own, whose outcome is the set of
 // the sketch's insides that it matched.
@@ -27,17 +25,21 @@ class Subsets {
  public:
   explicit Subsets(Sketch& sketch) : sketch_(sketch), live_(sketch.live_states()), seen_at_(live_.size()) {}
 
-  Grammar build() {
+  UncountedGrammar build() {
     if (!live_[Sketch::kStart]) throw GrammarError("allows no answer");
     level_of({Sketch::kStart});
-    for (uint32_t id = 0; id < subsets_.size(); ++id) add_edges(id);
-    Grammar grammar{.edge_starts = {0}};
+    UncountedGrammar built{.grammar = {.edge_starts = {0}}};
+    for (uint32_t id = 0; id < subsets_.size(); ++id) {
+      add_edges(id);
+      add_tally(subsets_[id], built);
+    }
+    Grammar& grammar = built.grammar;
     for (Subset& subset : subsets_) {
       std::ranges::sort(subset.edges, {}, &Grammar::Edge::first);
       grammar.edges.insert(grammar.edges.end(), subset.edges.begin(), subset.edges.end());
       grammar.edge_starts.push_back(grammar.edges.size());
     }
-    return grammar;
+    return built;
   }
 
  private:
@@ -79,6 +81,22 @@ class Subsets {
     const auto [found, is_new] = ids_.try_emplace({level, states}, subsets_.size());
     if (is_new) subsets_.push_back({level, std::move(states)});
     return found->second;
+  }
+
+  void add_tally(const Subset& subset, UncountedGrammar& built) {
+    Sketch::Tally all{.latest = subset.states.empty() ? INT32_MAX : -1};
+    for (const State state : subset.states) {
+      const Sketch::Tally& own = sketch_.node(state).tally;
+      // Strings that began apart cannot share a count.
+      if (own.place != all.place && std::min(own.place, all.place) != Place::kOutside) refuse_size();
+      all = {std::max(all.place, own.place), std::min(all.limit, own.limit), std::max(all.latest, own.latest),
+             std::max(all.block, own.block)};
+    }
+    States longer;
+    std::ranges::copy_if(subset.states, std::back_inserter(longer),
+                         [&](State state) { return sketch_.node(state).tally.limit > all.limit; });
+    built.tallies.push_back(all);
+    built.past_limit.push_back(longer.empty() ? 0 : subset_of(subset.level, std::move(longer)));
   }
 
   uint32_t level_of(const States& insides) {
@@ -174,6 +192,12 @@ class Subsets {
 
 }  // namespace
 
+void refuse_size() {
+  throw GrammarTooLarge(
+      "is too large or too ambiguous: it has too many properties, values or alternatives, a "
+      "long pattern, length or count of items, or a large `multipleOf`");
+}
+
 State Sketch::add_state() {
   spend(16);
   nodes_.emplace_back();
@@ -221,7 +245,45 @@ void Sketch::open(State from, char bracket, State inside, State to) {
 
 void Sketch::close(State from, char bracket, State inside) {
   const uint8_t byte = bracket;
-  add(from, {{byte, byte}, Move::kClose, 0, inside});
+  close(from, Interval{byte, byte}, inside);
+}
+
+bool Sketch::limit_length(std::span<const std::pair<State, Place>> between, int32_t limit, int32_t block) {
+  const State first = between.front().first;
+  std::vector places(nodes_.size() - first, Place::kInCharacter);
+  for (const auto& [state, place] : between) places[state - first] = place;
+  // For each state, those that lead to it, and by how many characters.
+  std::vector<std::vector<std::pair<State, int32_t>>> ways(places.size());
+  std::deque<std::pair<State, int32_t>> waiting;
+  for (State state = first; state < nodes_.size(); ++state) {
+    nodes_[state].tally = {places[state - first], limit, -1, block};
+    for (const Edge& edge : nodes_[state].edges)
+      ways[edge.target - first].emplace_back(state,
+                                             places[edge.target - first] == Place::kAfterCharacter ? 1 : 0);
+    for (const State next : nodes_[state].skips)
+      next < first ? waiting.emplace_back(state, limit) : ways[next - first].emplace_back(state, 0);
+  }
+  while (!waiting.empty()) {
+    const auto [state, latest] = waiting.front();
+    waiting.pop_front();
+    if (latest <= nodes_[state].tally.latest) continue;
+    nodes_[state].tally.latest = latest;
+    for (const auto& [before, characters] : ways[state - first])
+      waiting.emplace(characters == 0 ? waiting.begin() : waiting.end(), before, latest - characters);
+  }
+  return nodes_[first].tally.latest >= 0;
+}
+
+// So that a string which is past its limit cannot end.
+void Sketch::move_ends_into_strings() {
+  const auto is_outside = [this](State state) { return nodes_[state].tally.place == Place::kOutside; };
+  for (Node& node : nodes_) {
+    const auto end = std::ranges::find_if(node.skips, is_outside);
+    if (node.tally.place == Place::kOutside || end == node.skips.end()) continue;
+    MOEHUB_CHECK(nodes_[*end].skips.empty());
+    std::ranges::copy(nodes_[*end].edges, std::back_inserter(node.edges));
+    node.skips.erase(end);
+  }
 }
 
 void Sketch::add(State from, Edge edge) {
@@ -269,7 +331,8 @@ std::vector<bool> Sketch::live_states() const {
 }
 
 Grammar Sketch::finish() {
-  Grammar grammar = Subsets(*this).build();
+  move_ends_into_strings();
+  Grammar grammar = with_lengths_counted(Subsets(*this).build(), *this);
   grammar.controls = controls_;
   return grammar;
 }

@@ -4,6 +4,7 @@
 // ends. Whatever writes one throws a GrammarError.
 
 #include <cstdint>
+#include <map>
 #include <stdexcept>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,8 @@ struct GrammarTooLarge : GrammarError {
   using GrammarError::GrammarError;
 };
 
+[[noreturn]] void refuse_size();
+
 class Sketch {
  public:
   using State = uint32_t;
@@ -29,8 +32,8 @@ class Sketch {
   static constexpr State kEnd = 1;
 
   // These two bound the time that a request can take, and the first also what it saves.
-  static constexpr size_t kMaxEdges = 1 << 18;
-  static constexpr size_t kMaxWork = 1 << 23;
+  static constexpr size_t kMaxEdges = 1 << 19;
+  static constexpr size_t kMaxWork = 3 << 22;
 
   struct Edge {
     Interval symbols;
@@ -38,9 +41,19 @@ class Sketch {
     State target = 0;
     State inside = 0;  // unless it is a step: the first state between the brackets
   };
+  // A state's part in a string whose length is left to finish().
+  struct Tally {
+    enum class Place : uint8_t { kOutside, kFirst, kInCharacter, kAfterCharacter };
+
+    Place place = Place::kOutside;
+    int32_t limit = INT32_MAX;
+    int32_t latest = INT32_MAX;  // the most characters so far with which it can still end
+    int32_t block = 0;           // the fewest characters in one: a power of two
+  };
   struct Node {
     std::vector<Edge> edges;
     std::vector<State> skips;
+    Tally tally;
   };
 
   State add_state();
@@ -55,6 +68,12 @@ class Sketch {
   // bracket must be the same kind of move.
   void open(State from, char bracket, State inside, State to);
   void close(State from, char bracket, State inside);
+  void close(State from, Interval brackets, State inside) {
+    add(from, {brackets, Grammar::Move::kClose, 0, inside});
+  }
+  // The latest states are a string's, from the first of those between its characters. They skip to one other
+  // state, which will have no skips. Returns whether any string is within the limit.
+  bool limit_length(std::span<const std::pair<State, Tally::Place>> between, int32_t limit, int32_t block);
 
   void spend(size_t work);
   // For each state, whether its closing bracket or kEnd can be reached.
@@ -63,13 +82,17 @@ class Sketch {
   Grammar finish();
 
   const Node& node(State state) const { return nodes_[state]; }
+  // The insides of numbered escapes, which all strings share.
+  std::map<Characters, State>& escapes() { return escapes_; }
 
  private:
   void add(State from, Edge edge);
   void count_edge();
+  void move_ends_into_strings();
 
   std::vector<Node> nodes_{2};
   std::vector<Token> controls_;
+  std::map<Characters, State> escapes_;
   size_t edges_ = 0;
   size_t work_ = 0;
 };

@@ -9,45 +9,13 @@
 #include <boost/algorithm/hex.hpp>
 #include <nlohmann/json.hpp>
 
-#include "support/grammar_walk.h"
-#include "text/grammar/answer_grammar.h"
-#include "text/jinja/conversions.h"
+#include "unit/text/compiled_schemas.h"
 
 namespace moehub {
 namespace {
 
 using nlohmann::json;
 using testing::HasSubstr;
-
-constexpr Token kEnd = 2;
-constexpr Token kFirstByte = 3;
-
-const Tokenizer& tokenizer() { return *Tokenizer::synthetic(); }
-
-Parsed<Bytes> compile(const std::string& schema) {
-  return answer_grammar({.text = Demands::Schema{"schema", jinja::from_json(schema)}}, {}, tokenizer(),
-                        {.eos_token = kEnd});
-}
-
-Grammar grammar_of(const std::string& schema) {
-  const Parsed<Bytes> bytes = compile(schema);
-  EXPECT_TRUE(bytes) << schema << bytes.error().message;
-  return Grammar::decode(bytes.value(), tokenizer().size()).value();
-}
-
-bool accepts(const Grammar& grammar, std::string_view text) {
-  Matcher matcher(grammar, tokenizer());
-  for (const uint8_t byte : text) matcher.push(kFirstByte + byte);
-  matcher.find_allowed();
-  return (matcher.allowed()[0] >> kEnd & 1) != 0;
-}
-
-void expect_answers(const std::string& schema, const std::vector<std::string>& valid,
-                    const std::vector<std::string>& invalid) {
-  const Grammar grammar = grammar_of(schema);
-  for (const std::string& text : valid) EXPECT_TRUE(accepts(grammar, text)) << schema << " refuses " << text;
-  for (const std::string& text : invalid) EXPECT_FALSE(accepts(grammar, text)) << schema << " takes " << text;
-}
 
 TEST(Grammar, AnyValueIsJson) {
   expect_answers(
@@ -132,7 +100,6 @@ TEST(Grammar, FormatsAllowEverydayValues) {
 TEST(Grammar, AHostNameMayBeginWithManyLabelsOfOneCharacter) {
   for (std::string name = "ip6.arpa"; name.size() < 260; name.insert(0, "f.")) {
     static const Grammar kGrammar = grammar_of(R"({"format": "hostname"})");
-    if (name.size() > 232 && name.size() <= 253) continue;
     EXPECT_EQ(accepts(kGrammar, json(name).dump()), name.size() <= 253) << name;
   }
 }
@@ -148,11 +115,11 @@ TEST(Grammar, AFormatHoldsBesideAChoice) {
   EXPECT_FALSE(compile(R"({"format": "date", "anyOf": [{"format": "time"}]})"));
 }
 
-TEST(Grammar, AnyStringThatNeedsNoNumberedEscapeCanBeWritten) {
+TEST(Grammar, AnyStringCanBeWritten) {
   const Grammar grammar = grammar_of(R"({"type": "string"})");
   for (int character = 0; character < 0x80; ++character) {
     const std::string text = json(std::string(1, static_cast<char>(character))).dump();
-    EXPECT_EQ(accepts(grammar, text), !text.starts_with(R"("\u)")) << text;
+    EXPECT_TRUE(accepts(grammar, text)) << text;
   }
 }
 
@@ -346,7 +313,7 @@ TEST(Grammar, TheTranslationIsTheReleasedOne) {
   const Bytes bytes =
       compile(R"({"properties": {"a": {"format": "date"}, "b": {"items": {"$ref": "#"}, "minimum": 0.5}}})")
           .value();
-  EXPECT_EQ(XXH3_64bits(bytes.data(), bytes.size()), 2616219735658251813U);
+  EXPECT_EQ(XXH3_64bits(bytes.data(), bytes.size()), 350717564710268531U);
 }
 
 // In the encoding of 0.10.0, for lists of lists and of strings of one character. Its masks must never change.

@@ -1,0 +1,27 @@
+# A format beside tools turns the answer into endless calls
+
+Rank 2, open.
+
+**Found by** a tester of clients, a model, on real processes.
+
+**How it shows.** With a tool and an `output_type`, the Agents SDK ran trained Granite's call again on every turn, in 11 of 12 runs.
+
+**Cause.** After the result the model wants to answer in prose, which is masked. Of what remains, `<` is likelier than `{`, though it has a chance of about
+1 in 1,000. Only a call can follow it.
+
+**Tried,** with trained Granite at 0.6. Each cell is how many of 8 answers began as JSON.
+
+| | No result yet | The result | A result that asks for a second call |
+|---|---|---|---|
+| Right | 0 | 8 | 0 |
+| Unchanged | 0 | 1 | 0 |
+| The schema in a first system message | 7 | 7 | not run |
+| The schema in a last one | 0 | 8 | 8 |
+| A `logit_bias` of -5 on `<` | 0 | 8 | 0 |
+
+Either message turns needed calls into made-up answers. The bias chooses rightly, but it holds for every token, so as a default it would change text that has a `<`.
+
+**What would fix it.** Draw "call or not" before masking. No saved grammar can say that, since a mask does not depend on the logits, and a node of 0.13.0 that took
+the stream over would draw another token. So it needs a new store format.
+
+**Test.** `test_a_format_does_not_turn_its_answer_into_a_call` in `tests/trained/real_tools.py`, expected to fail.
