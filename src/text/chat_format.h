@@ -44,6 +44,13 @@ bool runs_past_calls(const Tokenizer& tokenizer, const TokenLimits& limits);
 struct AnswerFormat {
   // Where the prompt has left off.
   enum class Start : uint8_t { kFresh, kInReasoning, kInText };
+  // What becomes of a call that lost arguments to a brace too many or a tag too few. All give the same
+  // events, so a stream can be resumed at 0.13.0, which knows only the first.
+  enum class Slips : uint8_t {
+    kUnseen,
+    kSeen,    // it is not whole
+    kMarked,  // and its arguments gain a comma, for which a response would need another event
+  };
   struct Marker {
     Token token = 0;
     std::string name;
@@ -71,6 +78,7 @@ struct AnswerFormat {
   // What does not fit a call's syntax is passed on too. Streams of 0.12.0 and earlier are read as they were.
   bool keeps_strays = false;
   std::vector<TypedParameter> typed_parameters;
+  Slips slips = Slips::kUnseen;
 
   // Null if it is not one.
   const TextParameter* find_text_parameter(std::string_view tool, std::string_view name) const;

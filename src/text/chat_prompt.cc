@@ -85,6 +85,16 @@ Parsed<> refuse_tool_turns(const Chat& chat) {
                       "uses tools, and this model's way of calling them is not known");
 }
 
+// A template would print nothing of any other.
+Parsed<> check_documents(const json& body) {
+  const json* documents = find_field(body, "documents");
+  const auto has_text = [](const json& document) { return find_field(document, "text") != nullptr; };
+  if (documents == nullptr || documents->empty() ||
+      (documents->is_array() && std::all_of(documents->begin(), documents->end(), has_text)))
+    return {};
+  return refuse_field("documents", "invalid_value", "must be a list of objects, each with a `text`");
+}
+
 Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& tokenizer,
                           const TokenLimits& limits) {
   static const json kLacking{{"chat_template", json::array()}};
@@ -115,6 +125,7 @@ Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& t
         set_in(asked.variables, "add_generation_prompt", asked.ending == Ending::kNewAnswer);
         return pass_on("documents");
       })
+      .and_then([&] { return check_documents(body); })
       .and_then([&] { return pass_on("controls"); })
       .and_then([&] { return apply_reasoning_effort(body, tokenizer, asked.format, asked.variables); })
       .and_then([&] { return parse_tools(body, ordered, asked.format.calls); })
@@ -222,8 +233,10 @@ Parsed<> refuse_outdated_chat(const Chat& chat, const Asked& asked, std::span<co
   }
   // The newest rules refuse this template, so they can judge only what it is given.
   std::string given = to_json(asked.variables);
-  for (const auto& [role, content, details, id_field, was_truncated] : chat.turns) {
-    given += details.name.value_or("") + details.reasoning.value_or("") + content + details.answered_call;
+  for (const Turn& turn : chat.turns) {
+    const TurnDetails& details = turn.details;
+    given +=
+        details.name.value_or("") + details.reasoning.value_or("") + turn.content + details.answered_call;
     for (const ToolCall& call : details.calls) {
       const Value unescaped = jinja::from_json(call.arguments);
       given += call.id + call.name + call.arguments + jinja::printed(unescaped);
@@ -251,10 +264,12 @@ AnswerFormat::Start start_of_answer(const Chat& chat, Ending ending, const Piece
 
 std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& asked, const Pieces& pieces,
                                              const Tokenizer& tokenizer) {
-  AnswerFormat format{.has_think_tags = asked.format.has_think_tags,
-                      .shows_one_call = !asked.demands.allows_several_calls,
-                      .text_is_json = asked.demands.text.has_value(),
-                      .keeps_strays = true};
+  AnswerFormat format{
+      .has_think_tags = asked.format.has_think_tags,
+      .shows_one_call = !asked.demands.allows_several_calls,
+      .text_is_json = asked.demands.text.has_value(),
+      .keeps_strays = true,
+      .slips = chat.field == "messages" ? AnswerFormat::Slips::kMarked : AnswerFormat::Slips::kSeen};
   // With no tools on offer, what looks like a call is text. Harmony's markers are no text.
   if (!asked.tools.empty() || asked.format.calls == CallSyntax::kHarmony) format.calls = asked.format.calls;
   if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};

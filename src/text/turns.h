@@ -35,7 +35,8 @@ struct Turn {
   TurnDetails details;
   // What the request calls a result's `answered_call`. Empty in a saved conversation, which cannot be mended.
   std::string id_field;
-  bool was_truncated = false;  // by an earlier response, so a prompt has it only if there is room
+  bool was_truncated = false;       // by an earlier response, so a prompt has it only if there is room
+  bool ends_leading_turns = false;  // so it is no leading system message, though truncation has put it next
 
   bool is_only_reasoning() const { return details.reasoning && content.empty() && details.calls.empty(); }
   size_t bytes() const;

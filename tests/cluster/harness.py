@@ -25,9 +25,9 @@ PATIENCE = float(os.environ.get("MOEHUB_TEST_PATIENCE", "120"))
 CRASH_MARKS = ("Sanitizer:", "runtime error:", "broken invariant", "terminate called")
 
 
-def moehub(*arguments, check=True, timeout=5 * PATIENCE, **options):
+def moehub(*arguments, check=True, timeout=5 * PATIENCE, program=MOEHUB, **options):
     """Runs the binary to its end and returns the CompletedProcess, with text output."""
-    argv = [MOEHUB, *map(str, arguments)]
+    argv = [str(program), *map(str, arguments)]
     done = subprocess.run(argv, capture_output=True, text=True, timeout=timeout, check=False, **options)
     assert not any(mark in done.stderr for mark in CRASH_MARKS), done.stderr
     assert not check or done.returncode == 0, f"{argv}\n{done.stdout}\n{done.stderr}"

@@ -22,6 +22,7 @@ void check_answer(uint8_t choice, std::string_view answer) {
     format.markers.push_back({static_cast<Token>(0xf8 + format.markers.size()), name});
   format.text_parameters = {{"f", "a"}, {"f", "b", true}};
   format.keeps_strays = (choice & 64) == 0;
+  if (format.keeps_strays) format.slips = AnswerFormat::Slips::kMarked;
   format.typed_parameters = {{"f", "c", choice}};
   AnswerParts parts(format);
   std::vector<std::string> streamed;

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import moehub
+from harness import MOEHUB, moehub
 from jinja_peer import real_templates
 from random_checkpoints import byte_tokenizer, write_checkpoint
 
@@ -17,7 +17,7 @@ CONTROLS = {
 class ScriptedModel:
     """Each of `words` is one token in an answer. They must be ASCII, and longer than one character."""
 
-    def __init__(self, folder, family, words=(), context=16384):
+    def __init__(self, folder, family, words=(), context=16384, program=MOEHUB, template=None):
         self.family, self.path = family, folder / "model"
         # Its logits still depend on the prompt, but differ by less than the biases of `says`.
         settings = {"max_position_embeddings": context, "eos_token_id": [256, 257], "logits_scaling": 50}
@@ -31,8 +31,8 @@ class ScriptedModel:
         for word, token in self.ids.items():
             tokenizer["model"]["vocab"][word.replace(" ", "Ġ").replace("\n", "Ċ")] = token
         (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
-        (checkpoint / "chat_template.jinja").write_text(real_templates()[family])
-        moehub("import", checkpoint, "--out", self.path)
+        (checkpoint / "chat_template.jinja").write_text(template or real_templates()[family])
+        moehub("import", checkpoint, "--out", self.path, program=program)
 
     def says(self, *words):
         """A request's fields that make it write these, each once, and then end."""

@@ -62,6 +62,27 @@ def test_a_call_is_not_whole_without_an_argument_that_the_model_wrote(tmp_path):
             assert '"days": 30' in choice["message"]["tool_calls"][0]["function"]["arguments"]
 
 
+@pytest.mark.parametrize(
+    ("family", "call"),
+    [
+        ("qwen3", '{"name": "f"}, "arguments": {"days": 30}}'),
+        ("qwen3", '{"name": "f", "arguments": {"a": 1}}, "days": 30}}'),
+        ("glm4moe", "f<arg_key>a</arg_key>1</arg_value><arg_key>days</arg_key><arg_value>30</arg_value>"),
+    ],
+)
+def test_nor_with_a_brace_too_many_or_a_tag_too_few(tmp_path, family, call):
+    call = f"<tool_call>{call}</tool_call>"
+    model = ScriptedModel(tmp_path, family, [call])
+    body = {"tools": [{"type": "function", "name": "f"}]} | model.says(call)
+    with serving(model) as cluster:
+        choice = choice_of(cluster, body)
+        response = cluster.coordinators[0].post("/v1/responses", body | {"input": "Hi"}).json()
+    assert choice["finish_reason"] == "stop" and "days" in json.dumps(choice)
+    with pytest.raises(json.JSONDecodeError):
+        json.loads(choice["message"]["tool_calls"][0]["function"]["arguments"])
+    assert response["output"][0]["status"] == "incomplete"
+
+
 @pytest.fixture(scope="module")
 def harmony(tmp_path_factory):
     model = ScriptedModel(tmp_path_factory.mktemp("harmony"), "gptoss", ["final", "It is final."])

@@ -232,6 +232,18 @@ def test_a_parameter_with_options_may_have_any_default(node):
 
 
 @pytest.mark.parametrize("model", ["gptoss"], indirect=True)
+def test_a_document_is_in_the_prompt_or_refused(tmp_path):
+    model = ScriptedModel(
+        tmp_path, "qwen3", template="Read:{% for it in documents or [] %}{{ it.text }}{% endfor %}"
+    )
+    with Cluster(tmp_path, model=model.path, workers=2, coordinators=1) as cluster:
+        node = cluster.coordinators[0]
+        assert "4711" in text_of(node, said("user"), documents=[{"text": "4711"}])
+        for documents in (["4711"], [{"text": "a"}, {"content": "4711"}], {"text": "4711"}):
+            refused = node.post("/tokenize", {"messages": [said("user")], "documents": documents})
+            assert refused.status == 400 and refused.json()["error"]["param"] == "documents"
+
+
 def test_a_template_that_fails_on_a_tool_blames_the_tools(node):
     refused = node.post("/tokenize", {"messages": [said("user")], "tools": tool_with({"description": 7})})
     assert refused.json()["error"]["param"] == "tools"
@@ -327,10 +339,13 @@ def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, res
     dice = random.Random(1)
     turns, new, previous = [], [said("system", "Be brief.")], None
     for number in range(25):
+        new.append(said("developer", f"Rule {number}."))
         new.append(said("user", f"{number} " + "a" * dice.randint(1, 700)))
         asked = {"tools": [], "truncation": "auto", "max_tokens": dice.choice([5, 1000, 2000, 3000])}
         chained = respond("Yes.", input=new, previous_response_id=previous, **asked)
         assert texts_in(chained) == texts_in(respond("Yes.", input=turns + new, **asked))
+        texts = texts_in(chained)[1]
+        assert sum(text.startswith("Rule") for text in texts) == texts.count("Yes.") + 1
         turns, new, previous = [*turns, *new, said("assistant", "Yes.")], [], chained["id"]
 
 

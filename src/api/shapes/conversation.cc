@@ -135,6 +135,8 @@ ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream&
     return turn && mention.item ? pick(items_of(turn->front()), *mention.item) : turn;
   }
   if (!saved.handed_on.empty()) turns = std::move(saved.handed_on);
+  if (const size_t leading = saved.leading_turns.value_or(turns->size()); leading < turns->size())
+    (*turns)[leading].ends_leading_turns = true;
   const AnswerFormat::Start start = saved.format ? saved.format->start : AnswerFormat::Start::kFresh;
   // In a stream of 0.12.0 or earlier, only the start tells.
   if ((saved.last_turn_goes_on || start == AnswerFormat::Start::kInText) && !turns->empty()) {

@@ -76,6 +76,7 @@ class ResponseFitter {
     const size_t taken = lacks_room(parsed) ? first_that_fits(std::min(left + 1, shortest), shortest, fits)
                                             : first_that_fits(0, left, is_served);
     if (taken != left) parsed = parse(taken);
+    if (parsed && ways_.has_later_system_messages()) parsed->presentation.leading_turns = ways_.leading();
     if (parsed && (taken > 0 || left > 0)) hand_on(taken, *parsed);
     return parsed;
   }

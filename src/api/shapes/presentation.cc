@@ -44,6 +44,7 @@ struct Tail {
   std::optional<uint64_t> schemas_digest;
   std::vector<HandedTurn> handed_on;
   std::optional<std::vector<uint32_t>> source_ages;
+  std::optional<uint32_t> leading_turns;
 };
 
 struct Saved {
@@ -104,7 +105,7 @@ std::string Presentation::encode() const {
 }
 
 std::string Presentation::encode_rest(const MadeWith& made_with) const {
-  Tail tail{format};
+  Tail tail{.format = format, .leading_turns = leading_turns};
   if (last_turn_goes_on) tail.last_turn_goes_on = true;
   if (schemas_digest != 0) tail.schemas_digest = schemas_digest;
   if (turns && std::ranges::any_of(*turns, [](const Turn& turn) { return turn.details != TurnDetails(); })) {
@@ -134,6 +135,7 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
     presentation.handed_on.push_back(
         {std::move(plain.role), std::move(plain.content), std::move(details), "", was_truncated});
   if (tail.source_ages) presentation.source_ages = std::move(*tail.source_ages);
+  presentation.leading_turns = tail.leading_turns;
   if (!head.turns) return presentation;
   tail.details.resize(head.turns->size());
   std::vector<Turn>& turns = presentation.turns.emplace();

@@ -33,6 +33,7 @@ struct Presentation {
   // What a follow-up gets instead of `turns`, if any of these was truncated. No more than a context can hold.
   std::vector<Turn> handed_on;
   std::vector<uint32_t> source_ages;  // one for each of the request's sources, if they are many: see Sources
+  std::optional<uint32_t> leading_turns;  // the system messages that began the conversation, if it has others
 
   // What a keyed id is hashed from, so it has only what every release had: no format, and no turn's details.
   std::string encode() const;

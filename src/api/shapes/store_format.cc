@@ -18,11 +18,13 @@ bool can_match_a_header(const std::string& stop) {
 }
 
 // With GLM and gpt-oss the newer reading can find other items, so a client could not resume at 0.12.0.
-void keep_released_items(std::string& saved) {
+void keep_to_one_reading(std::string& saved, bool all_are_newer) {
   std::optional<Presentation> presentation = Presentation::decode(saved);
   if (!presentation || !presentation->format) return;
   AnswerFormat& format = *presentation->format;
   if (format.calls != CallSyntax::kPairs && format.calls != CallSyntax::kHarmony) return;
+  // Gateways are upgraded last.
+  if (all_are_newer) return keep_from_earlier_releases(saved);
   format.keeps_strays = false;
   presentation->save_over(saved);
 }
@@ -32,10 +34,9 @@ void keep_released_items(std::string& saved) {
 ApiResult<> fit_to_store_formats(Request& request, const GroupTable& table) {
   Generation& generation = request.generation;
   const bool all_are_newer = table.all_have_reached(kFormatWithFraming);
-  if (!all_are_newer) keep_released_items(request.presentation);
+  keep_to_one_reading(request.presentation, all_are_newer);
   if (!generation.extras || !generation.extras->framing) return {};
   if (all_are_newer) {
-    // Gateways are upgraded last.
     keep_from_earlier_releases(request.presentation);
     return {};
   }

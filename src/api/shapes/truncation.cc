@@ -5,6 +5,8 @@
 namespace moehub {
 namespace {
 
+bool may_lead(const Turn& item) { return item.role == "system" && !item.ends_leading_turns; }
+
 std::vector<Turn> never_truncated(std::span<const Turn> items) {
   std::vector<Turn> left;
   std::ranges::remove_copy_if(items, std::back_inserter(left), &Turn::was_truncated);
@@ -13,23 +15,25 @@ std::vector<Turn> never_truncated(std::span<const Turn> items) {
 
 }  // namespace
 
-Truncations::Truncations(std::span<const Turn> items) : items_(items) {
-  const auto is_system = [](const Turn& item) { return item.role == "system"; };
-  starts_.push_back(std::ranges::find_if_not(items, is_system) - items.begin());
+Truncations::Truncations(std::span<const Turn> items, size_t leading) : starts_{leading} {
   size_t last_call = SIZE_MAX;
+  size_t first_message = leading;  // of the system's, straight before this item
   bool follows_result = false;
-  for (size_t i = starts_[0]; i < items.size(); ++i) {
+  for (size_t i = leading; i < items.size(); ++i) {
     const std::string& role = items[i].role;
     if (role == "user") {
       // Rounds before this turn go only with their whole exchange.
-      while (starts_.size() > 1 && items[starts_.back()].role != "user") starts_.pop_back();
-      last_question_ = i;
+      while (starts_.size() > 1 && items[starts_.back()].role == "assistant") starts_.pop_back();
+      last_question_ = first_message;
+      if (first_message > leading) starts_.push_back(first_message);
     }
     if (role == "user" || (role == "system" && i == end_of_question_)) end_of_question_ = i + 1;
     if (!items[i].details.calls.empty()) last_call = i;
     while (role == "tool" && starts_.back() > last_call) starts_.pop_back();
-    if (i > starts_[0] && (role == "user" || (role == "assistant" && follows_result))) starts_.push_back(i);
-    if (role != "system") follows_result = role == "tool";
+    if (role == "assistant" && follows_result) starts_.push_back(i);
+    if (role == "system") continue;
+    follows_result = role == "tool";
+    first_message = i + 1;
   }
 }
 
@@ -38,7 +42,16 @@ bool Truncations::keeps(size_t index, size_t item) const {
 }
 
 Shortenings::Shortenings(std::span<const Turn> items, bool drops_any)
-    : items_(items), drops_any_(drops_any), left_(never_truncated(items)), of_all_(items), of_left_(left_) {}
+    : items_(items),
+      drops_any_(drops_any),
+      leading_(std::ranges::find_if_not(items, may_lead) - items.begin()),
+      left_(never_truncated(items)),
+      of_all_(items, leading_),
+      of_left_(left_, leading_) {}
+
+bool Shortenings::has_later_system_messages() const {
+  return std::ranges::count(items_.subspan(leading_), "system", &Turn::role) > 0;
+}
 
 std::vector<Turn> Shortenings::at(size_t index, size_t taken) const {
   std::vector<Turn> kept;

@@ -11,18 +11,16 @@ namespace moehub {
 
 // It keeps the leading system messages, and never parts a result from its call. First whole exchanges go,
 // since templates expect a conversation to begin with the user. Then the rounds of calls after the user's
-// last turn go, but for the last round. System messages straight after that turn stay with it.
+// last turn go, but for the last round. System messages straight before or after a user's turn stay with it.
 class Truncations {
  public:
-  // `items` must outlive this.
-  explicit Truncations(std::span<const Turn> items);
+  Truncations(std::span<const Turn> items, size_t leading);
 
   size_t count() const { return starts_.size(); }
   // The first has all the items, and each has fewer than the one before.
   bool keeps(size_t index, size_t item) const;
 
  private:
-  std::span<const Turn> items_;
   size_t last_question_ = 0;
   size_t end_of_question_ = 0;
   std::vector<size_t> starts_;  // of the items that are kept to the end
@@ -45,9 +43,13 @@ class Shortenings {
   // Those that the later one `taken` drops are marked as truncated.
   std::vector<Turn> at(size_t index, size_t taken) const;
 
+  size_t leading() const { return leading_; }
+  bool has_later_system_messages() const;
+
  private:
   std::span<const Turn> items_;
   bool drops_any_;
+  size_t leading_;
   std::vector<Turn> left_;
   Truncations of_all_;
   Truncations of_left_;

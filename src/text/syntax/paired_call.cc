@@ -12,6 +12,7 @@ namespace moehub {
 namespace {
 
 constexpr std::string_view kEndOfCall = "</tool_call>";
+constexpr std::string_view kEndOfKey = "</arg_key>";
 constexpr std::string_view kEndOfValue = "</arg_value>";
 
 std::string json_string_of(std::string_view text) {
@@ -113,10 +114,13 @@ class PairedCallReader final : public CallReader {
   Step end_key() {
     place_ = Place::kJsonOrText;
     if (tags_.release() == kEndOfCall) {
-      if (format_.keeps_strays) list_.add_arguments("<arg_key>" + text_);
+      if (format_.keeps_strays) list_.add_arguments(strays_ + "<arg_key>" + text_);
       return Step::kEnded;
     }
-    const std::string key = text_.substr(0, text_.find("</arg_key>"));
+    const std::string key = text_.substr(0, text_.find(kEndOfKey));
+    const size_t rest = text_.find_first_not_of(kBlanks, key.size() + kEndOfKey.size());
+    if (rest != text_.npos && format_.slips != AnswerFormat::Slips::kUnseen)
+      strays_ += text_.substr(key.size());
     text_.clear();
     if (const auto* parameter = format_.find_text_parameter(tool_, key))
       place_ = parameter->may_be_null ? Place::kTextOrNull : Place::kText;
@@ -143,8 +147,8 @@ class PairedCallReader final : public CallReader {
   Step after_tag() {
     place_ = Place::kKey;
     if (!tags_.release().ends_with(kEndOfCall)) return Step::kMore;
-    list_.add_arguments("}");
-    list_.complete_call();
+    list_.add_arguments(strays_ + "}");
+    if (strays_.empty()) list_.complete_call();
     return Step::kEnded;
   }
 
@@ -159,6 +163,7 @@ class PairedCallReader final : public CallReader {
   TagFinder tags_;
   std::string text_;    // since the last tag, unless it has been passed on
   std::string blanks_;  // after the closing tag that `tags_` holds
+  std::string strays_;  // between keys and their values. They come last, where they add no event
   std::string tool_;
   size_t keys_ = 0;
   uint8_t allowed_types_ = json_schema::kAny;  // for the last key

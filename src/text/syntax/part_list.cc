@@ -1,6 +1,7 @@
 #include "text/syntax/part_list.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace moehub {
 
@@ -46,6 +47,10 @@ void PartList::complete_call() {
   if (hides_call_) return;
   if (parts_.back().text.empty()) parts_.back().text = "{}";
   parts_.back().is_whole_call = true;
+}
+
+void PartList::break_call(std::string_view mark) {
+  if (!hides_call_ && std::exchange(parts_.back().is_whole_call, false)) add_arguments(mark);
 }
 
 }  // namespace moehub

@@ -8,6 +8,7 @@ namespace moehub {
 namespace {
 
 using Kind = AnswerPart::Kind;
+using Slips = AnswerFormat::Slips;
 using Start = AnswerFormat::Start;
 
 class TagReader final : public SyntaxReader {
@@ -45,6 +46,7 @@ class TagReader final : public SyntaxReader {
 
   void take(char byte) {
     const bool is_blank = kBlanks.find(byte) != kBlanks.npos;
+    if (follows_brace_ && !is_blank && byte != '}') check_end_of_call(byte);
     switch (place_) {
       case Place::kOpening:
         if (byte == '\n' && tags_.is_empty()) return;
@@ -70,6 +72,13 @@ class TagReader final : public SyntaxReader {
           return begin_call(format_.keeps_strays ? "," : "");
         return take_if_tag(byte, "</tool_call>", Place::kAfterCall);
     }
+  }
+
+  // If more members follow, its last brace came too soon.
+  void check_end_of_call(char byte) {
+    follows_brace_ = byte == ',' && format_.calls == CallSyntax::kList;
+    if (!follows_brace_ && (byte == ',' || byte == '"'))
+      list_.break_call(format_.slips == Slips::kMarked ? "," : "");
   }
 
   bool find_tag(char byte, std::initializer_list<std::string_view> tags) {
@@ -130,6 +139,7 @@ class TagReader final : public SyntaxReader {
     const bool has_appeared = std::exchange(call_, nullptr)->has_appeared();
     place_ = has_appeared ? Place::kAfterCall : Place::kText;
     if (has_appeared) {
+      follows_brace_ = format_.slips != Slips::kUnseen && format_.calls != CallSyntax::kPairs;
       drops_line_breaks_ = true;
     } else {
       // What was taken for a name may have the tag of a real call.
@@ -155,6 +165,7 @@ class TagReader final : public SyntaxReader {
   std::string line_breaks_;
   bool drops_line_breaks_ = false;
   bool in_json_ = false;
+  bool follows_brace_ = false;  // that ended a call
   std::unique_ptr<CallReader> call_;
   std::string unread_;        // the call's text, until it has appeared
   size_t opening_bytes_ = 0;  // of that

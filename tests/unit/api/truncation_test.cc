@@ -42,6 +42,11 @@ TEST(Truncations, KeepTheSystemMessagesThatFollowTheLastQuestion) {
   EXPECT_THAT(truncations_of("usaussctsct"), ElementsAre("usaussctsct", "...ussctsct", "...uss...ct"));
 }
 
+TEST(Truncations, KeepTheSystemMessagesBeforeAQuestionWithIt) {
+  EXPECT_THAT(truncations_of("suasuassuctct"),
+              ElementsAre("suasuassuctct", "s..suassuctct", "s.....ssuctct", "s.....ssu..ct"));
+}
+
 TEST(Truncations, NeverPartAResultFromItsCall) {
   EXPECT_THAT(truncations_of("ucutau"), ElementsAre("ucutau", ".....u"));
   EXPECT_THAT(truncations_of("ucctatct"), ElementsAre("ucctatct", "u.....ct"));

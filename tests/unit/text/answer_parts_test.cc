@@ -22,6 +22,7 @@ AnswerFormat format_of(CallSyntax calls, Start start = Start::kFresh) {
     format.markers.push_back({static_cast<Token>(format.markers.size()), name});
   format.text_parameters = {{"note", "text"}, {"note", "title", true}};
   format.keeps_strays = true;
+  format.slips = AnswerFormat::Slips::kMarked;
   return format;
 }
 
@@ -145,6 +146,18 @@ TEST(AnswerParts, KeepsWhatDoesNotFitACallButReadsEarlierStreamsAsBefore) {
        {"call f {}"}},
       {kTagged, tag + R"({"arguments": [1], "name": "f", "arguments": [1]})", {"call f [1]"}, {"call f [1]"}},
       {kList, tag + R"([{"name": "f"}], and so)", {"call f {}", ", and so"}, {"call f {}", " and so"}},
+      {kList,
+       tag + R"([{"name": "f"}, "a": 1}])",
+       {"cut f {},", R"(, "a": 1}])"},
+       {"call f {}", R"( "a": 1}])"}},
+      {kTagged,
+       tag + R"({"name": "f"}, "a": 1})",
+       {"cut f {},", R"(, "a": 1})"},
+       {"call f {}", R"(, "a": 1})"}},
+      {kPairs,
+       tag + "f<arg_key>a</arg_key>1<arg_value>2</arg_value></tool_call>",
+       {R"(cut f {"a": 2</arg_key>1})"},
+       {R"(call f {"a": 2})"}},
       {kPairs, tag + "f<arg_key>a</tool_call>", {"cut f {<arg_key>a"}, {"cut f {"}},
       {kPairs,
        tag + " so " + tag + "f</tool_call>",
@@ -155,6 +168,7 @@ TEST(AnswerParts, KeepsWhatDoesNotFitACallButReadsEarlierStreamsAsBefore) {
     AnswerFormat format = format_of(syntax);
     EXPECT_EQ(read(format, answer), parts) << answer;
     format.keeps_strays = false;
+    format.slips = AnswerFormat::Slips::kUnseen;
     EXPECT_EQ(read(format, answer), released) << answer;
   }
 }

@@ -1,0 +1,62 @@
+"""An answer keeps its tokens, text and events, whichever release begins, computes or reads it."""
+
+import json
+
+from availability import test_rolling_upgrade
+from availability.test_groups_in_an_upgrade import upgrade
+from availability.test_rolling_upgrade import REBUILDS, formats_of, install
+from harness import MOEHUB, Cluster, wait_until
+from scripted_models import ScriptedModel
+
+pytestmark = REBUILDS
+last_program = test_rolling_upgrade.last_program
+
+URL = {"type": "string", "format": "uri", "maxLength": 40}
+ITEMS = [URL, URL, {"type": "string", "maxLength": 30}, {"type": "number", "minimum": 0}]
+SCHEMA = {"type": "array", "prefixItems": ITEMS * 3, "minItems": 12, "items": False}
+MENTION = "<tool_call> so <tool_call>f</tool_call>"
+
+
+def constrained(seed):
+    form = {"type": "json_schema", "schema": SCHEMA}
+    return {"prompt": "a", "seed": seed, "max_tokens": 600, "return_token_ids": True, "response_format": form}
+
+
+def test_constrained_streams_keep_their_tokens_at_either_release(tmp_path, last_program):
+    key = {"Idempotency-Key": "a"}
+    with Cluster(tmp_path, program=last_program, rtt_ms=5) as cluster:
+        first, second, _ = cluster.coordinators
+        expected = first.stream(constrained(1)).read().tokens
+        begun = first.post("/v1/completions", constrained(1) | {"stream": True}, headers=key).read(5)
+        upgrade(cluster, [first])
+        again = first.post("/v1/completions", constrained(1) | {"stream": True}, headers=key)
+        assert (again.stream_id, cluster.finish(again)) == (begun.stream_id, expected)
+
+        begun = first.stream(constrained(2)).read(5)
+        first.kill()
+        assert cluster.finish(begun) == cluster.expected(constrained(2))
+
+
+def test_a_malformed_call_is_read_as_it_began_or_not_at_all(tmp_path, last_program):
+    model = ScriptedModel(tmp_path, "glm4moe", [MENTION], program=last_program)
+    body = {"input": "Hi", "tools": [{"type": "function", "name": "f"}]} | model.says(MENTION)
+
+    def events_at(node, response):
+        lines = node.get(f"/v1/responses/{response['id']}?stream=true").text().splitlines()
+        events = [json.loads(line[6:]) for line in lines if line.startswith("data: {")]
+        assert events
+        return [[it.get(name) for name in ("sequence_number", "type", "delta", "item")] for it in events]
+
+    with Cluster(tmp_path, "--gateway", program=last_program, model=model.path, workers=2) as cluster:
+        node = cluster.coordinators[0]
+        earlier = cluster.gateway.post("/v1/responses", body).json()
+        upgrade(cluster, cluster.workers + cluster.coordinators)
+        wait_until(lambda: min(formats_of(cluster)) >= 6)
+        wait_until(lambda: len(node.post("/v1/responses", body).json()["output"]) == 2, "the newer reading")
+        assert events_at(node, earlier) == events_at(cluster.gateway, earlier)
+        later = node.post("/v1/responses", body).json()
+        if cluster.gateway.get(f"/v1/responses/{later['id']}").status != 503:
+            assert events_at(cluster.gateway, later) == events_at(node, later)
+        install(cluster.gateway, MOEHUB)
+        wait_until(cluster.gateway.healthy)
+        assert events_at(cluster.gateway, later) == events_at(node, later)
