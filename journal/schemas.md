@@ -24,7 +24,7 @@ It does build. The row on masks decided. No other C++ library was found in Debia
 |---|---|---|
 | What is saved | The automaton: 5 KB for four properties, at most 3.4 MB | The schema is smaller, but then no bug in its translation could be fixed without changing running answers, and each new driver would translate it on a hub, for up to 0.3 s |
 | Alternatives, as in `anyOf` | Resolved when the request is read, by the subset construction. JSON shows its brackets, so this works with a stack too | Following a set of stacks needs no table, but a schema could then choose the cost of each byte |
-| Lengths and counts | Unrolled, at 243 bytes a character, so `maxLength` ends near 9,000 | A counter is smaller, but alternatives with different counts are then no longer deterministic |
+| Lengths and counts | Unrolled, at about 300 bytes a character. The costly formats are [counted in blocks](bugs/formats-forbid-everyday-urls-and-host-names.md) | A counter is smaller, but alternatives with different counts are then no longer deterministic |
 | Masks in strings | Ready made for tokens of plain characters, by their length: 48 µs with Granite's vocabulary, and 29 under `maxLength` | Walking the whole trie takes 1,320 µs. A cache by state would miss at every token under `maxLength`, and needs memory for each stream |
 | Costly patterns | A queue that gives masks a fifth of the lane, counted in steps so that the simulator repeats it | Other threads would need the stream's state to be shared |
 | White space | A space, or a line break and up to 16 spaces | Compact JSON takes half the edges and fewer tokens, but see below. Unbounded space lets a model never finish |

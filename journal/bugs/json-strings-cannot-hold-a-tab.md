@@ -9,5 +9,5 @@ The grammar now has JSON's own table. That writer is left alone, since it also s
 It costs four more edges for each character of a bounded string, which is made up by no longer giving a state to a
 pattern's plain links.
 
-Tests: `AnyStringThatNeedsNoNumberedEscapeCanBeWritten` in `tests/unit/text/grammar_test.cc`, and
+Tests: `AnyStringCanBeWritten` in `tests/unit/text/grammar_test.cc`, and
 `tests/trained/test_valid_values.py`.

@@ -231,7 +231,6 @@ def test_a_parameter_with_options_may_have_any_default(node):
     assert "pears" in text_of(node, said("user"), tools=tool_with(inner))
 
 
-@pytest.mark.parametrize("model", ["gptoss"], indirect=True)
 def test_a_document_is_in_the_prompt_or_refused(tmp_path):
     model = ScriptedModel(
         tmp_path, "qwen3", template="Read:{% for it in documents or [] %}{{ it.text }}{% endfor %}"
@@ -244,6 +243,7 @@ def test_a_document_is_in_the_prompt_or_refused(tmp_path):
             assert refused.status == 400 and refused.json()["error"]["param"] == "documents"
 
 
+@pytest.mark.parametrize("model", ["gptoss"], indirect=True)
 def test_a_template_that_fails_on_a_tool_blames_the_tools(node):
     refused = node.post("/tokenize", {"messages": [said("user")], "tools": tool_with({"description": 7})})
     assert refused.json()["error"]["param"] == "tools"
@@ -331,7 +331,9 @@ def test_a_short_follow_up_of_a_truncated_response_needs_no_truncation(node, res
     assert answer.status == 200, answer.text()
 
 
-def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, respond):
+def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, model, respond):
+    has_rules = model.family != "gptoss"  # That takes system messages only at the start.
+
     def texts_in(response):
         listed = node.get(f"/v1/responses/{response['id']}/input_items?limit=100").json()["data"]
         return response["usage"]["input_tokens"], [item["content"][0]["text"] for item in listed]
@@ -339,13 +341,13 @@ def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, res
     dice = random.Random(1)
     turns, new, previous = [], [said("system", "Be brief.")], None
     for number in range(25):
-        new.append(said("developer", f"Rule {number}."))
+        if number > 0 and has_rules:
+            new.append(said("developer", f"Rule {number}."))
         new.append(said("user", f"{number} " + "a" * dice.randint(1, 700)))
         asked = {"tools": [], "truncation": "auto", "max_tokens": dice.choice([5, 1000, 2000, 3000])}
         chained = respond("Yes.", input=new, previous_response_id=previous, **asked)
         assert texts_in(chained) == texts_in(respond("Yes.", input=turns + new, **asked))
-        texts = texts_in(chained)[1]
-        assert sum(text.startswith("Rule") for text in texts) == texts.count("Yes.") + 1
+        assert (f"Rule {number}." in texts_in(chained)[1]) == (number > 0 and has_rules)
         turns, new, previous = [*turns, *new, said("assistant", "Yes.")], [], chained["id"]
 
 

@@ -69,6 +69,33 @@ class AnswerGrammarTest : public testing::TestWithParam<CallSyntax> {
   std::map<Kind, int> seen_;
 };
 
+TEST_P(AnswerGrammarTest, CountedStringsKeepTheirLimitsInACall) {
+  const auto tokenizer = tokenizer_with_tags(true);
+  const json email{{"type", "string"}, {"format", "email"}, {"maxLength", 12}};
+  const json schema{{"type", "object"}, {"additionalProperties", email}, {"required", {"a", "b", "c"}}};
+  const Demands::Schema demanded{"tools", jinja::from_json(schema.dump())};
+  Demands demands{.text = demanded, .needs_call = GetParam() != CallSyntax::kNone};
+  if (demands.needs_call) demands.tools = {{"get", demanded}};
+  const AnswerFormat format{.calls = GetParam(),
+                            .markers = markers_of(GetParam(), false, *tokenizer),
+                            .text_parameters = {{"get", "a"}},
+                            .slips = AnswerFormat::Slips::kMarked};
+  const Grammar grammar =
+      Grammar::decode(answer_grammar(demands, format, *tokenizer, kLimits).value(), 300).value();
+  std::mt19937 dice(1);
+  for (int walk = 0; walk < 50; ++walk) {
+    constexpr uint32_t kLongest = 100'000;
+    const std::vector<Token> answer = random_walk(grammar, *tokenizer, dice, kLongest);
+    ASSERT_TRUE(kLimits.ends_answer(answer.back())) << tokenizer->decode(answer);
+    const auto read =
+        read_parts(format, AnswerText(tokenizer.get(), kLimits, {.max_tokens = kLongest}), answer, true);
+    const json arguments = json::parse(read->parts().back().text);
+    for (const char* name : {"a", "b", "c"})
+      EXPECT_THAT(arguments.at(name).get<std::string>(),
+                  testing::AllOf(testing::HasSubstr("@"), testing::SizeIs(testing::Le(12))));
+  }
+}
+
 TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
   const CallSyntax calls = GetParam();
   std::mt19937 dice(1);
