@@ -38,14 +38,14 @@ struct Spot {
 using enum Spot::Kind;
 
 // What can come of opening a block.
-struct Block {
+struct BlockReach {
   std::vector<Spot> exits;           // with counts in the block
   int32_t latest_start = INT32_MAX;  // in the string, for no limit to fall within it
 };
 
-class Counter {
+class LengthCounter {
  public:
-  Counter(const UncountedGrammar& uncounted, Sketch& work)
+  LengthCounter(const UncountedGrammar& uncounted, Sketch& work)
       : grammar_(uncounted.grammar),
         tallies_(uncounted.tallies),
         past_limit_(uncounted.past_limit),
@@ -161,9 +161,9 @@ class Counter {
     return {ends ? kPlain : kInBlock, count, state};
   }
 
-  const Block& block_from(Spot start) {
+  const BlockReach& block_from(Spot start) {
     const auto [found, is_new] = blocks_.try_emplace(start);
-    Block& block = found->second;
+    BlockReach& block = found->second;
     boost::unordered_flat_set<Spot> seen;
     for (std::vector<Spot> waiting(is_new ? 1 : 0, start); !waiting.empty();) {
       const Spot spot = waiting.back();
@@ -308,7 +308,7 @@ class Counter {
   std::map<uint32_t, std::map<uint32_t, uint32_t>> late_outcomes_;
   uint32_t next_outcome_ = Grammar::kFirstOutcome;
   boost::unordered_flat_map<Spot, uint32_t> outcomes_;  // of blocks, by their exits
-  std::map<Spot, Block> blocks_;                        // by their starts
+  std::map<Spot, BlockReach> blocks_;                   // by their starts
   boost::unordered_flat_map<Spot, uint32_t> ids_;
   std::vector<Spot> spots_;
   std::vector<std::vector<Edge>> edges_;  // of the spots so far
@@ -319,7 +319,7 @@ class Counter {
 Grammar with_lengths_counted(const UncountedGrammar& uncounted, Sketch& work) {
   const bool has_none = std::ranges::all_of(
       uncounted.tallies, [](const Sketch::Tally& tally) { return tally.place == Place::kOutside; });
-  return has_none ? uncounted.grammar : Counter(uncounted, work).build();
+  return has_none ? uncounted.grammar : LengthCounter(uncounted, work).build();
 }
 
 }  // namespace moehub
