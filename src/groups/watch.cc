@@ -43,6 +43,7 @@ void CoordinatorWatch::add_reader(NodeId node) {
   Remote& remote = remote_at(node, now);
   if (remote.readers++ > 0) return;
   remote.heard_at = now;
+  remote.asked_in_vain = 0;
   next_look_ = std::min(next_look_, now + kLookInterval);
 }
 
@@ -58,6 +59,7 @@ void CoordinatorWatch::remove_reader(NodeId node, bool flowing) {
 Micros CoordinatorWatch::on_heard(NodeId node, Micros now) {
   Remote& remote = remote_at(node, now);
   remote.in_touch_until = now + kInTouchTime;
+  remote.asked_in_vain = 0;
   const Micros lull = now - std::exchange(remote.heard_at, now);
   if (remote.readers > 0 && lull < chooser_.table().silence_timeout)
     remote.longest_lull = std::max(remote.longest_lull, lull);
@@ -130,6 +132,7 @@ std::vector<CoordinatorWatch::Finding> CoordinatorWatch::look() {
     ++entry;
     remote.heard_at = std::min(now, remote.heard_at + overslept);
     remote.token_at = std::min(now, remote.token_at + overslept);
+    remote.asked_in_vain += std::min(elapsed, kAskInterval);
     remote.longest_lull -= remote.longest_lull * elapsed / kLullFadeTime;
     const bool fell_quiet =
         remote.readers > 0 && now - remote.heard_at >= kAskWhenQuietFor && remote.asked_at <= remote.heard_at;
@@ -153,7 +156,7 @@ std::vector<CoordinatorWatch::Finding> CoordinatorWatch::look() {
 std::optional<CoordinatorWatch::Symptom> CoordinatorWatch::symptom_of(const Remote& remote,
                                                                       Micros now) const {
   const Micros silence_timeout = chooser_.table().silence_timeout;
-  if (now - remote.heard_at > silence_timeout + kGoneAfterSilenceTimeout)
+  if (remote.asked_in_vain > silence_timeout + kGoneAfterSilenceTimeout)
     return Symptom{Trouble::kGone, remote.heard_at, 0};
   const Micros silence = std::min(std::max(2 * remote.longest_lull, kLeastSilence), silence_timeout / 2);
   const Micros starvation = std::max(kGapsInStarvation * *remote.usual_gap, kLeastStarvation);

@@ -55,7 +55,8 @@ class CoordinatorWatch {
     uint32_t readers = 0;
     uint32_t flowing = 0;
     Micros used_at = 0;
-    Micros heard_at = 0;  // or since when it is awaited
+    Micros heard_at = 0;       // or since when it is awaited; put off by this lane's own delays
+    Micros asked_in_vain = 0;  // for how long since then, which only a freeze does not count towards
     Micros in_touch_until = 0;
     Micros token_at = 0;
     Micros asked_at = 0;
