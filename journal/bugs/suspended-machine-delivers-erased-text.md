@@ -1,6 +1,6 @@
 # A machine that was suspended sends its open readers text that was erased meanwhile
 
-Rank 3, open.
+Rank 3, partly fixed.
 
 **Found by** a developer, a model, while narrowing an excuse of the simulator. It was not run on real processes.
 
@@ -8,7 +8,12 @@ Rank 3, open.
 
 **Cause.** A lane notices a freeze by its monotonic clock, and then asks a majority before it sends more. That clock stands still in a suspension.
 
-**No whole fix.** A hypervisor can stop every clock of its guest, and then nothing tells the node that time has passed. Asking a majority before each write would only narrow the gap, since the machine can stop between the answer and the write.
-`CLOCK_BOOTTIME` would show a suspension that the machine's own kernel carries out. That has not been tried.
+**Fix.** A kernel puts the wall clock right as it wakes. So when that gains a second or more on the monotonic clock, open readers wait for a majority's answer to a question that was put afterwards.
+Unlike `CLOCK_BOOTTIME`, this also shows a pause after which a hypervisor sets the clock. A clock that is merely set looks the same, so even a long jump ends a reader only if a coordinator lacks its stream.
 
-**Test.** `Suspension.TokensThatWaitedItOutShouldBeSentOnlyIfTheirStreamIsStillKept` is expected to fail. The simulator allows a reader from before the erasure 2 s of its node's waking time.
+**Cost.** Setting a node's clock forward pauses its readers for about a quarter of a second.
+
+**What remains cannot be mended.** A hypervisor can stop every clock of its guest, and then nothing tells the node that time has passed. Asking a majority before each write would only narrow the gap, since the machine can stop between the answer and the write.
+
+**Tests.** `Suspension.OneThatTheWallClockShowsHoldsTokensBackUntilTheirStreamIsSaidToBeKept`. `TokensThatWaitedItOutShouldBeSentOnlyIfTheirStreamIsStillKept` stops both clocks, and is expected to fail.
+The simulator stops both too, and allows a reader from before the erasure 2 s of its node's waking time.

@@ -268,6 +268,10 @@ bool Readers::is_awaited(ReaderId reader) { return !find(reader)->reading().exch
 void Readers::note_freeze() {
   const Micros now = clock_.now();
   const Micros frozen = now - std::exchange(awake_at_, now);
+  const Micros wall = clock_.wall();
+  if (const Micros jump = wall - std::exchange(awake_wall_, wall) - frozen; jump >= kShortestFreeze) {
+    for (const auto& [id, request] : requests_) request->lease().on_wall_jump(jump, now);
+  }
   if (frozen < kShortestFreeze) return;
   lane_.streams_in_cluster = RequestLane::kUncounted;
   for (const auto& [id, request] : requests_) {

@@ -114,6 +114,7 @@ class Readers final : public Actor, private RelayListener {
   bool answers_open_ = false;  // as last reported
   Micros next_sweep_ = 0;
   Micros awake_at_ = 0;
+  Micros awake_wall_ = 0;
   bool any_awaits_word_ = false;  // at the last sweep
   std::string scratch_;
 };

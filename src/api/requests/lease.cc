@@ -16,11 +16,20 @@ bool Lease::has_good_key(Micros now) const {
   return lane_.front.keyring->is_vouched_for(now) && !reply_.reading().caller->revoked();
 }
 
+bool Lease::outlasts_erasures(Micros held_up) const {
+  return held_up > lane_.http_limits().retention + kLongestHoldUp;
+}
+
+void Lease::on_wall_jump(Micros jump, Micros now) {
+  woke_at_ = now;
+  slept_ += jump;
+  vouched_at_ -= jump;
+  doubt(now);
+}
+
 void Lease::on_hold_up(Micros held_up, Micros now) {
   if (held_up <= kTerm || !shows_a_stream()) return;
-  if (held_up > lane_.http_limits().retention + kLongestHoldUp)
-    return end(interruption(reply_.opened(), "the answer was held up for longer than an erasure is kept"));
-  doubt(now);
+  outlasts_erasures(held_up) ? end_as_outdated() : doubt(now);
 }
 
 void Lease::doubt(Micros now) {
@@ -49,7 +58,9 @@ std::optional<HeldStream> Lease::look(Micros now) {
 
 void Lease::settle_doubt(Micros now) {
   if (!is_doubted()) return;
-  if (now - kept_at() <= kTerm && has_good_key(now)) {
+  if (has_fresh_word(now) && has_good_key(now)) {
+    if (outlasts_erasures(std::exchange(slept_, 0)) && lane_.erasures.may_have_expired(reply_.reading().id))
+      return end_as_outdated();
     doubted_at_ = kNever;
     return item_.wake();
   }
@@ -89,6 +100,10 @@ void Lease::pause_unless_held(Micros now) {
 void Lease::on_answered() {
   doubted_at_ = kNever;
   if (!reply_.reading().exchange->backed_up()) pause_.reset();
+}
+
+void Lease::end_as_outdated() {
+  end(interruption(reply_.opened(), "the answer was held up for longer than an erasure is kept"));
 }
 
 void Lease::end_for_lack_of_word() {

@@ -35,6 +35,8 @@ class Lease {
   }
   // What the lane is given may have lain in a link for that long.
   void on_hold_up(Micros held_up, Micros now);
+  // The machine may have slept for that long, which now() does not show. Or its clock has only been set.
+  void on_wall_jump(Micros jump, Micros now);
   // The coordinators have answered.
   void on_word(const std::set<StreamId>& erased, Micros now);
   // Call in each sweep. Returns the stream if the coordinators are to be asked about it.
@@ -50,9 +52,14 @@ class Lease {
  private:
   bool shows_a_stream() const;
   bool is_doubted() const { return doubted_at_ != kNever; }
-  Micros kept_at() const { return lane_.erasures.kept_at(reply_.reading().id); }
+  bool has_fresh_word(Micros now) const {
+    const Micros kept_at = lane_.erasures.kept_at(reply_.reading().id);
+    return now - kept_at <= kTerm && kept_at > woke_at_;
+  }
+  bool outlasts_erasures(Micros held_up) const;
+  void end_as_outdated();
   bool holds(Micros now) const {
-    return (now - vouched_at_ <= kTermOfAMessage || now - kept_at() <= kTerm) && has_good_key(now);
+    return (now - vouched_at_ <= kTermOfAMessage || has_fresh_word(now)) && has_good_key(now);
   }
   bool has_good_key(Micros now) const;
   void doubt(Micros now);
@@ -69,6 +76,8 @@ class Lease {
   Micros created_wall_ = kNever;   // of its stream, once that is known
   std::vector<StreamId> sources_;  // likewise
   Micros doubted_at_ = kNever;
+  Micros woke_at_ = -kNever;
+  Micros slept_ = 0;             // at most, since the last word
   std::shared_ptr<void> pause_;  // of what is worded already
   Micros paused_at_ = kNever;
 };

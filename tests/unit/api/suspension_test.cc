@@ -7,7 +7,28 @@ namespace {
 
 using Suspension = ServerFixture;
 
-// Expected to fail; see journal/bugs/suspended-machine-delivers-erased-text.md.
+// The kernel puts the wall clock right as it wakes.
+TEST_F(Suspension, OneThatTheWallClockShowsHoldsTokensBackUntilTheirStreamIsSaidToBeKept) {
+  start();
+  const ClientPtr client = call("POST", "/v1/responses", {{"input", "hello"}, {"stream", true}});
+  const Submit submit = accept();
+  const size_t events = client->events().size();
+  network_.suspend(lane_.self().node());
+  finish_with(submit.reader, {300, 301}, Finish::kLength);
+  network_.run_for(10 * kSecond);
+  network_.resume(lane_.self().node());
+  network_.set_wall_error(lane_.self().node(), 0);
+  settle();
+  EXPECT_EQ(client->events().size(), events);
+  network_.run_for(kSecond);
+  ASSERT_FALSE(client->complete);
+  reply(FoundErased{.kept = {submit.id}, .asked_at = last<AskWhichErased>().asked_at});
+  EXPECT_TRUE(client->complete);
+  EXPECT_GT(client->events().size(), events + 1);
+}
+
+// Expected to fail, since here every clock stands still; see
+// journal/bugs/suspended-machine-delivers-erased-text.md.
 TEST_F(Suspension, TokensThatWaitedItOutShouldBeSentOnlyIfTheirStreamIsStillKept) {
   start();
   const ClientPtr client = call("POST", "/v1/responses", {{"input", "hello"}, {"stream", true}});
