@@ -18,6 +18,8 @@ constexpr Micros kPatienceIfLight = kMillisecond;
 constexpr Micros kPatienceIfHeavy = 8 * kMillisecond;
 constexpr Micros kMostPatience = 100 * kMillisecond;
 constexpr size_t kBlocksWorthAskingTwice = 16;
+// Others wait no longer for the prompt of a request that has not started. Its twin may run elsewhere.
+constexpr Micros kUsualSaving = kSecond;
 
 }  // namespace
 
@@ -159,7 +161,8 @@ bool RoomFinder::settle_prefix(Search& search, Micros now) {
   }
   search.phase = Search::Phase::kFound;
   tell(search, true);
-  set_due(search, now + waits::kPromiseLife);
+  search.since = now;
+  set_due(search, now + kUsualSaving);
   return true;
 }
 
@@ -247,8 +250,11 @@ void RoomFinder::poll(Micros now) {
   while (next_due() <= now) {
     const StreamId id = due_.begin()->second;
     Search& search = searches_.at(id);
-    if (search.phase == Search::Phase::kFound) {
+    if (search.phase == Search::Phase::kFound && now >= search.since + waits::kPromiseLife) {
       give_up(id);
+    } else if (search.phase == Search::Phase::kFound) {
+      prompts_.end(id);
+      set_due(search, search.since + waits::kPromiseLife);
     } else if (search.phase == Search::Phase::kWaiting) {
       begin_attempt(search, now);
     } else if (search.phase == Search::Phase::kHolding) {

@@ -100,6 +100,15 @@ TEST_P(SharedBlocks, OneThatWaitedTakesOverFromAStreamThatStopsOrWhoseHubDies) {
   }
 }
 
+TEST_P(SharedBlocks, NobodyWaitsLongForARequestThatHasRoomButNeverStarts) {
+  cluster_.network.lane(Address::of(kOtherHub))
+      .send(Address::of(kOtherHub, kFirstHubLane), FindRoom{{77, 77}, question(256, 1), 1});
+  cluster_.network.run_for(kSecond / 4);
+  const auto followed = probe_counts()["engine.followed_a_prompt"];
+  EXPECT_TRUE(gets_a_token(cluster_.request(question(256, 1)), 2 * kSecond));
+  EXPECT_GT(probe_counts()["engine.followed_a_prompt"], followed);
+}
+
 // Two workers hold the one span, each with room for two whole answers.
 class GrowingRoom : public testing::Test {
  protected:
