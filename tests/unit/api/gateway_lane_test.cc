@@ -1,5 +1,7 @@
 // A gateway's API lane and control lane, across a link to three coordinators that the test plays.
 
+#include <gtest/gtest-spi.h>
+
 #include "groups/gossiper.h"
 #include "groups/lookout.h"
 #include "protocol/gateway.h"
@@ -239,6 +241,17 @@ TEST_F(GatewayLane, SoDoesOneThatWasBehindWhenItsPauseBegan) {
   EXPECT_TRUE(client->paused.expired());
   EXPECT_GT(client->response.body.size(), bytes);
   EXPECT_EQ(client->events().size(), events);
+}
+
+// Expected to fail; see journal/bugs/paused-reader-gets-no-keep-alives.md.
+TEST_F(GatewayLane, OneThatIsBehindInItsLastEventsShouldNotBePausedWhole) {
+  const ClientPtr client = ask();
+  client->can_pause = true;
+  client->on_complete = [&] { client->stalled = true; };
+  ASSERT_TRUE(network_.run_until([&] { return client->complete; }, kTokens * kTokenGap + 5 * kSecond));
+  slow_down_the_way_back();
+  network_.run_for(19 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client->paused.expired()), "paused");
 }
 
 }  // namespace
