@@ -14,4 +14,4 @@ Rank 3, fixed.
 
 **Cost.** None known.
 
-**Test.** `StreamServiceTest.AWaitForRoomIsAStallOnlyInAnOutage`.
+**Test.** `StreamServiceTest.AWaitAtAHubThatWorksIsAStallOnlyInAnOutage`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <deque>
@@ -120,10 +121,11 @@ uint64_t prompt_backlog_limit(const ClusterConfig& config, const ModelConfig& mo
 struct Admissions {
   Admission people;
   Admission flex;
-  Micros computed_at = 0;         // by this coordinator's hubs
-  Micros stalled_since = kNever;  // the group has requests, but computes nothing
-  Micros flex_returns_by = 0;     // a request that was sent back to its lane's line
+  Micros computed_at = 0;  // by this coordinator's hubs
+  Micros peers_computed_at = 0;
 
+  // No line of the group has moved for so long, whatever its requests wait for.
+  Micros idle_for(Micros now) const { return now - std::max(computed_at, peers_computed_at); }
   Admission& of(const Precedence& precedence) { return precedence.flex ? flex : people; }
   uint32_t running() const { return people.running() + flex.running(); }
   uint32_t queued() const { return people.queued() + flex.queued(); }

@@ -1,10 +1,8 @@
 #include "coordinator/guests.h"
 
-#include <functional>
 #include <vector>
 
 #include "base/probe.h"
-#include "protocol/time_limits.h"
 
 namespace moehub {
 namespace {
@@ -71,6 +69,8 @@ void Guests::find_room(NodeId from, FindRoom& order) {
   if (!is_new) return guest.queued_as ? void() : hubs_.tell(order);
   const ReaderKey key{Address::of(from), ++last_ticket_};
   guest.queued_as = key;
+  guest.came_at = clock_.now();
+  guest.waited_before = std::clamp<Micros>(order.waited, 0, options_.settings.stall_timeout);
   guest.slot = {
       order.owner, {order.flex, order.priority}, static_cast<uint32_t>(order.generation.prompt.size())};
   admissions_.of(guest.slot.precedence)
@@ -89,21 +89,30 @@ void Guests::admit(ReaderKey key) {
 void Guests::decline(ReaderKey key) {
   MOEHUB_PROBE("guests.declined");
   const StreamId id = queued_.at(key).id;
-  for (const NodeId asker : guests_.at(id).askers) keepers_.at(asker).session.tell(GuestDeclined{id});
+  const GuestDeclined answer{.id = id, .is_stalled = is_stalled_flex(guests_.at(id))};
+  for (const NodeId asker : guests_.at(id).askers) keepers_.at(asker).session.tell(answer);
   forget(id);
 }
 
 void Guests::give_up_room(NodeId from, const StreamId& id) {
   Guest* guest = find(id);
-  if (guest == nullptr) return;
-  if (guest->is_flex_without_room()) admissions_.flex_returns_by = clock_.now() + kHoldTime;
-  if (guest->askers.erase(from) > 0 && guest->askers.empty()) send_away(id);
+  if (guest != nullptr && guest->askers.erase(from) > 0 && guest->askers.empty()) send_away(id);
+}
+
+bool Guests::is_stalled_flex(const Guest& guest) const {
+  const Micros now = clock_.now();
+  const Micros waited = guest.waited_before + now - guest.came_at;
+  return guest.slot.precedence.flex && !guest.askers.empty() && guest.leaves_at == kNever &&
+         std::min(waited, admissions_.idle_for(now)) >= options_.settings.stall_timeout;
 }
 
 // Their keepers cannot tell that this group's line does not move.
 void Guests::decline_flex_if_stalled() {
-  if (admissions_.stalled_since > clock_.now() - options_.settings.stall_timeout) return;
-  for (const StreamId& id : keys_where(guests_, std::mem_fn(&Guest::is_flex_without_room))) {
+  // The group may only have had nothing to do, so each has some time to be given room.
+  const auto waits_in_vain = [this](const Guest& guest) {
+    return clock_.now() - guest.came_at >= options_.settings.queue_timeout / 4 && is_stalled_flex(guest);
+  };
+  for (const StreamId& id : keys_where(guests_, waits_in_vain)) {
     for (const NodeId asker : guests_.at(id).askers)
       keepers_.at(asker).session.tell(GuestDeclined{.id = id, .is_stalled = true});
     send_away(id);
@@ -144,9 +153,11 @@ void Guests::on_hub_message(const Envelope& envelope) {
   envelope.handle<RoomFound>([&](const RoomFound& found) { on_room_found(found); });
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) { tell_keeper(rows.id, rows); });
   envelope.handle<Superseded>([&](const Superseded& superseded) { tell_keeper(superseded.id, superseded); });
-  envelope.handle<StreamsInLine>([&](const StreamsInLine& line) {
-    for (const StreamId& id : line.ids) tell_keeper(id, StreamsInLine{{id}, line.lack_room});
-  });
+}
+
+void Guests::on_in_line(const StreamsInLine& line) {
+  for (const StreamId& id : line.ids)
+    tell_keeper(id, StreamsInLine{.ids = {id}, .lack_room = line.lack_room, .is_stuck = line.is_stuck});
 }
 
 void Guests::on_room_found(const RoomFound& found) {

@@ -38,6 +38,7 @@ class Guests {
   // These take what this coordinator's hubs send, and ignore what is not about a guest.
   bool on_token(const TokenMade& made);  // true if Admission now counts less
   void on_hub_message(const Envelope& envelope);
+  void on_in_line(const StreamsInLine& line);
 
   // For what comes out of Admission's queues.
   bool has_queued(ReaderKey key) const { return queued_.contains(key); }
@@ -58,13 +59,12 @@ class Guests {
     uint64_t driver = 0;  // once it is started
     NodeId keeper = 0;    // that gave that start, while its session lasts
     Micros leaves_at = kNever;
-
-    bool is_flex_without_room() const {
-      return slot.precedence.flex && !askers.empty() && leaves_at == kNever;
-    }
+    Micros came_at = 0;
+    Micros waited_before = 0;
   };
 
   void on_order(NodeId from, const Envelope& order);
+  bool is_stalled_flex(const Guest& guest) const;
   void decline_flex_if_stalled();
   void find_room(NodeId from, FindRoom& order);
   void give_up_room(NodeId from, const StreamId& id);

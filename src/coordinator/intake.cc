@@ -398,7 +398,7 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
   }
   if (!replica_.has_room_for(reader.owner)) {
     MOEHUB_PROBE("admission.over_share_of_memory");
-    readers_.refuse(reader, Refusal::kOverloaded,
+    readers_.refuse(reader, is_stalled_flex(reader) ? Refusal::kUnavailable : Refusal::kOverloaded,
                     "this key has too many unfinished streams; read or cancel some of them");
     return false;
   }
@@ -433,22 +433,26 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
   return true;
 }
 
+// Refused for lack of room, it would go on waiting at its lane, in a line that does not move.
+bool Intake::is_stalled_flex(const Reader& reader) const {
+  if (!reader.precedence.flex || !reader.unsaved || hosts_.is_away(reader.stream)) return false;
+  const Micros waited = reader.unsaved->submit.queued_for + clock_.now() - reader.came_at;
+  return std::min(waited, admissions_.idle_for(clock_.now())) >= options_.settings.stall_timeout;
+}
+
 void Intake::turn_away(Reader& reader) {
-  const bool is_stalled = admissions_.stalled_since <= clock_.now() - options_.settings.stall_timeout;
   const bool is_away = hosts_.is_away(reader.stream);
   if (is_shut_out(reader)) {
     readers_.refuse(reader, Refusal::kUnavailable, kClosed);
   } else if (condition_.health.serving && hosts_.is_homeless(reader.stream)) {
     MOEHUB_PROBE("admission.no_host");
     readers_.refuse(reader, Refusal::kUnavailable, kNoHost);
-  } else if (condition_.health.serving && is_stalled && reader.precedence.flex && !is_away) {
-    // Its lane would go on waiting in a line that does not move.
+  } else if ((condition_.health.serving || is_in_young_outage()) && is_stalled_flex(reader)) {
     MOEHUB_PROBE("admission.flex_line_stalled");
     readers_.refuse(reader, Refusal::kUnavailable, kStalled);
   } else if (condition_.health.serving ||
              (reader.unsaved && reader.precedence.flex && is_in_young_outage())) {
     MOEHUB_PROBE("admission.overloaded");
-    if (reader.precedence.flex) admissions_.flex_returns_by = clock_.now() + kHoldTime;
     const Admission& admission = admissions_.of(reader.precedence);
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
     const Micros retry_after = std::clamp(admission.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);

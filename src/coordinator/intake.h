@@ -68,6 +68,7 @@ class Intake {
   bool may_save_more();
   // Or joins an earlier attempt. False if it is refused instead.
   bool save(Reader& reader, uint32_t cached_tokens);
+  bool is_stalled_flex(const Reader& reader) const;
   void turn_away(Reader& reader);
 
   const StreamOptions& options_;

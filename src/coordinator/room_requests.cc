@@ -38,7 +38,7 @@ void RoomRequests::ask(const Reader& reader) {
   if (!is_placed) return;
   hosts_.find_room({reader.stream, request.generation, entry.turn, submit.may_displace_mirrors, reader.owner,
                     request.cache_salt, reader.precedence.flex, request.team, reader.precedence.priority,
-                    request.model_fingerprint});
+                    request.model_fingerprint, submit.queued_for});
 }
 
 void RoomRequests::remove(ReaderKey key, bool takes_it) {

@@ -40,6 +40,7 @@ void Scheduler::on_message(const Envelope& envelope) {
     if (from.node() == self_) flex_at_lanes_[from.lane()] = line.requests;
   });
   envelope.handle<LoadNews>([&](const LoadNews& news) {
+    if (news.load.computes) admissions_.peers_computed_at = clock_.now();
     if (is_busy(news.load) && std::ranges::count(options_.members, from.node()) > 0) {
       // Until now, each of the two has taken the whole budget for its own.
       if (peers_.insert_or_assign(from.node(), Peer{news, clock_.now()}).second) due_ = 0;
@@ -50,13 +51,10 @@ void Scheduler::on_message(const Envelope& envelope) {
 }
 
 MemberLoad Scheduler::own_load() const {
-  MemberLoad load{.people = demand_of(admissions_.people),
-                  .flex = demand_of(admissions_.flex),
-                  .flex_at_lanes = std::reduce(flex_at_lanes_.begin(), flex_at_lanes_.end()),
-                  .computes = clock_.now() - admissions_.computed_at < kNewsLife};
-  // Its line may be at another node. If the group passed for idle meanwhile, no stall would ever last.
-  if (!is_busy(load) && clock_.now() < admissions_.flex_returns_by) load.flex_at_lanes = 1;
-  return load;
+  return {.people = demand_of(admissions_.people),
+          .flex = demand_of(admissions_.flex),
+          .flex_at_lanes = std::reduce(flex_at_lanes_.begin(), flex_at_lanes_.end()),
+          .computes = clock_.now() - admissions_.computed_at < kNewsLife};
 }
 
 SchedulingState Scheduler::state(uint32_t queued_here) const {
@@ -94,9 +92,6 @@ void Scheduler::share_out(const MemberLoad& own) {
   for (const auto& [node, peer] : peers_) members.push_back(peer.news.load);
   const size_t self = std::distance(peers_.begin(), peers_.lower_bound(self_));
   members.insert(members.begin() + self, own);
-
-  const bool is_stalled = !is_settled_ && std::ranges::none_of(members, &MemberLoad::computes);
-  admissions_.stalled_since = is_stalled ? std::min(admissions_.stalled_since, clock_.now()) : kNever;
 
   const bool leads = peers_.empty() || (self == 0 && was_busy_);
   const Budget& last = leads ? state_.budget : peers_.begin()->second.news.budget;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Micros kTickInterval = 250 * kMillisecond;
 constexpr Micros kSweepInterval = 500 * kMillisecond;
+// In the computing of a group whose lines move. Longer than a hub takes to name a waiting stream again.
+constexpr Micros kLongestLull = 2 * kSecond;
 // Bounds the work that one sweep can start after a long outage.
 constexpr size_t kMostOpensPerSweep = 512;
 
@@ -190,12 +192,17 @@ void StreamService::on_hub_message(const Envelope& envelope) {
     stream->rows_computed = rows.end;
     note_computing(*stream);
   });
-  envelope.handle<StreamsInLine>([&](const StreamsInLine& in_line) {
+  envelope.handle<StreamsInLine>([&](StreamsInLine& in_line) {
+    if (host == transport_.self().node()) {
+      if (in_line.hub_works) admissions_.computed_at = clock_.now();
+      in_line.is_stuck = admissions_.idle_for(clock_.now()) > kLongestLull;
+      guests_.on_in_line(in_line);
+      in_line.is_stuck |= !condition_.can_drive;
+    }
     for (const StreamId& id : in_line.ids) {
       Stream* stream = streams_.find_opened(id);
       if (stream == nullptr) continue;
-      // In an outage, the streams ahead of it get no further either.
-      if (condition_.can_drive || host != transport_.self().node()) note_computing(*stream);
+      if (!in_line.is_stuck) note_computing(*stream);
       if (in_line.lack_room) driving_.on_lack_of_room(*stream);
     }
   });

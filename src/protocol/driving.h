@@ -36,8 +36,9 @@ struct FindRoom {
   std::string cache_salt;
   bool flex = false;  // it gets only room that others are unlikely to need
   std::string team;
-  int32_t priority = 0;  // these two are for a host in another group
+  int32_t priority = 0;  // these three are for a host in another group
   uint64_t model_fingerprint = 0;
+  Micros waited = 0;  // in any line
 };
 
 struct RoomFound {
@@ -111,11 +112,13 @@ struct RowsComputed {
   uint32_t end = 0;
 };
 
-// These prompts and replays have waited a while for their turn, behind others that are getting done.
+// These prompts and replays have waited a while for their turn.
 struct StreamsInLine {
   static constexpr MessageKind kKind = 0x0208;
   std::vector<StreamId> ids;
   bool lack_room = false;  // in the caches
+  bool hub_works = false;  // on pieces or masks, which no HubReport shows until they are done
+  bool is_stuck = false;   // set by the hub's coordinator: those ahead of them get nowhere either
 };
 
 // The hub has dropped the stream, because a runner has seen the higher number `driver`.

@@ -282,15 +282,17 @@ class Hub final : public Actor {
     if (now_ < renew_at_) return renew_at_;
     const Micros period = waits::keep_alive_period(context_.settings.stall_timeout);
     std::vector<StreamId> held = sender_.held_streams();
+    const size_t held_by_budget = held.size();
     tokens_.masks().add_waiting(held);
     std::ranges::sort(held);
     std::map<Address, RenewCaches> renewals;
-    StreamsInLine in_line;
+    StreamsInLine in_line{.hub_works = held.size() > held_by_budget};
     streams_.for_each([&](const HubStream& stream) {
       if (now_ - stream.progress_at < period || stream.phase != Phase::kRunning || stream.awaits_saving)
         return;
       for (const Address runner : runners_of(stream.route)) renewals[runner].names.push_back(stream.name());
       if (!is_in_a_moving_line(stream) && !std::ranges::binary_search(held, stream.id)) return;
+      in_line.hub_works |= is_in_a_moving_line(stream);
       in_line.ids.push_back(stream.id);
       prompts_.note_in_line(stream.id, now_);
     });

@@ -115,13 +115,16 @@ TEST_F(GuestsTest, AFlexRequestThatKeepsComingBackLearnsThatItsHostComputesNothi
   for (const NodeId node : {7, 8, 9}) at(node).room.is_full = true;
   Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner, kOtherModel};
   request.precedence.flex = true;
-  const Micros stalled_at = network.now() + Settings().stall_timeout;
+  const Micros began = network.now();
+  const Micros stalled_at = began + Settings().stall_timeout;
   Refusal why = Refusal::kOverloaded;
   for (ReaderId round = 1; why == Refusal::kOverloaded && network.now() < stalled_at + kSecond; ++round) {
-    at(1).ask(Submit{round, kStream, request});
+    at(1).ask(
+        Submit{.reader = round, .id = kStream, .request = request, .queued_for = network.now() - began});
     ASSERT_TRUE(network.run_until([&] { return at(1).mail.count<Refused>() == round; }, 20 * kSecond));
     why = at(1).refusals().back();
-    network.run_for(kSecond / 2);
+    // A search for its twin may keep it away for seconds.
+    if (why == Refusal::kOverloaded) network.run_for(4 * kSecond);
   }
   EXPECT_EQ(why, Refusal::kUnavailable);
   EXPECT_GE(network.now(), stalled_at);

@@ -36,18 +36,21 @@ struct QueueWaits : testing::Test {
   SimulatedCoordinator third{network, 3, options};
 };
 
-// As from a gateway, whose line the group cannot see.
+// As from a gateway, whose line the group cannot see. A key's search may keep it away for seconds.
 TEST_F(QueueWaits, AFlexRequestThatKeepsComingBackLearnsThatNothingIsComputed) {
   first.room.is_full = second.room.is_full = true;
-  const Micros due = network.now() + options.settings.stall_timeout;
-  Refused refused;
-  for (uint64_t round = 1; network.now() < due; ++round) {
+  const Micros began = network.now();
+  Refused refused{.why = Refusal::kOverloaded};
+  for (uint64_t round = 1; network.now() < began + options.settings.stall_timeout; ++round) {
+    EXPECT_EQ(refused.why, Refusal::kOverloaded);
+    network.run_for(4 * kSecond);
     SimulatedCoordinator& member = round % 2 == 0 ? first : second;
     member.mail.clear();
-    member.ask(request(round, 1, /*flex=*/true));
+    Submit submit = request(round, 1, /*flex=*/true);
+    submit.queued_for = network.now() - began;
+    member.ask(submit);
     ASSERT_TRUE(network.run_until([&] { return member.mail.count<Refused>() > 0; }, 20 * kSecond));
     refused = member.mail.all<Refused>().back();
-    network.run_for(kSecond / 2);
   }
   EXPECT_EQ(refused.why, Refusal::kUnavailable);
 }

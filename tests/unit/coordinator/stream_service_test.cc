@@ -296,13 +296,13 @@ TEST_F(StreamServiceTest, NorOfOneThatCameFromAPeer) {
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable, Refusal::kUnavailable));
 }
 
-TEST_F(StreamServiceTest, AWaitForRoomIsAStallOnlyInAnOutage) {
+TEST_F(StreamServiceTest, AWaitAtAHubThatWorksIsAStallOnlyInAnOutage) {
   begin_stream();
   const auto wait_for_room = [&] {
     for (Micros waited = 0; waited <= options.settings.stall_timeout; waited += kSecond) {
       for (const bool lacks_room : {false, true})
         network.lane(Address::of(1, kFirstHubLane))
-            .send(Address::of(1), StreamsInLine{{kStream}, lacks_room});
+            .send(Address::of(1), StreamsInLine{{kStream}, lacks_room, /*hub_works=*/true});
       network.run_for(kSecond);
     }
   };
@@ -312,6 +312,25 @@ TEST_F(StreamServiceTest, AWaitForRoomIsAStallOnlyInAnOutage) {
   for (Member* member : {&first, &second, &third}) member->missing_coverage = "no live worker";
   network.run_for(kSecond);
   wait_for_room();
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
+}
+
+TEST_F(StreamServiceTest, AWaitForRoomIsAStallOnceNobodyInTheGroupComputes) {
+  begin_stream();
+  for (Member* member : {&first, &second, &third}) member->hub.stuck = true;
+  uint64_t tokens = 0;
+  const auto wait_for_room = [&](bool peer_computes) {
+    for (Micros waited = 0; waited <= options.settings.stall_timeout + 4 * kSecond; waited += kSecond) {
+      tokens += peer_computes;
+      if (peer_computes) second.submit(tokens, {7, tokens});
+      network.lane(Address::of(2, kFirstHubLane)).send(Address::of(2), HubReport{.tokens = tokens});
+      network.lane(Address::of(1, kFirstHubLane)).send(Address::of(1), StreamsInLine{{kStream}, true});
+      network.run_for(kSecond);
+    }
+  };
+  wait_for_room(true);
+  EXPECT_THAT(first.refusals(), IsEmpty());
+  wait_for_room(false);
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
 }
 
