@@ -8,14 +8,8 @@ target_link_libraries(moehub_sim moehub_node moehub_load)
 # new ones, and a failure repeats.
 set(simulate sh -c [[exec "$@" --first $(find src -type f | LC_ALL=C sort | xargs cat | cksum | cut -d' ' -f1)]]
     sh $<TARGET_FILE:moehub_sim>)
-add_test(NAME simulator COMMAND ${simulate} --expect-silence 1011339237 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-add_test(NAME simulator_long_faults COMMAND ${simulate} --long-faults --expect-silence 1011333414
-    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-# These are open: journal/bugs/rare-silences-with-full-caches.md.
-add_test(NAME simulator_silent_reader COMMAND moehub_sim --first 1011339237 --seeds 1)
-add_test(NAME simulator_silent_request COMMAND moehub_sim --long-faults --first 1011333414 --seeds 1)
-set_tests_properties(simulator_silent_reader simulator_silent_request
-    PROPERTIES PASS_REGULAR_EXPRESSION "never-silent")
+add_test(NAME simulator COMMAND ${simulate} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME simulator_long_faults COMMAND ${simulate} --long-faults WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_changing_groups COMMAND ${simulate} --changing-groups --seeds 100
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_pauses COMMAND moehub_sim --groups 2 --pauses --first 1 --seeds 200)

@@ -152,7 +152,8 @@ class SimApiLane::Socket final : public HttpExchange, public std::enable_shared_
 
   void refuse(const json& error) {
     const bool unknown = error["code"] == "stream_not_found" && choices_.size() == 1;
-    end(unknown ? Refusal::kNotFound : Refusal::kUnavailable, error["message"]);
+    const Refusal otherwise = error["code"] == "stalled" ? Refusal::kStalled : Refusal::kUnavailable;
+    end(unknown ? Refusal::kNotFound : otherwise, error["message"]);
   }
 
   SimApiLane& api_;

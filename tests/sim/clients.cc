@@ -486,6 +486,7 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
 
 void Clients::on_refused(const Refused& refused) {
   cluster_.note("reader {}: {}", refused.reader, refused.message);
+  check_cause_of_stall(refused);
   finish(refused.reader, refused.why == Refusal::kNotFound ? Outcome::kNotFound : Outcome::kRefused);
 }
 

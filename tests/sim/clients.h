@@ -188,6 +188,7 @@ class Clients final : public ApiClient {
   void note_causes_to_wait(Address to, const Envelope& envelope);
   void note_detour(Address to, const Envelope& envelope);
   void note_computing();
+  void check_cause_of_stall(const Refused& refused);
   Micros line_moved_until() const;
   void note_unseen_progress(const StreamId& id, Micros at);
   void note_rows(NodeId coordinator, const RowsComputed& rows);

@@ -31,7 +31,6 @@ struct Options {
   unsigned jobs = available_cores();
   uint64_t seeds = 0;
   uint64_t max_failures = 10;
-  std::optional<uint64_t> silent_seed;
   SimOptions sim;
 };
 
@@ -61,8 +60,9 @@ T& shared_zeroed() {
 
 void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& what) {
   ++progress.failures;
-  fmt::print("FAILED moehub_sim {}{}{}{}--replay {}: {}\n",
+  fmt::print("FAILED moehub_sim {}{}{}{}{}--replay {}: {}\n",
              options.sim.changing_groups ? "--changing-groups " : "",
+             options.sim.scenario.is_healthy ? "--healthy " : "",
              options.sim.long_faults ? "--long-faults " : "",
              options.sim.scenario.groups > 0 ? fmt::format("--groups {} ", options.sim.scenario.groups) : "",
              options.sim.scenario.has_room_to_spare ? "--pauses " : "", seed, what);
@@ -75,10 +75,7 @@ void report_failure(const Options& options, Progress& progress, uint64_t seed, c
        progress.failures < options.max_failures && (index = progress.taken++) < options.seeds;) {
     report.seed = options.first + index;
     MOEHUB_CHECK(setitimer(ITIMER_PROF, &kHangLimit, nullptr) == 0);
-    Verdict verdict = simulate(workloads, report.seed, options.sim);
-    if (report.seed == options.silent_seed)
-      std::erase_if(verdict.violations,
-                    [](const std::string& one) { return one.starts_with("never-silent"); });
+    const Verdict verdict = simulate(workloads, report.seed, options.sim);
     if (!verdict.violations.empty()) {
       report_failure(options, progress, report.seed, verdict.violations.front());
     } else if (index % kReplayedOneIn == 0 &&
@@ -147,12 +144,13 @@ int run(int argc, char** argv) {
   app.add_option("--first", options.first, "The first seed; default a fresh one");
   app.add_option("--jobs", options.jobs, "Processes; default one a core")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failures, "Stop after this many")->capture_default_str();
-  app.add_option("--expect-silence", options.silent_seed, "A seed that shows an open bug of that kind");
   app.add_option("--replay", replayed, "Run this one seed, and print what happens");
   app.add_flag("--long-faults", options.sim.long_faults,
                "Also suspend machines, jump monotonic clocks and use a key twice");
   app.add_flag("--changing-groups", options.sim.changing_groups,
                "Instead add, switch and remove groups, with a cluster file for each node");
+  app.add_flag("--healthy", options.sim.scenario.is_healthy,
+               "Instead send crowds to a cluster without faults, where no stream may stall");
   CLI::Option* groups = app.add_option("--groups", options.sim.scenario.groups,
                                        "Give every cluster this many; default as the seed decides");
   app.add_flag("--pauses", options.sim.scenario.has_room_to_spare,

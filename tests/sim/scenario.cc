@@ -39,6 +39,14 @@ void give_room_to_spare(Scenario& scenario) {
   settings.queue_timeout = 3 * kSecond;
 }
 
+// So that lines outlast `stall_timeout`.
+void crowd(Scenario& scenario, Dice& dice) {
+  scenario.is_healthy = true;
+  scenario.broken_machines = 0;
+  scenario.most_users_in_a_burst = dice.pick({10, 40});
+  scenario.tight_memory = dice.one_in(2);
+}
+
 // The least that the planner accepts.
 void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
   const auto give = [&](uint64_t bytes) {
@@ -116,6 +124,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
   settings.kept_tokens_per_s = dice.pick({0, 32, 32, 5000});
   settings.token_log_commits = dice.pick({4, 64, 4096});
   settings.max_unfinished_mib = 5;
+  if (options.is_healthy) crowd(scenario, dice);
   if (options.has_room_to_spare) give_room_to_spare(scenario);
   if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);
   if (scenario.short_retention) settings.retention = kShortRetention;

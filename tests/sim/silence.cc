@@ -1,5 +1,5 @@
-// The rule that a live node never leaves its client waiting without cause. The limits are those of
-// docs/requests.md.
+// The rules that a live node neither leaves its client waiting without cause, nor gives it up without one.
+// The limits are those of docs/requests.md.
 
 #include "protocol/key_search.h"
 #include "protocol/steps.h"
@@ -49,6 +49,13 @@ void Clients::watch(ReaderId reader) {
       (node == kApiGatewayNode && cluster_.api_gateway_frozen_until < connection.heard_at) ||
       (node == coordinator.id && !coordinator.paused && coordinator.resumed_at < connection.heard_at);
   hang_up(reader, could_speak && connection.patience >= limit ? Outcome::kSilent : Outcome::kLeft);
+}
+
+void Clients::check_cause_of_stall(const Refused& refused) {
+  if (refused.why != Refusal::kStalled || !cluster_.scenario.is_healthy) return;
+  cluster_.violation(fmt::format(
+      "no-false-stall: stream {} stalled in a healthy cluster, {} us after it last computed",
+      connections_.at(refused.reader).task.user->id.to_string(), cluster_.network.now() - computed_at_));
 }
 
 // The choices of a list share one answer, and wait for each other.

@@ -27,6 +27,21 @@ class Simulation {
         faults_(cluster_, clients_, long_faults_) {}
 
   Verdict run() {
+    cluster_.scenario.is_healthy ? run_without_faults() : run_with_faults();
+    return {cluster_.violations, cluster_.trace_hash()};
+  }
+
+ private:
+  void run_without_faults() {
+    for (SimNode& node : cluster_.nodes) cluster_.start(node);
+    network_.run_for(kTimeToSettle);
+    for (uint32_t bursts = dice_.between(1, 3); bursts > 0; --bursts) run_burst();
+    clients_.audit();
+    demand_progress();
+    clients_.check();
+  }
+
+  void run_with_faults() {
     const bool begins_with_guests = !cluster_.neighbours.empty() && dice_.one_in(3);
     for (SimNode& node : cluster_.nodes) {
       if (!begins_with_guests || node.is_coordinator || node.group != kHomeGroup) cluster_.start(node);
@@ -66,10 +81,8 @@ class Simulation {
     if (cluster_.violations.empty()) demand_rest();
     if (cluster_.violations.empty())
       dice_.one_in(8) ? demand_catching_up_with_a_slow_peer() : demand_short_pauses();
-    return {cluster_.violations, cluster_.trace_hash()};
   }
 
- private:
   // Timeouts take seconds and answers milliseconds, so faults at random times would nearly all miss the
   // streams. Arrivals and faults come together instead, with quiet of any length between bursts.
   void run_burst() {
@@ -80,11 +93,12 @@ class Simulation {
     }
     if (dice_.one_in(2 * cluster_.scenario.api_call_one_in))
       network_.after(soon() / 2, [this] { clients_.add_list(); });
-    for (uint32_t faults = dice_.between(0, 4); faults > 0; --faults) {
+    const bool has_faults = !cluster_.scenario.is_healthy;
+    for (uint32_t faults = has_faults ? dice_.between(0, 4) : 0; faults > 0; --faults) {
       network_.after(soon(), [this] { faults_.inflict_one(); });
     }
     while (dice_.one_in(3)) network_.after(soon(), [this] { clients_.read_usage(); });
-    while (!dice_.one_in(3)) faults_.lay_ambush();
+    while (has_faults && !dice_.one_in(3)) faults_.lay_ambush();
     network_.run_for(span + dice_.duration(kMillisecond, 5 * kSecond));
   }
 
