@@ -14,6 +14,7 @@ That run now serves all its requests. Waiting only for a part's last holder turn
 **What remains.** The first two silences still count as deaths. Until a worker has come back, its silence is the same as a dead one's, so waiting longer would break the promised 503 after 3 s for a lost layer;
 `silence_timeout_s` sets that trade. And by reading, `CoverageWatch` gives a part up after half a second, so a new request can still get 503, as one did with 200 workers on three busy cores.
 
-**Cost.** If such a worker freezes for good, new requests get their 503 up to 9 s later.
+**Cost.** If such a worker freezes for good, new requests get their 503 up to 9 s later. That is less than 0.12.0 promised, but until the wait is over a busy worker and a frozen one look alike.
+`Liveness.ABusyHolderThatFreezesForGoodShouldBeDownAfterTheUsualSilence` expects the failure.
 
 **Test.** `Liveness.APartsLastHolderIsWaitedForWhileItsHostIsBusy`, which also shows the first two verdicts. Expected to fail: `BusyHost.AWorkersFirstHoldUpShouldNotCountAsItsDeath`.

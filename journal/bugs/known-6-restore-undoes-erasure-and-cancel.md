@@ -21,8 +21,11 @@ refused, unless it has `--accept-undone-erasures`.
 
 Empty or rotated logs were at first taken at their word. Now each line names the time of the one before it, a coordinator logs one at each start and every hour, and the backup has the time of the last.
 The same option is needed unless the logs of enough coordinators to meet any majority go back that far without a gap. That can stop the manual's block with every coordinator down, even where intact disks know everything.
-A log that has lost its end still passes, and so does any log with a backup of 0.12.0 or earlier. `test_logs_that_are_empty_rotated_or_have_a_gap_are_refused` and
+A backup of 0.12.0 or earlier has no such time, and so [needs the operator's word](restore-takes-another-clusters-backup.md). `test_logs_that_are_empty_rotated_or_have_a_gap_are_refused` and
 `ErasureLog.IsNotWholeIfALineSinceTheBackupIsMissingBeforeTheLast` show this.
+
+A log that has lost its end still passes, and no check can mend that: it is, byte for byte, the whole log of a host that died just after its last line. A closing line would be missing after a crash too,
+and refusing every crashed host's log would make the option routine. `test_logs_that_have_lost_their_ends_undo_no_erasure` is expected to fail.
 
 Tests, in `tests/cluster/saved_streams/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
 `test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk` and

@@ -8,6 +8,7 @@ Rank 3, open.
 
 **Tried, and undone.** Each member saved its time with the last token, and the ending was dated when a majority had had it. That [lost answers when disks stalled](disk-stall-expires-an-answer-before-it-is-saved.md), which is worse.
 
-**Left to try.** Hold the last token until a majority has saved the dated ending. Every stream would end a commit and a round trip later.
+**No fix is free of that loss.** Take the disks as they are when the last token goes out. The same bytes are there if their last sync hangs until the power is cut, so that nobody could read the answer.
+A start after the retention must expire it in the first history and keep it in the second. Holding the token until a majority has saved a dated ending only chooses to expire both, and would end every stream a commit and a round trip later.
 
 **Test.** `LingeringText.AnOutageJustAfterAnEndingShouldNotBeginTheRetentionAgain` is expected to fail.

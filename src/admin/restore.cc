@@ -161,7 +161,12 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
   const fs::path aside = folder / fmt::format("damaged-{}", SystemClock().wall() / kSecond);
   terms.wall = SystemClock().wall();
   terms.on_beginning = [&] { return write_file_atomically(folder / kUnfinishedRestore, "", 0600); };
-  return merge_backup(copy.records(), folder / kRecords, aside, logs, options_of(config, node), node.id(),
+  Logged logged = static_cast<const Logged&>(logs);
+  for (const auto& [name, row] : logs.openings) {
+    const NodeConfig* author = config.find(name);
+    if (author != nullptr && author->group == node.group) logged.rows.push_back(row);
+  }
+  return merge_backup(copy.records(), folder / kRecords, aside, logged, options_of(config, node), node.id(),
                       terms)
       .and_then([&] { return restore_old_usage(backup, folder, node.name); })
       .and_then([&] { return restore_key_holders(backup, folder); })

@@ -24,6 +24,8 @@ constexpr Micros kDatingError = 250 * kMillisecond;
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
+constexpr const char* kDeniedMeanwhile =
+    "this stream's id got a 404 while this request waited; send it again";
 constexpr const char* kNoHost = "no workers that this coordinator knows of are computing this model";
 constexpr const char* kClosed = "the group that would take this request is closed, since it is being removed";
 
@@ -49,6 +51,11 @@ Reader::Unsaved& unsaved_of(Reader& reader) {
 }
 
 const Request& request_of(Reader& reader) { return unsaved_of(reader).submit.request; }
+
+// Its lane dates it anew each time that it sends it.
+Micros first_sent_wall_of(const Submit& submit) {
+  return submit.sent_wall ? *submit.sent_wall - std::max<Micros>(0, submit.age - kDatingError) : kNever;
+}
 
 uint32_t prompt_length_of(Reader& reader) { return request_of(reader).generation.prompt.size(); }
 
@@ -396,6 +403,13 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     if (!look_for_twin(reader)) turn_away(reader);
     return false;
   }
+  const Micros first_sent_wall = first_sent_wall_of(unsaved_of(reader).submit);
+  // It could never be saved, and a later attempt would wait for it.
+  if (!replica_.holds(reader.stream) && !replica_.is_gone(reader.stream, reader.owner) &&
+      replica_.was_denied_since(reader.stream, reader.owner, first_sent_wall)) {
+    if (!look_for_twin(reader)) readers_.refuse(reader, Refusal::kUnavailable, kDeniedMeanwhile);
+    return false;
+  }
   if (!replica_.has_room_for(reader.owner)) {
     MOEHUB_PROBE("admission.over_share_of_memory");
     readers_.refuse(reader, is_stalled_flex(reader) ? Refusal::kUnavailable : Refusal::kOverloaded,
@@ -417,9 +431,6 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     stream.slot.hold(admissions_, !hosts_.is_away(stream.id));
     stream.has_reserved_room = true;
     request.cached_tokens = cached_tokens;
-    // Its lane dates it anew each time that it sends it.
-    const Micros first_sent_wall =
-        submit.sent_wall ? *submit.sent_wall - std::max<Micros>(0, submit.age - kDatingError) : kNever;
     const Micros copies_from_wall = request.created_wall == 0 ? kNever : request.created_wall;
     request.queued_for = std::max(request.queued_for, submit.queued_for) + clock_.now() - reader.came_at;
     request.created_wall = wall;

@@ -6,7 +6,9 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "protocol/closure.h"
 #include "streams/erasure/eraser.h"
+#include "streams/erasure/erasure_log.h"
 #include "streams/erasure/follow_up_finder.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage.h"
@@ -112,6 +114,7 @@ class Replica::Parts final : private RecordTable::Observer {
     store_.poll();
     const bool can_write = table.ready() && table.error().empty();
     Micros next = group.poll({can_write, store_.low_on_space(), table.head(), table.old_retention(), life_});
+    log_opening();
     exchange.retry();
     next = std::min(next, key_finder.poll());
     next = std::min(next, follow_up_finder.poll());
@@ -141,6 +144,16 @@ class Replica::Parts final : private RecordTable::Observer {
   Voucher voucher;
 
  private:
+  // A backup may be from while the group was closed. A closing is not logged, since it could reach a later
+  // group with the same names, and `moehub group remove` repeats it.
+  void log_opening() {
+    const uint64_t change = table.ledger().last_change(RowKind::kClosure);
+    if (std::exchange(closure_change_, change) == change) return;
+    const std::optional<LedgerRow> row = table.ledger().find({RowKind::kClosure});
+    if (row && row->version > 0 && row->value == Bytes{static_cast<uint8_t>(ClosureState::kOpen)})
+      log_ledger_row(*row);
+  }
+
   void on_record_changed(Record& record) override {
     opener.on_record_changed(record);
     exchange.announce(record);
@@ -156,6 +169,7 @@ class Replica::Parts final : private RecordTable::Observer {
   const Clock& clock_;
   Store& store_;
   const Micros life_;
+  uint64_t closure_change_ = 0;
 };
 
 Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& transport, Store& store,
@@ -187,6 +201,10 @@ bool Replica::is_late(const StreamId& id, Micros sent_wall) const {
   return sent_wall < std::max({now - options_.longest_delay, parts_->denials.wall_of(id),
                                parts_->table.pledges().keeps_out_before(id)}) ||
          sent_wall > now + kClockJitter;
+}
+
+bool Replica::was_denied_since(const StreamId& id, OwnerId owner, Micros sent_wall) const {
+  return sent_wall < parts_->table.pledges().denied_before(id, owner);
 }
 
 void Replica::close(const StreamId& id) { parts_->opener.close(id); }

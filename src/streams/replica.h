@@ -176,6 +176,8 @@ class Replica : public Actor {
   // Whether a message that was sent at this time, by wall(), must not be acted on: it is too old or misdated,
   // or this member has given that word since.
   bool is_late(const StreamId& id, Micros sent_wall) const;
+  // Whether a client has been given a 404 since a request with this id first reached the cluster.
+  bool was_denied_since(const StreamId& id, OwnerId owner, Micros sent_wall) const;
   // No more events for `id`. Tokens already appended, and a vote already begun, carry on.
   void close(const StreamId& id);
 

@@ -10,6 +10,17 @@ namespace {
 // Past any erasure of a stream with a short life.
 constexpr Micros kLongSuspension = 120 * kSecond;
 
+const Replica& replica_of(const SimNode& node) {
+  return node.process->control->coordinator().streams().replica();
+}
+
+void check_time_is_not_behind(SimCluster& cluster, const SimNode& node) {
+  if (!node.process || replica_of(node).health().time_unknown) return;
+  const Micros behind = SimNetwork::kWallAtStart + cluster.network.now() - replica_of(node).wall();
+  if (behind > 2 * cluster.scenario.config.settings.max_clock_skew + time_error(cluster))
+    cluster.violation(fmt::format("saved: {} would date an ending {} us early", node.name, behind));
+}
+
 }  // namespace
 
 void Faults::suspend_machine() {
@@ -52,7 +63,13 @@ void Faults::suspend_for(SimNode& node, Micros time) {
     if (!unaware) network_.heal();
     for (uint32_t users = dice_.between(0, 4); users > 0; --users)
       after(dice_.duration(kMillisecond, 4 * kSecond), [this] { clients_.add_user(); });
-    after(dice_.duration(kSecond / 10, 30 * kSecond), [this, &node] { set_clock(node, 0); });
+    after(dice_.duration(kSecond / 10, 30 * kSecond), [this, &node] {
+      const bool was_disputed = node.is_coordinator && node.process && replica_of(node).health().time_unknown;
+      set_clock(node, 0);
+      // That voids its peers' readings until their next heartbeats. Few answers end in so short a time.
+      for (Micros delay = 0; was_disputed && delay < kSecond / 5; delay += 10 * kMillisecond)
+        after(delay, [this, &node] { check_time_is_not_behind(cluster_, node); });
+    });
   });
 }
 

@@ -15,6 +15,15 @@ uint64_t write_counter_of(NodeId member, const std::map<std::string, Bytes>& dis
   return header.standing.write_counters.at(std::ranges::find(members, member) - members.begin());
 }
 
+// A client would notice only if a cancel or an erasure had been in the part that is lost.
+void check_salvage_is_distrusted(SimCluster& cluster, const SimNode& node) {
+  if (!node.process || node.disk.is_damaged()) return;
+  const ReplicaHealth health = node.process->control->coordinator().streams().replica().health();
+  if (!health.damage.empty() && health.has_majority && health.store_error.empty() && !health.disk_suspect &&
+      !health.recovered)
+    cluster.violation(fmt::format("durability: {} takes its salvaged disk for intact", node.name));
+}
+
 }  // namespace
 
 Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
@@ -351,6 +360,8 @@ void Faults::cut_the_log() {
   const bool unseen = !dice_.one_in(3);
   if (unseen) cluster_.crash(unaware);
   after(dice_.duration(1, 4) * cluster_.scenario.answer_time() / 2, [=, this, &node, &unaware] {
+    // They remember its write counter, and would show the loss whatever the salvage says.
+    if (unseen && dice_.one_in(2)) restart_all_workers();
     if (dice_.one_in(3)) {
       node.disk.full = true;
       after(dice_.duration(kMillisecond, kSecond), [&node] { node.disk.full = false; });
@@ -364,6 +375,7 @@ void Faults::cut_the_log() {
       }
     }
     cluster_.start(unaware);
+    after(kSecond / 2, [this, &node] { check_salvage_is_distrusted(cluster_, node); });
   });
 }
 

@@ -77,6 +77,7 @@ class LogReader {
       std::ranges::move(part.cancels, std::back_inserter(logs.cancels));
       std::ranges::move(part.lengths, std::back_inserter(logs.lengths));
       std::ranges::move(part.rows, std::back_inserter(logs.rows));
+      logs.openings.merge(part.openings);
       for (auto& [name, chain] : part.chains) logs.chains[name].merge(chain);
     }
     for (Erasure& erasure : logs.erasures) {
@@ -178,7 +179,14 @@ class LogReader {
     if (first == digits || (first - digits) % 2 != 0 || !has_form(only_end_)) return false;
     Bytes bytes;
     boost::algorithm::unhex(digits, first, std::back_inserter(bytes));
-    return tagged::decode(bytes, its_cluster().rows.emplace_back());
+    LedgerRow row;
+    if (!tagged::decode(bytes, row)) return false;
+    if (row.key.kind == RowKind::kClosure) {
+      its_cluster().openings.emplace(coordinator, std::move(row));
+    } else {
+      its_cluster().rows.push_back(std::move(row));
+    }
+    return true;
   }
 
   const std::regex head_{

@@ -16,6 +16,8 @@ struct ClusterLogs : Logged {
   std::set<ClusterMark> later_marks;  // of those, the ones that came after one of `marks`
   // For each coordinator, the time of each of its lines, and that of the line before it or 0.
   std::map<std::string, std::map<Micros, Micros>> chains;
+  // For each coordinator, the orders that opened its group. These rows name no group.
+  std::multimap<std::string, LedgerRow> openings;
 
   // Whether that coordinator's lines go back to `wall`, or to its first start if it joined later, with none
   // missing between them.

@@ -32,6 +32,19 @@ def test_answers_follow_the_seed_but_not_whether_weights_are_written(model, tmp_
     assert answers(model) == answers(tmp_path / "bare") != answers(tmp_path / "other")
 
 
+@pytest.mark.xfail(reason="a mended grammar allows other tokens", raises=AssertionError, strict=True)
+def test_an_answer_with_a_schema_is_that_of_0_12_0(model):
+    schema = {"name": "a", "schema": {"type": "string", "format": "hostname"}}
+    body = {
+        "prompt": "Hello",
+        "seed": 1,
+        "max_tokens": 8,
+        "response_format": {"type": "json_schema", "json_schema": schema},
+    }
+    answer = json.loads(moehub("reference", "--model", model, input=json.dumps(body), check=False).stdout)
+    assert answer["token_ids"] == [264, 354, 1352, 1121, 1263, 1330, 755, 109]
+
+
 def test_a_flipped_byte_is_named_and_synth_repairs_it(model):
     expected = answers(model)
     damaged = model / "layer-005-experts-000.safetensors"

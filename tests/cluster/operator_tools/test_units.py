@@ -77,16 +77,21 @@ def test_a_node_starts_after_a_unit_that_waits_for_the_clock():
     assert waiter["Type"] == "oneshot" and "systemd-time-wait-sync" in waiter["ExecStart"]
 
 
-def test_a_host_that_has_ever_set_its_clock_waits_for_it_without_a_limit(tmp_path):
+def limit_at_boot(folder, outcome):
     command = unit("moehub-clock.service")["Service"]["ExecStart"].replace("$$", "$")
-    script = shlex.split(command)[-1]
-
-    def limit_at_boot(outcome):
-        stand_in = f'timeout() {{ printf "$1"; {outcome}; }}; '
-        return subprocess.check_output(["sh", "-c", stand_in + script], cwd=tmp_path, text=True)
-
     assert command.startswith("/bin/sh -c ")
-    assert [limit_at_boot(outcome) for outcome in ("false", "true", "true")] == ["120", "120", "0"]
+    stand_in = f'timeout() {{ printf "$1"; {outcome}; }}; '
+    return subprocess.check_output(["sh", "-c", stand_in + shlex.split(command)[-1]], cwd=folder, text=True)
+
+
+def test_a_host_that_has_ever_set_its_clock_waits_for_it_without_a_limit(tmp_path):
+    assert [limit_at_boot(tmp_path, outcome) for outcome in ("false", "true", "true")] == ["120", "120", "0"]
+
+
+@pytest.mark.xfail(reason="its clock may be wrong", raises=AssertionError, strict=True)
+def test_a_host_whose_time_server_stays_away_starts_its_nodes_by_itself(tmp_path):
+    limit_at_boot(tmp_path, "true")
+    assert limit_at_boot(tmp_path, "false") != "0"
 
 
 @pytest.mark.xfail(reason="a host with no time server would never serve", raises=AssertionError, strict=True)

@@ -89,6 +89,32 @@ def test_logs_that_have_lost_their_ends_undo_no_erasure(ours):
     assert not ours.has_the_stream()
 
 
+def test_a_group_that_was_opened_after_its_backup_stays_open(ours):
+    def order(**body):
+        def saved():
+            try:
+                response = ours.node.post("/admin/closure", body)
+            except ConnectionError:
+                return None
+            return response.status == 200 and response.json()["state"]
+
+        return wait_until(saved, "the order")
+
+    order(group=0, version=1, state="closed")
+    ours.node.kill()
+    closed = shutil.copytree(ours.node.data_dir, ours.cluster.folder / "closed")
+    ours.node.restart()
+    order(group=0, version=2, state="open")
+    wait_until(lambda: "ledger row=" in ours.log().partition("be open")[2], "the log")
+    ours.lose_disk()
+    for author, state in (("c9", "closed"), ("c0", "open")):
+        logs = ours.log().replace(" c0 info: ", f" {author} info: ")
+        ours.restore("--logs", "--accept-undone-erasures", backup=closed, input=logs)
+        ours.node.restart()
+        assert order() == state
+        ours.node.kill()
+
+
 def test_backups_and_logs_outlast_changes_of_the_secret(ours):
     def change_secret(letter):
         (ours.cluster.dir / "secret").write_text(letter * 32)

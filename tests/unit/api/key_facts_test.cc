@@ -4,6 +4,7 @@
 #include <thread>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "api/assets.h"
@@ -248,6 +249,21 @@ TEST_F(KeyFacts, AnOpenReaderGetsTokensOnlyWhileItsKeyIsVouchedFor) {
   EXPECT_THAT(readers[0].first->response.body,
               AllOf(HasSubstr("invalid_api_key"), Not(HasSubstr("token_index"))));
   EXPECT_THAT(readers[1].first->response.body, AllOf(HasSubstr("token_index"), HasSubstr("[DONE]")));
+}
+
+// This is open: journal/bugs/answers-pause-while-nobody-vouches-for-keys.md.
+TEST_F(KeyFacts, AnAnswerUnderWayShouldGoOnWhileNobodyVouches) {
+  const std::string key = add_key(file_, {.name = "ana"}).value();
+  start_with_a_stale_file();
+  known().complete_at = lane_.now();
+  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "Hello"}, {"stream", true}},
+                                {{"authorization", "Bearer " + key}});
+  const Submit submit = accept();
+  network_.run_for(kKeyLease);
+  finish_with(submit.reader, {300, 301}, Finish::kLength);
+  reply(FoundErased{.kept = {submit.id}, .asked_at = lane_.now()});
+  network_.run_for(kSecond / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(client->response.body, HasSubstr("token_index")), "token_index");
 }
 
 TEST_F(KeyFacts, WithoutAMajorityNoRouteTakesAKey) {

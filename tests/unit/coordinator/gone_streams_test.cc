@@ -152,6 +152,24 @@ TEST_F(GoneStreams, AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOne
   EXPECT_EQ(at(3).mail.count<Opened>(), 1);
 }
 
+TEST_F(GoneStreams, AnAttemptFromBeforeA404DoesNotHoldUpALaterOne) {
+  constexpr StreamId kKeyed{2, 2};
+  at(2).ask(Attach{1, kKeyed, kOwner});
+  network.run_for(20 * kSecond);
+  for (const ReaderId reader : {1, 2}) {
+    at(3).ask(Submit{.reader = reader,
+                     .id = kKeyed,
+                     .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                     .idempotent = true,
+                     .sent_wall = at(3).service.replica().wall(),
+                     .age = reader == 1 ? 21 * kSecond : 0});
+    network.run_for(kSecond);
+  }
+  EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
+  ASSERT_EQ(at(3).mail.count<Opened>(), 1);
+  EXPECT_EQ(at(3).mail.all<Opened>().at(0).reader, 2);
+}
+
 TEST_F(GoneStreams, AnErasureWaitsForTheLanesThatWereJustToldThatItsStreamIsKept) {
   const Micros created_wall = at(1).mail.all<Opened>().at(0).request.created_wall;
   for (const NodeId node : {1, 2})

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/membership/simulated_group.h"
 
@@ -165,6 +166,30 @@ TEST_F(Liveness, ACopyOnASilentWorkerThatIsWaitedForMakesNoOtherSafeToStop) {
   EXPECT_EQ(status_of("w1")["safe_to_stop"], false);
   resume_all();
   EXPECT_EQ(status_of("w1")["safe_to_stop"], true);
+}
+
+// This is open: journal/bugs/busy-host-has-its-workers-taken-for-dead.md.
+TEST_F(Liveness, ABusyHolderThatFreezesForGoodShouldBeDownAfterTheUsualSilence) {
+  for (int turn = 0; turn < 3; ++turn) {
+    for (const NodeConfig* worker : config.workers(0)) network.resume(worker->id());
+    network.run_for(kSecond / 10);
+    for (const NodeConfig* worker : config.workers(0)) network.pause(worker->id());
+    network.run_for(2 * kSecond);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(membership().missing_coverage(), ""), "coverage");
+}
+
+// This is open: journal/bugs/coordinator-nearest-most-workers-can-lag.md.
+TEST_F(Liveness, TheCoordinatorThatIsNearestMostWorkersShouldNeverLag) {
+  for (const char* name : {"c0", "c1", "c2"}) membership(name).set_health({true, ""});
+  for (const NodeConfig* worker : config.workers(0)) {
+    for (const char* name : {"c0", "c2"})
+      network.set_delay(node_id_of(name), worker->id(), {kMillisecond / 2});
+  }
+  for (const std::string& holder : holders_of(0))
+    network.set_delay(node_id_of("c1"), node_id_of(holder), {20 * kMillisecond});
+  network.run_for(10 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(membership("c1").lag(), ""), "lag");
 }
 
 TEST_F(Liveness, ACoordinatorLagsOnlyWhileAPeerThatServesIsFarQuicker) {
