@@ -16,7 +16,7 @@ from .change_faults import CHANGE_FAULTS
 from .faults import FAULTS, PLAIN_FAULTS
 from .group_faults import GROUP_FAULTS
 from .place_faults import LAG_FAULTS, SITE_FAULTS
-from .prompts import CALL, FORMAT
+from .prompts import CALL, CHOICE, FORMAT
 from .record import Record
 from .rules import History, violations
 from .shapes import with_random_shape
@@ -54,7 +54,7 @@ SPLIT = {
     "talkers": 1,
     "longest_prompt": 256,
     "longest_answer": 50,
-    "constraints": (FORMAT,),
+    "constraints": (FORMAT, CHOICE),
     "instruction_sets": ("", "avx2", "", "avx2", "portable"),
     "opening": ("cold_restart",),
     "faults": (
@@ -158,7 +158,7 @@ TRIALS = {
         longest_prompt=256,
         longest_answer=200,
         dated=True,
-        constraints=(FORMAT, CALL, CALL),
+        constraints=(FORMAT, CHOICE, CALL, CALL),
     ),
     "talks": Trial(SMALL, **ROOMY_TALKS),
     "talks-mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 1", **ROOMY_TALKS),

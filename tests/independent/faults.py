@@ -178,16 +178,23 @@ class Faults:
             limit_s = self.record.settings["queue_timeout_s"] + self.patience_s
             await until(lambda: all(e.closed for e in owed), limit_s)
 
-    async def outage(self, kind: str, seconds: float, certain_until: float = float("inf")) -> None:
+    async def outage(
+        self,
+        kind: str,
+        seconds: float,
+        certain_until: float = float("inf"),
+        members: list[Node] | None = None,
+    ) -> None:
         """Tries new requests, cancels and /health while nothing should be served."""
-        users = self.users
+        users, members = self.users, members or self.cluster.coordinators
+        working = [node for node in members if not node.fault]
         with self.period(kind) as period:
-            period.end = certain_until
-            attempts = [users.short_request(node) for node in self.working()]
+            period.end, period.group = certain_until, self.cluster.groups[members[0].name]
+            attempts = [users.short_request(node) for node in working]
             attempts += [users.cancel(users.streams[id]) for id in list(+users.followers)[:2]]
             tasks = [asyncio.ensure_future(attempt) for attempt in attempts]
             await asyncio.sleep(seconds)
-            for node in self.working():
+            for node in working:
                 await users.ask("GET", "/health", node)
         if not all(node.is_still() for node in self.cluster.processes if node.fault):
             raise RuntimeError(f"{self.current}: something else woke a frozen node")
@@ -226,8 +233,11 @@ class Faults:
             await self.go_on_for(self.rng.uniform(0, 1.5))
 
     async def no_majority(self) -> None:
-        await self.strike(self.some_coordinators(majority=True))
-        await self.outage("no-majority", self.rng.uniform(1, 3.5))
+        """In any group."""
+        group = self.rng.choice(self.cluster.entrances).group
+        members = [node for node in self.cluster.entrances if node.group == group]
+        await self.strike(self.rng.sample(members, len(members) // 2 + 1))
+        await self.outage("no-majority", self.rng.uniform(1, 3.5), members=members)
 
     async def no_layer(self) -> None:
         """In any group, since another's workers would stand in."""

@@ -19,6 +19,10 @@ STATUS_OF_CODE = {
 }
 
 
+def group_of(stream: str) -> int:
+    return int(stream[:4], 16)
+
+
 def reach(readings: list[Reading]) -> int:
     return max((r.tokens[-1].index + 1 for r in readings if r.tokens), default=0)
 
@@ -64,7 +68,16 @@ class History:
         if self.may_be_erased(stream, time):
             return True
         expires = "retention_s" in self.record.settings and stream in self.streams
-        return expires and self.may_have_expired(self.first_sent(stream), time)
+        return expires and self.may_have_expired(self.earliest_ending(stream), time)
+
+    def earliest_ending(self, stream: str) -> float:
+        readings = self.streams[stream]
+        deadline = self.first_sent(stream) + self.record.settings["deadline_s"]
+        if any(r.ending == "deadline_exceeded" for r in readings):
+            return deadline
+        cancels = [r.exchange.sent for r in readings if r.cancels]
+        was_cancelled = cancels and any(r.ending == "cancelled" for r in readings)
+        return min(*cancels, deadline) if was_cancelled else self.first_sent(stream)
 
     def named_stream(self, reading: Reading) -> str | None:
         """A refused POST may name its stream only by its key and body."""

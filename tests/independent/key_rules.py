@@ -10,6 +10,7 @@ from .record import Exchange, Period
 from .tenants import ADMINS_ROUTE, MAX_STREAMS, REQUESTS_PER_MINUTE
 
 COUNTERS = 3  # the coordinators that keep a key's counts
+SAVING_PERIOD_S = 1  # of a rate's count
 
 
 def _acts_as_admin(r: Reading) -> bool:
@@ -68,26 +69,29 @@ def _too_many_streams(history: History):
             yield f"{len(open_then)} streams ran at {time:.3f}: {', '.join(map(str, open_then))}"
 
 
-def _fresh_counts(history: History) -> list[float]:
-    """When a coordinator was cut off, or as many as keep the counts were lost between two prompts."""
-    record = history.record
+def _uncounted(history: History, served: list[Exchange]) -> set[int]:
+    """Prompts that a coordinator may have granted alone, or just before all the counters were lost."""
+    record, uncounted = history.record, []
+    for split in _splits(history):
+        apart = [e for e in served if e.node in ("gateway", split.node) and split.overlap(e.sent, e.answered)]
+        uncounted += apart[:REQUESTS_PER_MINUTE]
     away = [p for p in record.periods_of("dead", "frozen") if p.node in record.groups]
     counted = [r.exchange for r in history.by_user["slow"] if r.exchange.status in (200, 429)]
-    return [p.start for p in _splits(history)] + [
-        later.sent
-        for earlier, later in pairwise(counted)
-        if len({p.node for p in away if p.overlap(earlier.sent, later.answered)}) >= COUNTERS
-    ]
+    for earlier, later in pairwise(counted):
+        lost = [p for p in away if p.overlap(earlier.sent, later.answered)]
+        if len({p.node for p in lost}) >= COUNTERS:
+            since = min(p.start for p in lost) - SAVING_PERIOD_S - record.slack_s
+            uncounted += [e for e in served if since < e.answered < later.sent]
+    return set(map(id, uncounted))
 
 
 def _too_many_prompts(history: History):
     served = [r.exchange for r in history.by_user["slow"] if r.exchange.status == 200]
-    served.sort(key=lambda e: e.answered)
-    fresh = _fresh_counts(history)
+    uncounted = _uncounted(history, served)
+    served = sorted((e for e in served if id(e) not in uncounted), key=lambda e: e.answered)
     for first in served:
         for count, e in enumerate((e for e in served if e.sent >= first.sent), 1):
-            bursts = 1 + sum(first.sent < time < e.answered for time in fresh)
-            if count > REQUESTS_PER_MINUTE * (bursts + (e.answered - first.sent) / 60):
+            if count > REQUESTS_PER_MINUTE * (1 + (e.answered - first.sent) / 60):
                 yield f"{count} prompts were served from {first.sent:.3f} to {e.answered:.3f}"
                 return
 

@@ -28,6 +28,17 @@ SCHEMA = {
     "additionalProperties": False,
 }
 FORMAT = {"response_format": {"type": "json_schema", "json_schema": {"name": "report", "schema": SCHEMA}}}
+# Its values are short, so most answers reach their end.
+CHOICE_SCHEMA = {
+    "type": "object",
+    "properties": {
+        "at": {"anyOf": [{"$ref": "#/$defs/host"}, {"const": [1, "東"]}, {"type": "boolean"}]},
+    },
+    "required": ["at"],
+    "additionalProperties": False,
+    "$defs": {"host": {"type": "string", "format": "ipv4"}},
+}
+CHOICE = {"response_format": {"type": "json_schema", "json_schema": {"name": "at", "schema": CHOICE_SCHEMA}}}
 CALL = {
     "tools": [{"type": "function", "function": {"name": "report", "parameters": SCHEMA, "strict": True}}],
     "tool_choice": "required",
@@ -47,7 +58,9 @@ class Prompts:
     def __init__(self, rng: random.Random, longest_prompt: int, longest_answer: int, adjusts: bool):
         self.rng, self.longest_prompt, self.longest_answer = rng, longest_prompt, longest_answer
         self.adjusts = adjusts
-        self.constraints: tuple[dict, ...] = ()  # FORMAT, CALL or both. With any come more kinds of draws
+        self.constraints: tuple[
+            dict, ...
+        ] = ()  # of FORMAT, CHOICE and CALL. With any come more kinds of draws
         self.models: tuple[str, ...] = ()
         self.shared_ids = self.ids(longest_prompt)
         self.shared_text = self.text(150)

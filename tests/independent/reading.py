@@ -23,6 +23,7 @@ class Token:
     text: str
     event: str
     scores: tuple | None = None  # a completion's logprob and alternatives
+    arguments: str = ""  # its piece of a chat's tool call
 
 
 @dataclass
@@ -44,7 +45,7 @@ class Reading:
         default_factory=set
     )  # the prompt's stated length, and cached tokens
     models: set[str] = field(default_factory=set)  # the names stated
-    arguments: str = ""  # of a chat's tool call
+    arguments: str = ""  # of an unstreamed chat's tool call
     output: list[dict] | None = None  # a finished response's items
     error: dict | None = None
     done: bool = False
@@ -150,9 +151,8 @@ def _take_event(reading: Reading, time: float, event: str) -> None:
             reading.flaws.append(f"a token after the finish reason: {event}")
         ids = (choice or data)["token_ids"]
         scores = scores_in(choice["logprobs"])[0] if choice.get("logprobs") else None
-        reading.tokens.append(Token(time, data["token_index"], ids, _text(choice or data), event, scores))
-        for call in choice.get("delta", {}).get("tool_calls", []):
-            reading.arguments += call["function"].get("arguments", "")
+        text, arguments = _text(choice or data), _arguments(choice.get("delta", {}))
+        reading.tokens.append(Token(time, data["token_index"], ids, text, event, scores, arguments))
     if choice.get("finish_reason"):
         reading.ending, reading.finished = choice["finish_reason"].replace("tool_calls", "stop"), time
     _take_usage(reading, data.get("usage"))
@@ -182,6 +182,10 @@ def _text(holder: dict) -> str:
         return holder["text"]
     part = holder["message"] if "message" in holder else holder.get("delta", "")
     return part if isinstance(part, str) else part.get("content") or ""
+
+
+def _arguments(message: dict) -> str:
+    return "".join(call["function"].get("arguments", "") for call in message.get("tool_calls") or [])
 
 
 def _take_error(reading: Reading, error: dict) -> None:
@@ -232,3 +236,4 @@ def _take_reply(reading: Reading, reply: dict) -> None:
             choice["token_ids"],
         )
         reading.length = reply["usage"]["completion_tokens"]
+        reading.arguments = _arguments(choice.get("message", {}))

@@ -84,6 +84,7 @@ class Period:
     node: str | None = None
     streams: list = field(default_factory=list)
     note: str = ""
+    group: int = 0  # the one that has no majority
 
     def covers(self, time: float) -> bool:
         return self.start <= time <= self.end
@@ -101,6 +102,7 @@ class Record:
     periods: list[Period] = field(default_factory=list)
     answers: dict = field(default_factory=dict)  # stream id -> the output of `moehub reference`
     groups: dict = field(default_factory=dict)  # coordinator -> its group
+    must_judge: list[str] = field(default_factory=list)  # the rules that the trial is meant for
 
     def periods_of(self, *kinds: str, node: str | None = None) -> list[Period]:
         return [p for p in self.periods if p.kind in kinds and node in (None, p.node)]

@@ -5,18 +5,17 @@ import re
 from collections import defaultdict
 from itertools import pairwise
 
-import jsonschema
-
 from .cache_rules import reused, wiped
 from .calls import calls
 from .follow_up_rules import follow_ups
-from .history import ARRIVAL_S, STATUS_OF_CODE, History, reach, watched_s
+from .history import ARRIVAL_S, STATUS_OF_CODE, History, group_of, reach, watched_s
 from .key_rules import limits, revoked
 from .model_rules import models
-from .prompts import SCHEMA
 from .queue_rules import priority, queued_through_an_outage, queues, rightly_left_its_line
 from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, scores_in
-from .record import Record
+from .record import Period, Record
+from .schema_rules import valid
+from .subjects import exercised
 from .usage_rules import cached, usage
 
 
@@ -25,9 +24,8 @@ def seconds_in(key: str) -> int:
     return int(timed[1] + timed[2], 16) // 1000 if timed else 0
 
 
-def in_struck_group(reading: Reading) -> bool:
-    """Only group 0 loses its majority, and a stream's id begins with its group."""
-    return reading.stream is None or reading.stream.startswith("0000")
+def in_struck_group(reading: Reading, outage: Period) -> bool:
+    return reading.stream is None or group_of(reading.stream) == outage.group
 
 
 def order(history: History):
@@ -80,19 +78,6 @@ def reference(history: History):
         differs = not answer["text"].startswith(text) or (known == len(ids) and text != answer["text"])
         if differs and not calls:
             yield f"{stream}: the text is {text!r}, not {answer['text']!r}"
-
-
-def valid(history: History):
-    """An answer with a schema, or a forced call's arguments, are valid if the answer ends by itself."""
-    for readings in history.streams.values():
-        body = readings[0].exchange.body or {}
-        for r in readings if "tools" in body or "response_format" in body else []:
-            if r.ending == "stop" and r.tokens and r.first == 0:
-                text = r.arguments if "tools" in body else "".join(token.text for token in r.tokens)
-                try:
-                    jsonschema.validate(json.loads(text), SCHEMA)
-                except (ValueError, jsonschema.ValidationError):
-                    yield f"{r}: {text!r} does not fit its schema"
 
 
 def _extends(later, earlier) -> bool:
@@ -212,7 +197,7 @@ def erased(history: History):
                 yield f"{r}: the owner's erasure got {r.exchange.reply}"
         for period in history.record.periods_of("no-majority"):
             if (
-                in_struck_group(erasures[0])
+                in_struck_group(erasures[0], period)
                 and period.covers(erasures[0].exchange.sent)
                 and period.covers(done)
             ):
@@ -254,7 +239,7 @@ def _outage(history: History, kind: str):
             e = r.exchange
             if e.sent > period.end or e.closed < period.start:
                 continue
-            if kind == "no-majority" and not in_struck_group(r):
+            if kind == "no-majority" and not in_struck_group(r, period):
                 continue
             if (
                 e.path == "/health"
@@ -285,7 +270,11 @@ def majority(history: History):
     yield from _outage(history, "no-majority")
     for period in history.record.periods_of("no-majority"):
         for r in history.readings:
-            if r.exchange.status != 200 or not period.covers(r.exchange.answered) or not in_struck_group(r):
+            if (
+                r.exchange.status != 200
+                or not period.covers(r.exchange.answered)
+                or not in_struck_group(r, period)
+            ):
                 continue
             if r.creates and history.first_sent(r.stream) > period.start:
                 yield f"{r}: acknowledged without a majority"
@@ -309,12 +298,18 @@ def _times_of_approach(history: History, reading: Reading) -> list[float]:
     return list({t.index: t.time for t in tokens if t.index < reading.first}.values())
 
 
+def _times_of_new_tokens(history: History) -> list[float]:
+    tokens = [(t.time, r.stream, t.index) for rs in history.by_user.values() for r in rs for t in r.tokens]
+    return list({(stream, index): time for time, stream, index in sorted(tokens, reverse=True)}.values())
+
+
 def never_silent(history: History):
     """Every acknowledged stream ends. A live coordinator never cuts a reader off or leaves it unanswered."""
     record = history.record
     for stream, readings in history.acknowledged().items():
         if not any((r.ending and not r.cancels) or history.rightly_gone(r) for r in readings):
             yield f"{stream} never ended; the last try was {readings[-1]}"
+    computed = _times_of_new_tokens(history)  # a flex stream yields only to streams that move
     for r in history.readings:
         e = r.exchange
         if e.outcome == "broken" and not history.struck(e, "dead", "draining"):
@@ -342,9 +337,10 @@ def never_silent(history: History):
                 further + [t for t in _times_of_approach(history, r) if further[0] < t < e.closed]
             )
         allowed = record.settings | {"patience_s": record.settings["stall_timeout_s"] + record.patience_s}
-        yields = history.streams[r.stream][0].exchange.flex
+        if history.streams[r.stream][0].exchange.flex and (since := [*waiting_since, *data]):
+            data = sorted(data + [time for time in computed if since[0] < time < e.closed])
         for setting, times in (
-            ("patience_s", [] if yields else [*waiting_since, *data, e.closed]),
+            ("patience_s", [*waiting_since, *data, e.closed]),
             ("stall_timeout_s", [*waiting_since, *further, e.closed]),
             ("keep_alive_s", [e.answered, *(time for time, _ in e.events), e.closed]),
         ):
@@ -480,6 +476,7 @@ RULES = (
     follow_ups,
     revoked,
     limits,
+    exercised,
 )
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from .calls import CALLER
 from .dialogues import RANKED
-from .prompts import CALL, FORMAT
+from .prompts import CALL, CHOICE, FORMAT
 from .record import Exchange, Period
 from .rules import History, violations
 from .stories import chunk, data
@@ -33,6 +33,40 @@ def scored(story: Tenancy, logprob: float) -> None:
 def formatted(story: Tenancy, text: str) -> None:
     story.first.body |= FORMAT
     story.first.events = [[1.1, chunk(0, text=text, finish_reason="stop")]]
+
+
+def chosen_in_two_reads(story: Tenancy, rest: str) -> None:
+    story.first.body |= CHOICE
+    story.first.events = [[1.1, chunk(0, text='{"at": "10.0.')]]
+    story.add(
+        "payer-a", "0000a", "GET", "/v1/streams/0000a?from=1", 5, [chunk(1, text=rest, finish_reason="stop")]
+    )
+
+
+def followed_up(story: Tenancy, prompt_tokens: int) -> None:
+    story.family()
+    story.add(
+        "",
+        None,
+        "GET",
+        "/usage",
+        30,
+        reply={"keys": {"payer-a": PAID, "family": {"prompt_tokens": prompt_tokens}}},
+    )
+
+
+def flex_paused(story: Tenancy, *others_at: float) -> None:
+    story.first.body["service_tier"] = "flex"
+    story.first.events[1:] = [[time, ": computing"] for time in range(2, 40)]
+    story.first.closed, story.first.outcome = 40, "left"
+    story.pay("0000a", 41, 0)
+    for time in others_at:
+        story.pay("0000c", time, 0)
+
+
+def without_majority(story: Tenancy, group: int) -> None:
+    story.pay("0001c", 20, 0)
+    story.during("no-majority", 19, group=group)
 
 
 def called(story: Tenancy, arguments: str) -> None:
@@ -145,6 +179,10 @@ CASES = [
     ("reference", scored, [-1], [-1.5]),
     ("valid", formatted, [REPORT], [REPORT[:-1]]),
     ("valid", called, [REPORT], [REPORT.replace("3", "3000")]),
+    ("valid", chosen_in_two_reads, ['0.1"}'], ['0.256"}']),
+    ("usage", followed_up, [100], [1000]),
+    ("never_silent", flex_paused, [20], []),
+    ("majority", without_majority, [0], [1]),
     ("queues", queued, [20], [21]),
     ("queues", queued, [21, 200], [21, 503]),
     ("queues", queued_as_flex, [70], [71]),

@@ -103,13 +103,13 @@ def turn_that_races(story: Tenancy) -> None:
     story.delete()
 
 
-def more_prompts_after_deaths(story: Tenancy, deaths: int) -> None:
+def more_prompts_after_deaths(story: Tenancy, deaths: int, at: float = 21) -> None:
     story.record.periods.clear()
     story.use("slow", REQUESTS_PER_MINUTE)
     for number in range(deaths):
         story.record.groups[f"c{number}"] = 0
-        story.during("dead", 21, node=f"c{number}")
-    story.use("slow", 5, 22)
+        story.during("dead", at, node=f"c{number}")
+    story.use("slow", 5, at + 1)
 
 
 def through_a_gateway(story: Tenancy, times: int) -> None:
@@ -129,6 +129,7 @@ DOCTORINGS = [
     ("usage", "at most 6 completion_tokens", lambda s: show(s.last_audit, completion_tokens=7)),
     ("usage", "at most 2 requests", lambda s: show(s.last_audit, requests=3)),
     ("usage", "at most 260 prompt_tokens", lambda s: show(s.last_audit, prompt_tokens=261)),
+    ("usage", "had asked for 1 requests", lambda s: s.audit(1.7)),
     ("usage", "fell from 5 to 0", lambda s: s.audit(5, refused_tokens=5)),
     ("usage", "gave no usage", lambda s: s.record.exchanges.remove(s.last_audit)),
     ("cached", "several", lambda s: s.add("payer-a", "0000b", "GET", "/v1/streams/0000b", 5, answer(0))),
@@ -177,9 +178,17 @@ DOCTORINGS = [
     ),
     ("limits", "prompts were served", lambda s: s.use("slow", REQUESTS_PER_MINUTE + 1)),
     ("limits", "prompts were served", lambda s: more_prompts_after_deaths(s, 2)),
+    ("limits", "prompts were served", lambda s: more_prompts_after_deaths(s, 3, at=22)),
+    (
+        "limits",
+        "prompts were served",
+        lambda s: (s.during("cut", 20.01, node="c1", note="nodes"), s.use("slow", REQUESTS_PER_MINUTE + 1)),
+    ),
+    ("exercised", "`valid` judged nothing", lambda s: s.record.must_judge.append("valid")),
 ]
 ALLOWED = [
     lambda s: None,
+    lambda s: s.record.must_judge.extend(["usage", "cached"]),
     lambda s: s.first.body.update(prompt=PROMPT[: BLOCK - 3]),  # its answer fills the block
     lambda s: (s.during("cut", 19, node="c1", note="nodes"), through_a_gateway(s, MAX_STREAMS)),
     lambda s: (s.family(), s.delete(named="cg"), s.look("0000p", 200)),

@@ -88,11 +88,30 @@ class Trial:
             settings |= {"stall_timeout_s": 30, "drain_time_s": 3600}
         if self.retention_s:  # so that charges are soon folded into totals
             settings |= {"retention_s": self.retention_s, "max_clock_skew_s": 3}
-        record = Record(settings, self.slack_s, self.patience_s)
+        record = Record(
+            settings, self.slack_s, self.patience_s, must_judge=self._purposes() if seconds else []
+        )
         model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
         for name, own in (split_by_model(record, requests) if self.has_models else {model: requests}).items():
             record.answers |= reference_answers(self.earlier or self.referee or program, folder / name, own)
         return record
+
+    def _purposes(self) -> list[str]:
+        rules = {
+            "reference experts majority undisturbed unnoticed reused wiped": True,
+            "order replay idempotency": self.users,
+            "one_ending erased ownership": self.users >= 20 and not self.earlier,  # these habits are rare
+            "usage": not self.earlier,
+            "plain_clients": self.sdk_users,
+            "valid": self.constraints,
+            "calls": CALL in self.constraints,
+            "models": self.has_models,
+            "cached": self.talkers or self.tenants,
+            "queues": self.waiters,
+            "priority": self.waiters >= 8,
+            "follow_ups limits revoked": self.tenants,
+        }
+        return [rule for names, is_meant in rules.items() if is_meant for rule in names.split()]
 
     async def _drive(self, program, folder, record, seed, seconds):
         first, options = self.earlier or program, self.options.split() + ["--gateway"] * bool(self.sdk_users)
@@ -120,7 +139,7 @@ class Trial:
             tenants = Tenants(users, folder / "cluster", random.Random(f"tenants {seed}"))
             prompts.models = tenants.prompts.models = tuple(MODELS) * self.has_models
             cluster.successor = self.successor
-            habits = tenants.move_in() if self.tenants else []
+            habits = tenants.move_in() if self.tenants else [tenants.auditing] * (not self.earlier)
             dialogues = Dialogues(users, random.Random(f"dialogues {seed}"))
             talks = dialogues.move_in(self.talkers, self.waiters, 4 * (CALL in self.constraints))
             for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):

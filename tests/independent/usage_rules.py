@@ -2,40 +2,44 @@
 
 import json
 import os
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
 
 from .dialogues import TEAMS
-from .history import History
+from .history import History, group_of
 from .reading import Reading
 from .record import Exchange
 from .tenants import BLOCK
 
 COUNTERS = ("requests", "prompt_tokens", "completion_tokens", "cached_tokens")
 ADMIN = "local-admin"
-MOST_TEMPLATE_TOKENS = 1000  # that a chat template adds, with its words about tools
-LONGEST_CONTEXT = 2**17
+LONGEST_TOKEN = 16  # in bytes. A follow-up has an answer as text, which is tokenized anew
+TOOLS_TEMPLATE_TOKENS = 200  # that a chat template adds about tools
 
 
 def _request(e: Exchange) -> tuple:
     return e.idempotency_key or id(e), json.dumps(e.body)
 
 
-def _longest_prompt(body: dict) -> int:
-    """A token is at least a byte. A follow-up's earlier turns are not in its body."""
-    if isinstance(body.get("prompt"), list):
-        return len(body["prompt"])
-    text = json.dumps(body)
-    follows_up = "previous_response_id" in body or "item_reference" in text
-    return LONGEST_CONTEXT if follows_up else len(text) + MOST_TEMPLATE_TOKENS
+def _longest_prompt(body: dict, earlier: dict[str, Counter]) -> int:
+    """A token is at least a byte, and a body's syntax is longer than a chat template's."""
+    if isinstance(prompt := body.get("prompt"), list):
+        return len(prompt)
+    text = json.dumps(prompt or body, ensure_ascii=False)
+    turns = [earlier[stream] for stream in re.findall(r'"(?:resp|msg)_(\w+)"', text)]
+    copied = sum(turn["prompt_tokens"] + LONGEST_TOKEN * turn["completion_tokens"] for turn in turns)
+    return len(text.encode()) + copied + TOOLS_TEMPLATE_TOKENS * ("tools" in body)
 
 
-def _most_for(e: Exchange) -> Counter:
-    """What one stream of this request can come to."""
-    prompt = _longest_prompt(e.body)
+def _most_for(e: Exchange, earlier: dict[str, Counter]) -> Counter:
+    """What one stream of this request can come to, given the same for the streams that it may follow."""
+    prompt = _longest_prompt(e.body, earlier)
     limit = e.body.get("max_tokens") or e.body["max_output_tokens"]
-    return Counter(requests=1, prompt_tokens=prompt, completion_tokens=limit, cached_tokens=prompt)
+    return Counter(
+        requests=1, prompt_tokens=prompt, completion_tokens=limit, cached_tokens=prompt // BLOCK * BLOCK
+    )
 
 
 def _streams_of(readings: list[Reading]) -> dict[str, list[Reading]]:
@@ -46,44 +50,42 @@ def _streams_of(readings: list[Reading]) -> dict[str, list[Reading]]:
     return streams
 
 
-def _most(history: History, readings: list[Reading]) -> Counter:
-    """All that a user's requests can have used, with those whose outcome it never learned."""
-    most, first_sent, named = (
-        Counter(),
-        {},
-        {_request(r.exchange) for r in readings if r.creates and r.stream},
-    )
-    for stream in _streams_of(readings).values():
-        one = _most_for(next(r.exchange for r in stream if r.creates))
-        for r in stream:
+def _most(history: History, readings: list[Reading]):
+    """Yields (group, time, counts) for all that a user can have used from then on. The group may be None."""
+    first_sent, named, streams = {}, set(), {}
+    for r in (r for r in readings if r.creates):
+        first_sent.setdefault(_request(r.exchange), r.exchange.sent)
+        if r.stream:
+            named.add(_request(r.exchange))
+    for stream, about in _streams_of(readings).items():
+        post = next(r.exchange for r in about if r.creates)
+        one = streams[stream] = _most_for(post, streams)
+        if answer := history.record.answers.get(stream):
+            one["completion_tokens"] = len(answer["token_ids"])
+        for r in about:
             if r.length is not None and not r.not_found:
                 one["completion_tokens"] = r.length
             if r.prompts:
                 one["prompt_tokens"], one["cached_tokens"] = max(r.prompts)
-        most += one
+        yield group_of(stream), first_sent[_request(post)], one
     settings = history.record.settings
     for r in (r for r in readings if r.creates):
         e, request = r.exchange, _request(r.exchange)
         # A key can make a second stream once the first has gone.
-        late = history.may_have_expired(
-            first_sent.setdefault(request, e.sent) + settings["deadline_s"], e.closed
-        )
+        late = history.may_have_expired(first_sent[request] + settings["deadline_s"], e.closed)
         # A follow-up can be begun, and then erased with its parent.
         in_doubt = (e.status is None and e.outcome != "refused") or r.not_found
         if late or (in_doubt and request not in named):
             for _ in range(e.body.get("n", 1)):
-                most += _most_for(e)
-    return most
+                yield None, e.sent, _most_for(e, streams)
 
 
 def _served(history: History, readings: list[Reading]):
     """Yields (group, counter, time, amount) for all that a user is known to have been served by then."""
     for stream, about in _streams_of(readings).items():
-        in_list = any(r.choice is not None for r in about)
-        late_s = in_list * (2 * history.record.settings["stall_timeout_s"] + 9 + history.record.slack_s)
-        group, known = int(stream[:4], 16), 0
-        lengths = [(t.time + late_s, t.index + 1) for r in about for t in r.tokens]
-        lengths += [(r.exchange.closed + late_s, r.length) for r in about if r.length and not r.not_found]
+        group, known = group_of(stream), 0
+        lengths = [(t.time, t.index + 1) for r in about for t in r.tokens]
+        lengths += [(r.exchange.closed, r.length) for r in about if r.length and not r.not_found]
         for time, length in sorted(lengths):
             if not known:
                 prompt, cached_tokens = min((p for r in about for p in r.prompts), default=(1, 0))
@@ -139,7 +141,16 @@ def usage(history: History):
                 least, shown = sums[bisect_left(steps, (e.sent,))], keys.get(name, {}).get(counter, 0)
                 if shown < least:
                     yield f"{name} had got {least} {counter} by {e.sent:.3f}, but {e.node} counted {shown}"
-        most = _most(history, readings)
+        asked = sorted(_most(history, readings), key=lambda step: step[1])
+        for group, of_group in audits.items():
+            steps = [(time, counts) for place, time, counts in asked if place in (group, None)]
+            sums = [Counter(), *accumulate(counts for _, counts in steps)]
+            for e, keys in of_group:
+                most = sums[bisect_left(steps, (e.closed,))]
+                for counter in COUNTERS:
+                    if (shown := keys.get(name, {}).get(counter, 0)) > most[counter]:
+                        yield f"{name} had asked for {most[counter]} {counter} by {e.closed:.3f}, not {shown}"
+        most = sum((counts for *_, counts in asked), Counter())
         for counter in COUNTERS:
             shown = sum(max(k.get(name, {}).get(counter, 0) for _, k in of) for of in audits.values())
             if shown > most[counter]:
