@@ -209,6 +209,8 @@ void SimCluster::refresh_disk_states() {
         violation(
             fmt::format("repair: {} says that it has caught up, but lacks part of a record", node->name));
       node->disk_damaged = node->disk_new = false;
+      if (node->damaged_unseen_at != 0 && !health.recovered)
+        hidden_rollbacks.emplace_back(node->damaged_unseen_at, network.now());
       node->damaged_unseen_at = 0;
       node->lost_erasures.clear();
     }

@@ -418,7 +418,7 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
                  : write_counter_of(node.id, peer->disk.contents) <= write_counter_of(node.id, contents);
   };
   if (std::ranges::any_of(cluster_.coordinators, cannot_notice)) {
-    cluster_.damaged_unseen_at = node.damaged_unseen_at = network_.now();
+    node.damaged_unseen_at = network_.now();
   }
   node.witnesses.clear();
   node.starts_before_damage = node.starts;

@@ -24,13 +24,6 @@ void check_bounds(auto& cluster, OwnerId owner, const UsageCounts& read, const U
   }
 }
 
-// A disk whose damage went unnoticed speaks for the streams from before this, until it has caught up.
-Micros may_forget_until(const SimCluster& cluster) {
-  Micros until = 0;
-  for (const SimNode* node : cluster.coordinators) until = std::max(until, node->damaged_unseen_at);
-  return until;
-}
-
 }  // namespace
 
 void Clients::read_usage(std::function<void()> then) {
@@ -38,15 +31,15 @@ void Clients::read_usage(std::function<void()> then) {
   if (!node.process || node.paused) return;
   std::map<StreamId, UsageCounts> served;
   for (const auto& [id, user] : users_) served[id] = least_and_most_usage_of(user).first;
-  const auto on_read = [this, served, before = usage_, forgot_until = may_forget_until(cluster_),
+  const auto on_read = [this, served, before = usage_,
                         then = std::move(then)](std::optional<UsageReading> reading) {
     if (!reading) return;
     MOEHUB_PROBE("sim.usage_read");
-    const Micros excused_until = std::max(forgot_until, may_forget_until(cluster_));
+    cluster_.refresh_disk_states();
     Usages read;
     for (const OwnersUsage& one : reading->owners) read[one.owner] = one.counts;
     for (const auto& [owner, counts] : before) {
-      if (!std::ranges::equal(counts, read[owner], std::less_equal()) && excused_until == 0)
+      if (!std::ranges::equal(counts, read[owner], std::less_equal()))
         cluster_.violation(fmt::format("usage: that of owner {} fell", owner));
     }
     std::map<OwnerId, std::pair<UsageCounts, UsageCounts>> bounds;
@@ -54,13 +47,18 @@ void Clients::read_usage(std::function<void()> then) {
       if (id.group() != kHomeGroup) continue;
       const auto [least, most] = least_and_most_usage_of(user);
       cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, least, most, id.to_string());
-      // Catching up brings back no tokens of a record that has gone by then.
-      const bool may_stay_short = user.began < cluster_.damaged_unseen_at &&
-                                  (user.may_be_erased || cluster_.scenario.short_retention);
-      // Its fate may have become uncertain meanwhile.
-      if (served.contains(id) && user.began >= excused_until && !may_stay_short)
-        add(bounds[user.owner].first, std::min(least, served.at(id)));
       add(bounds[user.owner].second, most);
+      if (!served.contains(id)) continue;
+      // Its fate may have become uncertain meanwhile.
+      UsageCounts owed = std::min(least, served.at(id));
+      const auto erasure = history_.erasures.find(id);
+      const Micros may_go_at =
+          std::min(kept_until(user), erasure == history_.erasures.end() ? kNever : erasure->second);
+      // A known issue: no disk then shows that its last tokens were ever on a majority.
+      for (const auto& [rolled_back_at, caught_up_at] : cluster_.hidden_rollbacks) {
+        if (user.began < rolled_back_at && may_go_at <= caught_up_at) owed[kCompletionTokens] = 0;
+      }
+      add(bounds[user.owner].first, owed);
     }
     for (const auto& [owner, range] : bounds)
       check_bounds(cluster_, owner, read[owner], range.first, range.second);
@@ -91,9 +89,7 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   // A stream that no coordinator has begun to compute costs nothing.
   const bool is_charged =
       told.tokens > 0 && (!user.erased_if_refused || user.list_began || user.list_charged);
-  return {is_charged && is_certain && !user.may_be_forgotten
-              ? UsageCounts{1, generation.prompt.size(), told.tokens}
-              : UsageCounts{},
+  return {is_charged && is_certain ? UsageCounts{1, generation.prompt.size(), told.tokens} : UsageCounts{},
           most};
 }
 

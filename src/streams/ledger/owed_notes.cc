@@ -18,7 +18,7 @@ void OwedNotes::on_change(std::span<const Charge> former, std::span<const Charge
 
 std::vector<Charge> OwedNotes::take_due(const ReplicaGroup& group, const FateOf& fate_of, Micros margin) {
   pending_.clear();
-  if (!group.remembers_every_stream() || !group.time().is_known()) return {};
+  if (!group.current() || !group.time().is_known()) return {};
   if (group.has_recovered() && recovered_wall_ == 0) {
     recovered_wall_ = later_by(group.wall(), margin);
     owed_.clear();

@@ -63,7 +63,7 @@ void Usage::ask(Reading reading) {
     RunningAnswers answers = std::move(answers_.extract(number).mapped());
     if (read == 0) return reading.done({});
     write_owed_notes();
-    answers.add(group_.self(), {.charges = running()});
+    answers.add(group_.self(), {.charges = running(), .may_lack_some = !group_.current()});
     if (try_to_show(reading, answers, read & answers.whole())) return;
     const Micros left = reading.fail_at - clock_.now();
     if (left <= 0) return reading.done({});
@@ -77,8 +77,8 @@ bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberS
   // They may have yet to see those rows, which the next question brings.
   if (reading.rounds++ == 0 && !table_.tally().rows_awaiting_notes(trusted & group_.peers()).empty())
     return false;
-  UsageSums most = sums(answers.most(trusted, group_.size()));
-  UsageSums saved = sums(answers.least(trusted, group_.size()));
+  UsageSums most = sums(answers.most(trusted, group_.size()), /*awaited=*/0);
+  UsageSums saved = sums(answers.least(trusted, group_.size()), awaited_besides(trusted));
   if (!reading.owed) reading.owed = most;
   for (auto& [owner, owed] : *reading.owed) {
     std::ranges::transform(owed, most[owner], owed.begin(), std::ranges::min);
@@ -108,9 +108,8 @@ void Usage::answer(Seat asker, uint64_t number) {
   const auto last_page = static_cast<uint32_t>(charges.size() / kRunningChargesPerPage);
   for (uint32_t page = last_page + 1; page-- > 0;) {
     const auto first = std::next(charges.begin(), static_cast<ptrdiff_t>(page * kRunningChargesPerPage));
-    group_.send(
-        only(asker),
-        RunningCharges{number, {first, charges.end()}, page, last_page, !group_.remembers_every_stream()});
+    group_.send(only(asker),
+                RunningCharges{number, {first, charges.end()}, page, last_page, !group_.current()});
     charges.erase(first, charges.end());
   }
 }
@@ -156,8 +155,12 @@ void Usage::write_owed_notes() {
   note_at_ = clock_.now() + kNotingPeriod;
 }
 
-UsageSums Usage::sums(const std::vector<Charge>& running) const {
-  UsageSums sums = table_.tally().sums_at(group_.time().confirmed_wall(), running);
+MemberSet Usage::awaited_besides(MemberSet heard) const {
+  return group_.everyone() & ~heard & ~group_.lost();
+}
+
+UsageSums Usage::sums(const std::vector<Charge>& running, MemberSet awaited) const {
+  UsageSums sums = table_.tally().sums_at(group_.time().confirmed_wall(), running, awaited);
   for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage))
     add(sums[owner_in(row.key)], counts_in(row.counts));
   // An earlier reading may have heard a member that is now away.
@@ -269,7 +272,7 @@ void Usage::fail_all() {
 }
 
 Micros Usage::fold() {
-  if (!table_.ready()) return kNever;
+  if (!table_.ready() || !group_.current()) return kNever;
   if (clock_.now() < fold_at_) return fold_at_;
   if (folding_.before == 0) {
     note_members_heard();
@@ -296,6 +299,7 @@ void Usage::note_members_heard() {
 void Usage::begin_folding() {
   Micros wall = group_.time().confirmed_wall() - margin_;
   if (!table_.tally().has_charges_before(wall)) return;
+  write_owed_notes();
   for (const RunningCharge& one : running()) wall = std::min(wall, one.saved.fold_wall);
   LedgerRow own_mark{.key = key_of_mark(group_.node(group_.self())), .counts = {static_cast<uint64_t>(wall)}};
   own_mark.counts.insert(own_mark.counts.end(), last_expiries_.begin(), last_expiries_.end());
@@ -307,6 +311,7 @@ void Usage::begin_folding() {
   ledger_.read([this, wall, marks](MemberSet read) {
     if (read == 0) return;
     folding_ = folding_times(wall, marks, read);
+    folding_.awaited = awaited_besides(read);
     if (folding_.before != 0) fold_at_ = 0;
   });
 }

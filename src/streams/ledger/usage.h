@@ -26,8 +26,8 @@ struct OldUsage {
 // poll() of the replica.
 class Usage {
  public:
-  // Empty if no trusted majority answered in time, or if it could not tell that every delivered token is
-  // saved.
+  // Empty if no majority of current members answered in time, or if it could not tell that every delivered
+  // token is saved.
   using ReadDone = std::function<void(std::optional<UsageReading>)>;
   using SaveDone = LedgerExchange::SaveDone;
 
@@ -62,7 +62,8 @@ class Usage {
   bool try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted);
   void answer(Seat asker, uint64_t number);
   std::vector<RunningCharge> running() const;
-  UsageSums sums(const std::vector<Charge>& running) const;
+  MemberSet awaited_besides(MemberSet heard) const;
+  UsageSums sums(const std::vector<Charge>& running, MemberSet awaited) const;
   void show(const UsageSums& sums, const ReadDone& done);
   LedgerRow since_row() const;
   std::string name_of(OwnerId owner) const;

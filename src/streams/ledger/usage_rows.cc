@@ -123,16 +123,20 @@ uint64_t LastHeld::tokens_that_count() const {
 
 MemberSet Charge::awaited_notes() const {
   if (ended || counts[kCompletionTokens] <= held.saved) return 0;
-  LastHeld least = held;
+  LastHeld least = if_none_held_by(kEverySeat).held;
   if (least.members == 0) least.members = kMaxMembers;
   MemberSet silent = 0;
-  for (Seat seat = 0; seat < kMaxMembers; ++seat) {
-    if (held.tokens[seat]) continue;
-    silent |= only(seat);
-    least.tokens[seat] = 0;
-  }
+  for (Seat seat = 0; seat < kMaxMembers; ++seat) silent |= held.tokens[seat] ? 0 : only(seat);
   return least.tokens_that_count() < std::min(counts[kCompletionTokens], held.tokens_that_count()) ? silent
                                                                                                    : 0;
+}
+
+Charge Charge::if_none_held_by(MemberSet members) const {
+  Charge least = *this;
+  for (Seat seat = 0; seat < kMaxMembers; ++seat) {
+    if ((members & only(seat)) != 0 && !held.tokens[seat]) least.held.tokens[seat] = 0;
+  }
+  return least;
 }
 
 UsageCounts Charge::cost_at(Micros wall) const {

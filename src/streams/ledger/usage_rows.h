@@ -77,6 +77,8 @@ struct Charge {
   bool awaits_verdict() const { return refusable_until != 0 && verdict == ListVerdict::kNone; }
   // The members that have not said what they held, if that could lower its cost.
   MemberSet awaited_notes() const;
+  // As it would be if those members, unless they have said otherwise, held no token.
+  Charge if_none_held_by(MemberSet members) const;
   // What it adds to its owner's usage at that time.
   UsageCounts cost_at(Micros wall) const;
   // Stays when the stream is folded, so that a copy with a later date does not count again.

@@ -16,9 +16,10 @@ constexpr Micros kShortestRenewal = 30 * kSecond;
 // Below any restore's era, which is its time.
 constexpr uint64_t kFirstEras = uint64_t{1} << 48;
 
-UsageCounts cost_of(std::vector<Charge> charges, Micros wall = kNever) {
+UsageCounts cost_of(std::vector<Charge> charges, Micros wall = kNever, MemberSet awaited = 0) {
   UsageCounts cost{};
-  for (const Charge& stream : streams_among(std::move(charges))) add(cost, stream.cost_at(wall));
+  for (const Charge& stream : streams_among(std::move(charges)))
+    add(cost, stream.if_none_held_by(awaited).cost_at(wall));
   return cost;
 }
 
@@ -37,6 +38,12 @@ Charge moved_to(const Charge& stream, Charge charge) {
   charge.fold_wall = std::max(charge.fold_wall, stream.fold_wall);
   charge.folded_at = std::min<Micros>(charge.folded_at, 1);
   return charge;
+}
+
+// A list's first choices can expire before its last one begins.
+bool may_yet_change(const Charge& stream, Micros wall, MemberSet awaited) {
+  return (stream.awaits_verdict() && stream.refusable_until >= wall) ||
+         stream.if_none_held_by(awaited).cost_at(kNever) != stream.cost_at(kNever);
 }
 
 // One that must stay moves on in whole steps, so that members which fold at once make the same rows.
@@ -124,8 +131,8 @@ void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
   noted.held.tokens[group.self()] =
       AnswerLayout(record.origin.request.generation)
           .shown_tokens_in(told.unreached != 0 ? record.written : record.length());
-  // An untrusted disk may have saved more, and forgotten it.
-  const bool is_trusted = group.trust_for(record.origin) != Trust::kNone;
+  // Until every peer has been heard, this disk may be a snapshot that has forgotten later tokens.
+  const bool is_trusted = group.trust_for(record.origin) == Trust::kFull;
   ledger_.merge(row_of(is_trusted && !record.diverged ? noted : *charge));
   owed_notes_.remove(noted);
   if (!is_trusted && !record.diverged) owed_notes_.add(noted);
@@ -221,10 +228,13 @@ std::vector<Charge> UsageTally::charges_of(const OwnedId& stream) const {
   return charges;
 }
 
-UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) const {
+UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running, MemberSet awaited) const {
   UsageSums sums = sums_;
   std::map<OwnedId, std::vector<Charge>> unsettled;
   for (const OwnedId& stream : awaiting_verdict_) unsettled[stream];
+  for (const auto& [stream, silent] : awaiting_notes_) {
+    if ((silent & awaited) != 0) unsettled[stream];
+  }
   for (const Charge& charge : running) {
     if (charge.fold_wall >= folded_before(charge.account))
       unsettled[{charge.account.owner, charge.id}].push_back(charge);
@@ -233,7 +243,7 @@ UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) c
     const std::vector<Charge> summed = charges_of(stream);
     subtract(sums[stream.first], cost_of(summed));
     charges.insert(charges.end(), summed.begin(), summed.end());
-    add(sums[stream.first], cost_of(std::move(charges), wall));
+    add(sums[stream.first], cost_of(std::move(charges), wall, awaited));
   }
   return sums;
 }
@@ -303,8 +313,7 @@ UsageTally::Folding UsageTally::fold(const Account& account, const FoldingTimes&
     ++seen;
     reach = std::max(reach, charge.fold_wall);
     const std::optional<Charge> stream = stream_of(charge, charges_of({account.owner, charge.id}));
-    // A list's first choices can expire before its last one begins.
-    if (stream && stream->awaits_verdict() && stream->refusable_until >= wall) {
+    if (stream && may_yet_change(*stream, wall, times.awaited)) {
       reach = kNever;
       break;
     }

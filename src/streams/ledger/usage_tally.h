@@ -20,6 +20,7 @@ struct FoldingTimes {
   Micros before = 0;  // every charge before this that counts is in the ledger
   // A member that was not read may have a copy, in another era, of a keyed stream that was made before this.
   Micros unread_until = 0;
+  MemberSet awaited = 0;  // their notes may yet lower a charge
 };
 
 // The streams' charges in one member's ledger, added up as they change. So a reading takes time only for the
@@ -51,7 +52,8 @@ class UsageTally {
   // Some of the rows that a note by one of those members could lower.
   std::vector<LedgerRow> rows_awaiting_notes(MemberSet members) const;
 
-  UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
+  // Each note that one of `awaited` has yet to write is taken to say that it held nothing.
+  UsageSums sums_at(Micros wall, const std::vector<Charge>& running, MemberSet awaited = 0) const;
   // For lack of a verdict on its list. kNever if it needs none.
   Micros counts_as_refused_from(const OwnedId& stream, const std::optional<Charge>& running) const;
   // Of the streams that it has seen; kNever and empty if there were none.

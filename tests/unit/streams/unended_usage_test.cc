@@ -1,5 +1,7 @@
 // What a stream costs when some members let it go without knowing of an ending.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/usage_fixture.h"
 
 namespace moehub {
@@ -101,6 +103,63 @@ TEST_F(UnendedUsage, AWipedMemberDoesNotSayThatItHeldNothing) {
   wipe(c_);
   heal();
   EXPECT_EQ(read(b_), counts_of(1, 30));
+}
+
+class UsageAfterSnapshot : public UnendedUsage {
+ protected:
+  // Member b delivers 30 tokens, which only a has too. Then a goes away, and b is put back to 10.
+  void deliver_and_forget(bool a_can_notice) {
+    begin(a_, 10);
+    ASSERT_EQ(open(b_), std::nullopt);
+    wait();
+    c_.crash();
+    const auto snapshot = b_.disk.contents;
+    mute(b_, a_);
+    if (!a_can_notice) b_.muted.emplace(a_.node, MemberStatus::kKind);
+    drive(a_, 30);
+    ASSERT_EQ(saved(b_), 30);
+    wait();
+    a_->usage().name(0, "a commit, with the write counters that were heard");
+    wait();
+    a_.crash();
+    restart(b_, snapshot);
+    c_.start();
+    heal();
+    wait(3 * kSecond);
+  }
+};
+
+TEST_F(UsageAfterSnapshot, AReadingWaitsForTheMemberThatHasTheDeliveredTokens) {
+  deliver_and_forget(/*a_can_notice=*/false);
+  EXPECT_EQ(try_reading(c_), std::nullopt);
+  a_.start();
+  wait();
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
+TEST_F(UsageAfterSnapshot, AStreamThatIsErasedMeanwhileCountsInFull) {
+  deliver_and_forget(/*a_can_notice=*/true);
+  erase(c_);
+  a_.start();
+  wait();
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
+TEST_F(UsageAfterSnapshot, AStreamThatExpiresMeanwhileIsNotFoldedShort) {
+  deliver_and_forget(/*a_can_notice=*/true);
+  wait(kLongAfter);
+  a_.start();
+  wait();
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
+// A known issue: every disk is as if b had crashed before those tokens came.
+TEST_F(UsageAfterSnapshot, OneThatNobodyEverNoticesShouldLeaveNoTokenUncharged) {
+  deliver_and_forget(/*a_can_notice=*/false);
+  erase(c_);
+  a_.start();
+  wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(c_)[kCompletionTokens], 30), "Which is: 10");
 }
 
 TEST(LastHeld, AMemberThatRestartedMayHaveDeliveredMoreThanItsDiskHad) {

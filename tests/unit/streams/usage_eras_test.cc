@@ -53,6 +53,7 @@ TEST_P(AttemptsInTwoEras, CountOnceHoweverLongOneOfTheMembersIsAway) {
 
 TEST_P(AttemptsInTwoEras, LaterStreamsLeaveNoReceiptsWhileThatMemberIsAway) {
   let_both_rest();
+  ASSERT_TRUE(a_->declare_lost(c_.node));
   wait(kLongAfter);
   for (uint64_t number = 0; number < 10; ++number) begin(a_, kMaxTokens, {2, number}, /*keyed=*/true);
   wait(2 * kLongAfter);

@@ -86,14 +86,38 @@ TEST_F(Usages, TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk) {
   EXPECT_EQ(read(b_), counts_of(2, 20));
 }
 
-// A known issue: the two that are left hold the same as if the third had saved and delivered these.
-TEST_F(Usages, TokensThatWereOnTheirWayToAMemberThatWentShouldNotCount) {
+// The two that are left hold the same as if the third had saved and delivered these.
+TEST_F(Usages, TokensThatWereOnTheirWayToAMemberThatWentAwaitItsWord) {
+  begin(a_, 10);
+  wait();
+  mute(a_, b_);
+  mute(a_, c_);
+  drive(a_, 70);
+  c_.crash();
+  erase(a_);
+  EXPECT_EQ(try_reading(b_), std::nullopt);
+  wait(kLongAfter);
+  EXPECT_EQ(try_reading(a_), std::nullopt);
+  a_.muted.clear();
+  c_.start();
+  wait();
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+  wait(kLongAfter);
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+  EXPECT_EQ(usage_rows(a_), 1);
+}
+
+// A known issue: no disk that is left tells this from AWipedMemberDoesNotSayThatItHeldNothing.
+TEST_F(Usages, TokensThatWereOnTheirWayToALostDiskShouldNotCount) {
   begin(a_, 10);
   mute(a_, b_);
   mute(a_, c_);
   drive(a_, 70);
   c_.crash();
   erase(a_);
+  a_.muted.clear();
+  wipe(c_);
+  wait();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(b_)[kCompletionTokens], 10), "Which is: 70");
 }
 
@@ -189,6 +213,9 @@ TEST_F(Usages, AStreamThatExpiresWhileEveryMemberIsDownCounts) {
   wait(kLongAfter);
   b_.start();
   c_.start();
+  wait(kLongAfter);
+  EXPECT_EQ(try_reading(c_), std::nullopt);
+  ASSERT_TRUE(b_->declare_lost(a_.node));
   wait(kLongAfter);
   EXPECT_EQ(usage_rows(c_), 1);
   EXPECT_EQ(read(c_), counts_of(1, 10));
@@ -355,6 +382,8 @@ TEST_F(Usages, AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered) {
   a_.crash();
   b_.muted.clear();
   erase(b_);
+  EXPECT_EQ(try_reading(c_), std::nullopt);
+  ASSERT_TRUE(b_->declare_lost(a_.node));
   EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
