@@ -121,6 +121,20 @@ def _falls(audits: list[tuple[Exchange, dict]]):
                 yield f"{name}'s {counter} fell from {high} to {now} at {e.node}, asked at {e.sent:.3f}"
 
 
+def awaits_a_coordinator(history: History, e: Exchange, struck: set[str]) -> bool:
+    """Whether it asks for usage, and a struck peer may have to say what it held of an unfinished stream."""
+    record = history.record
+    if e.path != "/usage" or record.groups[e.node] not in map(record.groups.get, struck):
+        return False
+    for readings in history.by_user.values():
+        streams = _streams_of(readings)
+        for r in (r for r in readings if r.erases and r.exchange.sent < e.closed):
+            had_ended = any(o.ending and o.exchange.closed < r.exchange.sent for o in streams[r.stream])
+            if not had_ended or r.exchange.user == "family":  # whose DELETEs take running follow-ups too
+                return True
+    return False
+
+
 def usage(history: History):
     """A reading has all that was delivered before it, and no more than was asked for. No count ever falls."""
     audits, record = _audits(history), history.record
