@@ -69,7 +69,7 @@ An erased or expired stream has no agreed length. It was first charged for its l
 A member that has dropped a record saves no more of it. So two notes of three bound what was ever saved, and three give it exactly.
 
 No design is exact while a member is gone. Let B hold 30 tokens and C 10. If A held 30, it may have delivered 30; if it held 10, only 10 were
-saved. B and C are the same in both cases, so they must charge 30 or risk charging less than a client got. Saving the count on a majority before each delivery would
+saved. B and C are the same in both cases, so they give no reading until A is back. If its disk is lost, they must charge 30 or risk charging less than a client got. Saving the count on a majority before each delivery would
 make the count the truth, but would add a round trip and a commit to every token, and that count would again be ahead of what was delivered.
 
 ## Refused lists

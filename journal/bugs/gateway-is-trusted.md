@@ -19,7 +19,9 @@ Links now carry frames of up to 256 MiB, and at first a gateway's were checked a
 A model's review of the tests found that. They are refused by their header again.
 
 **What remains.** Whoever controls a gateway can use the keys that clients send to it, past their limits. Its secret still
-shows the status, and lets its holder load a coordinator with questions.
+shows the status, and lets its holder load a coordinator with questions. That is a node that lies, which the guarantees exclude.
+A second count at the gate would refuse honest gateways: a grant can be used as late as `deadline_s`, and a request that found no room is given back and sent again.
+A fix is possible, with grants that counters sign for each stream, but it is not built. Gateways of 0.13.0 send none, so it could bind only in a release that no longer rolls with them.
 
 **Cost.** Each request through a gateway costs the control lane a `stat`, a hash and a second decoding. A new key works at
 a gateway only once a coordinator has it too.

@@ -12,7 +12,8 @@ Rank 3, partly fixed.
 that for its first minute. Slots need no saving, since the lanes that hold them repeat them.
 
 **What is left** In a split, [nothing keeps both the limit and the service](../limits-of-a-key.md#why-a-split-counts-twice). The last second's
-prompts are still forgotten; saving before each grant would put a commit on each request.
+prompts are still forgotten if all three counters die in it. Only saving before each grant would mend that. It would put a commit on each request, and refuse a key
+whose counter's group has no majority although its own serves. Taking the whole allowance as spent at each start would refuse keys that had used none.
 
 **Cost** At most one guarded commit a second for each counter, and a row for each key with a rate.
 

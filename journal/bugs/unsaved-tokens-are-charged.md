@@ -26,12 +26,15 @@ the members that ended the stream had not heard of its driver, and so wrote no r
 The seed still failed, since a reading came before such a member had seen the row. So a reading's question now carries those rows.
 Reading for this also showed a count that could be too low: a member can deliver tokens that only its peers have on disk, so after a restart its own length is no bound.
 
-**What remains.** A member that is away, or has lost its disk, is still taken to have held what was on its way to it, or anything if the driver has since restarted.
-If it returns with its disk before the charge is folded, the key's count stands still until its usage has caught up. [Today's disks cannot tell](../exact-usage.md#streams-with-no-ending) sooner.
-Saving the count on a majority before each delivery could, at a second commit and round trip for every token. That has not been built.
+A member that was away was still taken to have held what was on its way to it, or anything if the driver had since restarted. Now, where its note could change a charge, a reading gives 503 and the charge is not folded.
+So the count is exact once it is back.
 
-**Cost.** Up to 16 more counts in such a row, and one pass over the records when a peer goes.
+**What remains.** The note never comes if that member's disk is lost or declared lost, or if it restarts twice while a peer is away. The stream then costs the most that can have been delivered.
+[No rule over the disks that are left](../exact-usage.md#streams-with-no-ending) can do better. Saving the count on a majority before each delivery could, at a second commit and round trip for every token. That has not been built.
+
+**Cost.** Up to 16 more counts in such a row, and one pass over the records when a peer goes. One such stream makes its whole group's usage give 503 until the member returns or is declared lost.
+If its note was lost, that recurs at each absence until the charge is folded.
 
 **Tests.** `RandomUnendedUsage.IsWhatAMajoritySaved` and the scripts beside it, `Usages.TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding` and
 `TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk`. `AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered` guards the other side.
-`TokensThatWereOnTheirWayToAMemberThatWentShouldNotCount` is expected to fail.
+`TokensThatWereOnTheirWayToAMemberThatWentAwaitItsWord` shows the 503, and `TokensThatWereOnTheirWayToALostDiskShouldNotCount` is expected to fail.
