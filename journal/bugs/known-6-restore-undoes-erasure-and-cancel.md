@@ -26,6 +26,7 @@ A backup of 0.12.0 or earlier has no such time, and so [needs the operator's wor
 
 A log that has lost its end still passes, and no check can mend that: it is, byte for byte, the whole log of a host that died just after its last line. A closing line would be missing after a crash too,
 and refusing every crashed host's log would make the option routine. `test_logs_that_have_lost_their_ends_undo_no_erasure` is expected to fail.
+The manual's block could cut a log itself, as a tester, a model, read: it passed on what a broken `ssh` had given. It now passes on only a whole transfer, and `test_a_log_whose_transfer_broke_off_does_not_pass_for_whole` shows that.
 
 Tests, in `tests/cluster/saved_streams/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
 `test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk` and

@@ -7,6 +7,7 @@ Found by a review of the code, by a model. `After=time-sync.target` waits for no
 Nodes now start after `moehub-clock.service`, which runs systemd's own wait once for each boot. At first it gave up after two
 minutes, so a power cut that also took the time server started nodes on wrong clocks. Now a host that has ever set its clock
 waits without limit. That costs its service until the time server is back, or an operator runs `systemctl stop moehub-clock`.
+A tester, a model, read that the next start of a node would begin that wait again. A stop now leaves a mark until the next boot; only the unit's text is tested.
 
 A host that has never set its clock still starts after two minutes. It may have no time server, and then no wait would tell
 it more than it knows.

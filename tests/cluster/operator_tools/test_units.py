@@ -77,6 +77,12 @@ def test_a_node_starts_after_a_unit_that_waits_for_the_clock():
     assert waiter["Type"] == "oneshot" and "systemd-time-wait-sync" in waiter["ExecStart"]
 
 
+def test_a_wait_that_an_operator_ended_does_not_begin_again_before_the_next_boot():
+    waiter = unit("moehub-clock.service")
+    mark = waiter["Service"]["ExecStopPost"].split()[-1]
+    assert mark.startswith("%t/") and waiter["Unit"]["ConditionPathExists"] == f"!{mark}"
+
+
 def limit_at_boot(folder, outcome):
     command = unit("moehub-clock.service")["Service"]["ExecStart"].replace("$$", "$")
     assert command.startswith("/bin/sh -c ")

@@ -221,6 +221,20 @@ def test_a_restore_keeps_the_erasures_that_only_the_logs_know(group):
     assert first.resume(kept.stream_id).status == 404
 
 
+def test_a_log_whose_transfer_broke_off_does_not_pass_for_whole(lone):
+    stream = lone.node.stream(completion(1)).read()
+    lone.back_up()
+    erase(lone.node, stream)
+    wait_until(lambda: "erased stream=" in lone.cluster.logs(), "the log")
+    lone.lose_disks("c0")
+    broken_off = (
+        """journalctl() { sed '/erasure made=/,$d' "$LOGS"/up/logs/c0.log "$LOGS"/c0-*.log; return 255; }"""
+    )
+    # The first run must fail, and the second has the whole log.
+    lone.follow(f"set +e\n(\n{broken_off}\n{RESTORE}\n)\n[ $? != 0 ] || exit 1\n{RESTORE}", succeeds=True)
+    assert lone.node.resume(stream.stream_id).status == 404
+
+
 def test_a_restore_keeps_a_delete_of_an_expired_stream(start_cluster, tmp_path):
     group = Operator(start_cluster(rtt_ms=2, set=["reader_grace_s=0", "retention_s=5"]), tmp_path, "c1")
     first = group.cluster.coordinators[0]
