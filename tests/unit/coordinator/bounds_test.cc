@@ -175,11 +175,13 @@ TEST_F(CoordinatorBounds, FlexIsToldToWaitOnOnlyWhileTheHubsGetSomethingDone) {
   SimLane& hub = network_.lane(Address::of(1, kFirstHubLane));
   HubReport report;
   uint64_t attempt = 100;
+  const Micros began = network_.now();
   const auto refusal_after_a_stall_timeout = [&](uint64_t tokens_in_a_report) {
     for (const Micros end = network_.now() + Settings().stall_timeout + 2 * kSecond; network_.now() < end;) {
       mail_.clear();
       ++attempt;
-      ask(Submit{attempt, {1, attempt}, flex});
+      ask(Submit{
+          .reader = attempt, .id = {1, attempt}, .request = flex, .queued_for = network_.now() - began});
       while (mail_.count<Refused>() + mail_.count<Opened>() == 0) {
         report.tokens += tokens_in_a_report;
         hub.send(control_.self(), report);
