@@ -127,6 +127,10 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
   note_progress(*member, report, now);
   if (!member->heard || report.boot != member->report.boot || report.key_alarms != member->report.key_alarms)
     member->word.quiet_since = now;
+  if (report.boot != member->report.boot) {
+    member->held_up_at.reset();
+    member->longest_hold_up = 0;
+  }
   member->report = report;
   member->heard = true;
   if (report.answers > 0 && report.answers <= now) {
@@ -135,7 +139,7 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
       member->echoes.clear();
       member->live = changed_ = true;
     }
-    // So late an answer shows that the link held. A process that starts answers only new calls.
+    // So late an answer shows that the link held.
     const Micros timeout = config_.settings.silence_timeout;
     if (now - member->last_answer > timeout && now - report.answers > timeout / 2) note_hold_up(*member, now);
     member->last_answer = now;
