@@ -12,4 +12,5 @@ add_test(NAME simulator COMMAND ${simulate} WORKING_DIRECTORY ${PROJECT_SOURCE_D
 add_test(NAME simulator_long_faults COMMAND ${simulate} --long-faults WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_changing_groups COMMAND ${simulate} --changing-groups --seeds 100
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME simulator_healthy COMMAND ${simulate} --healthy --seeds 500 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_pauses COMMAND moehub_sim --groups 2 --pauses --first 1 --seeds 200)
