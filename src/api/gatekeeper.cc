@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kNotAllowed =
     "a coordinator does not accept this key for this request; its keys file differs from the gateway's";
+constexpr const char* kKeysUnconfirmed = "a coordinator has yet to confirm its keys with a majority";
 
 bool may_make(const Caller& caller, const Envelope& request) {
   bool allowed = false;
@@ -39,14 +40,14 @@ void Gatekeeper::on_message(const Envelope& envelope) {
       return;
     }
     MOEHUB_PROBE("api.gateways_request_refused");
+    const char* why = may_know ? kNotAllowed : kKeysUnconfirmed;
     if (KeyUse use; request.read(use)) {
       // Until it knows the keys it is silent, so that the lane asks another counter.
       if (may_know) transport_.send(envelope.from, UseCounted{use.owner, use.want ? use.want->number : 0});
     } else if (request.kind == AdminCommand::kKind) {
-      transport_.send(envelope.from,
-                      AdminReply{reader_in(request.body), AdminOutcome::kUnavailable, kNotAllowed});
+      transport_.send(envelope.from, AdminReply{reader_in(request.body), AdminOutcome::kUnavailable, why});
     } else {
-      transport_.send(envelope.from, Refused{reader_in(request.body), Refusal::kUnavailable, kNotAllowed});
+      transport_.send(envelope.from, Refused{reader_in(request.body), Refusal::kUnavailable, why});
     }
   });
 }

@@ -11,10 +11,14 @@ namespace moehub {
 namespace {
 
 struct CountingActor final : Actor {
-  void on_message(const Envelope& /*envelope*/) override { ++messages; }
+  void on_message(const Envelope& envelope) override {
+    ++messages;
+    envelope.handle<Refused>([this](const Refused& refused) { refusal = refused.message; });
+  }
   Micros poll() override { return kNever; }
 
   int messages = 0;
+  std::string refusal;
 };
 
 class LimitedKeyAtTheGate : public testing::Test {
@@ -44,6 +48,12 @@ TEST_F(LimitedKeyAtTheGate, IsNotRefusedByACounterThatKnowsNoKeysYet) {
   send(KeyUse{.owner = ana_.owner(), .want = KeyWant{.number = 1, .insists = true}});
   EXPECT_EQ(behind_the_gate_.messages, 0);
   EXPECT_EQ(at_gateway_.messages, 0);
+}
+
+TEST_F(LimitedKeyAtTheGate, ACoordinatorThatKnowsNoKeysYetDoesNotBlameItsFile) {
+  keyring_->facts().complete_at = 0;
+  send(Submit{.request = {.owner = ana_.owner()}});
+  EXPECT_TRUE(at_gateway_.refusal.starts_with("a coordinator has yet to confirm")) << at_gateway_.refusal;
 }
 
 // A known issue: nothing shows a coordinator that a counter has granted a request.
