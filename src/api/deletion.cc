@@ -60,9 +60,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     if (!silence_) return (this->*next)();
     const auto give_up = [this, why = *silence_] { done_(tl::unexpected(failure(why))); };
     if (std::ranges::count(groups_, order_.id.group()) == 0) return give_up();
-    std::vector<Erase> orders = orders_for(Step::kExcuse, {});
-    for (Erase& order : orders) order.excuse = {order_.id, created_wall_, groups_, has_barred_};
-    ask(orders, [this, next, give_up](const EraseAnswer& sum) {
+    ask(orders_for(Step::kExcuse, {}), [this, next, give_up](const EraseAnswer& sum) {
       if (sum.excusing < groups_.size()) return give_up();
       MOEHUB_PROBE("api.delete_did_without_a_group");
       (this->*next)();
@@ -171,7 +169,8 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                         .owner = order_.owner,
                         .step = step,
                         .sources = sources,
-                        .ticket = only_looks ? std::nullopt : ticket_});
+                        .ticket = only_looks ? std::nullopt : ticket_,
+                        .excuse = ExcuseQuery{order_.id, created_wall_, groups_, has_barred_}});
     return orders;
   }
 

@@ -49,9 +49,10 @@ void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transpo
           from, EraseAnswer{.reader = reader, .follow_ups = std::move(*ids), .created_wall = created_wall});
     transport.send(from, Refused{reader, Refusal::kUnavailable, kNoMajority});
   };
-  replica.find_follow_ups({erase.owner, erase.sources, erase.step != Step::kFindFollowUps,
-                           erase.step == Step::kBarAgain, erase.ticket},
-                          answer);
+  replica.find_follow_ups(
+      {erase.owner, erase.sources, erase.step != Step::kFindFollowUps, erase.step == Step::kBarAgain,
+       erase.ticket, erase.excuse ? erase.excuse->created_wall : created_wall},
+      answer);
 }
 
 void save_erasure(const Erase& erase, Address from, Replica& replica, Transport& transport) {

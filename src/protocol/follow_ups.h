@@ -19,6 +19,7 @@ struct FollowUpQuery {
   bool were_barred = false;
   // Each member saves this bar before it answers, in place of that one. 0.12.0 sends none.
   std::optional<DeleteTicket> ticket;
+  Micros created_wall = 0;  // of the ticket's stream, if that is known
 };
 
 struct AskForFollowUps {

@@ -7,6 +7,15 @@ constexpr Micros kAskForFollowUpsAgain = 100 * kMillisecond;
 // 64 KB. An erasure covers the rest all the same.
 constexpr size_t kMostListed = 4096;
 
+// A disk that only seems intact may be an old copy, and a follow-up that it left out would be erased.
+bool may_have_forgotten_some(const StreamId& source, Micros created_wall, const ReplicaGroup& group,
+                             RecordTable& table) {
+  if (group.current()) return false;
+  const std::optional<EndedEntry> held = table.entry_held(source);
+  const bool may_be_a_retry = held && held->key.digest != 0;
+  return may_be_a_retry || !table.pledges().is_since_start(created_wall);
+}
+
 }  // namespace
 
 FollowUpFinder::FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
@@ -36,8 +45,9 @@ FollowUpFinder::Listed FollowUpFinder::agreed(const Search& search) const {
 void FollowUpFinder::on_asked(Seat from, const AskForFollowUps& ask) {
   if (!ask.query.ticket) return answer(from, ask);
   // A member that cannot write would pile these up.
-  if (table_.ready() && table_.error().empty())
-    owed_.push_back({from, group_.session(from), table_.bars().raise(*ask.query.ticket), ask});
+  if (!table_.ready() || !table_.error().empty()) return;
+  if (may_have_forgotten_some(ask.query.ticket->stream, ask.query.created_wall, group_, table_)) return;
+  owed_.push_back({from, group_.session(from), table_.bars().raise(*ask.query.ticket), ask});
 }
 
 void FollowUpFinder::answer(Seat to, const AskForFollowUps& ask) {

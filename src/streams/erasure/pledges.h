@@ -20,6 +20,10 @@ class Pledges {
 
   // Call when the group's time first becomes known.
   void on_time_known();
+  // Whether what any group has dated so was surely made since this member started.
+  bool is_since_start(Micros wall) const {
+    return latest_date_at_start_ != 0 && wall > latest_date_at_start_;
+  }
 
   // The owner's records here were created before this, as was any that a member out of reach made before it
   // left.

@@ -41,6 +41,69 @@ TEST_F(SavedBars, OutlastTimeRestartsAndALostDiskUntilTheyAreLifted) {
   EXPECT_EQ(open(b_), std::nullopt);
 }
 
+// Whatever a DELETE erases once its search has found nothing is lost, if a snapshot hid it.
+class BarsWithAPeerAway : public SavedBars {
+ protected:
+  bool is_found_free(Micros created_wall) {
+    std::optional<bool> none;
+    a_->find_follow_ups(
+        {.sources = {kSource}, .bars = true, .ticket = take_ticket(), .created_wall = created_wall},
+        [&](const auto& ids) { none = ids && ids->empty(); });
+    EXPECT_TRUE(network_.run_until([&] { return none.has_value(); }));
+    return none.value_or(false);
+  }
+  bool is_found_free() { return is_found_free(a_->created_wall_of(kSource).value()); }
+
+  void restart_b_without_c() {
+    c_.crash();
+    restart(b_);
+    wait(ReplicaOptions().max_clock_skew + 5 * kSecond);
+  }
+};
+
+TEST_F(BarsWithAPeerAway, ASnapshotHidesNoAcknowledgedFollowUp) {
+  create(a_, kSource);
+  wait();
+  a_.crash();
+  const auto snapshot = b_.disk.contents;
+  Request request = make_request(c_->wall(), kMaxTokens);
+  request.sources = {kSource};
+  c_->create(kId, request, false);
+  ASSERT_TRUE(network_.run_until([&] { return c_->view(kId).has_value(); }));
+  c_.crash();
+  restart(b_, snapshot);
+  a_.start();
+  wait(5 * kSecond);
+  if (is_found_free()) a_->erase_follow_ups(0, {kSource}, [](EraseOutcome) {});
+  wait();
+  c_.start();
+  wait();
+  EXPECT_EQ(open(a_), std::nullopt);
+}
+
+TEST_F(BarsWithAPeerAway, AnOlderStreamNeedsNoMoreThanACurrentMajority) {
+  create(a_, kSource);
+  c_.crash();
+  EXPECT_TRUE(is_found_free());
+}
+
+TEST_F(BarsWithAPeerAway, ARestartedMemberSpeaksOnlyForLaterStreams) {
+  const Micros before = a_->wall();
+  restart_b_without_c();
+  EXPECT_FALSE(is_found_free(0));
+  EXPECT_FALSE(is_found_free(before));
+  EXPECT_TRUE(is_found_free(a_->wall()));
+  create(a_, kSource);
+  EXPECT_TRUE(is_found_free());
+}
+
+TEST_F(BarsWithAPeerAway, AKeyMayHaveBegunAForgottenStreamAgain) {
+  restart_b_without_c();
+  a_->create(kSource, make_request(a_->wall(), kMaxTokens), true, {.digest = 9, .epoch = 5});
+  wait();
+  EXPECT_FALSE(is_found_free());
+}
+
 TEST_F(SavedBars, LeaveOneRowInTheEnd) {
   const size_t rows = a_->ledger().rows().size();
   for (int count = 0; count < 3; ++count) decide(a_->ledger(), bar(), DeleteVerdict::kErase, [](auto) {});
