@@ -1,0 +1,119 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "api/deletion.h"
+#include "groups/relay.h"
+#include "protocol/usage.h"
+#include "sim/cluster.h"
+
+namespace moehub {
+
+// The users of `--changing-groups`, who send each key again and again to any node, and the rules for what
+// they are told.
+class KeyedUsers {
+ public:
+  // `groups` are those of the operator's cluster file, at any time.
+  KeyedUsers(SimCluster& cluster, const std::set<GroupId>& groups) : cluster_(cluster), groups_(groups) {}
+
+  void open_door(NodeId node, const GroupTable& table);
+  void close_door(NodeId node) { doors_.erase(node); }
+  void make_a_call();
+  // Keeps the usage of a stopped group, and gives up its streams and keys.
+  void take_leave_of(GroupId group);
+  // Once every node runs, with the same file.
+  void audit();
+
+ private:
+  using Usages = std::map<OwnerId, UsageCounts>;
+
+  struct Key {
+    uint64_t hash = 0;
+    OwnerId owner = 0;  // shared only with its follow-ups, so that no other's usage hides an error
+    Key* parent = nullptr;
+    std::set<StreamId> attempts;
+    Micros submitted_at = 0;  // for the last time
+    bool was_in_doubt = false;
+    std::set<StreamId> denied;       // since then
+    std::optional<StreamId> stream;  // that a client has been shown
+    Micros created_wall = 0;
+    size_t tokens = 0;
+    uint32_t erasures_ordered = 0;
+    bool erased = false;
+    bool given_up = false;  // with a group that was removed
+    bool answered = false;
+
+    bool may_lack_its_parent() const {
+      return parent != nullptr && (parent->erasures_ordered > 0 || parent->given_up);
+    }
+  };
+
+  struct Call {
+    Key* key = nullptr;
+    Micros began_at = 0;
+    bool was_saved = false;  // these three when it began
+    bool was_erased = false;
+    bool was_denied = false;
+    size_t tokens = 0;
+    Trip trip;
+    TakeErasure take_erasure;
+  };
+
+  // A node's API lane.
+  struct Door final : RelayListener {
+    Door(KeyedUsers& users, SimLane& lane, GroupTable table);
+
+    void on_moved(ReaderId /*reader*/, const StreamId& /*id*/) override {}
+    void on_opened(Opened opened, Micros /*as_of*/) override {
+      users.on_shown(calls.at(opened.reader), opened);
+    }
+    void on_delivered(const Delivered& delivered, Micros /*as_of*/) override {
+      users.on_delivered(calls.at(delivered.reader), delivered);
+    }
+    void on_ended(const Ended& ended, Micros /*as_of*/) override {
+      users.on_ended(calls.at(ended.reader), ended);
+    }
+    void on_erased(const EraseAnswer& answer) override { calls.at(answer.reader).take_erasure(answer); }
+    void on_refused(const Refused& refused) override { users.on_refused(calls.at(refused.reader), refused); }
+
+    KeyedUsers& users;
+    std::map<ReaderId, Call> calls;
+    Relay relay;
+  };
+
+  const Workload::Sample& sample_of(const Key& key) const;
+  Door& any_door();
+  void add_key();
+  void submit(Key& key);
+  void read_every_attempt(Key& key);
+  void erase(Key& key);
+  void erase_owner_of(Key& key, const std::vector<GroupId>& groups, const SendErase& send);
+  void delete_an_attempt(Key& key, const std::vector<GroupId>& groups, const SendErase& send);
+  void call(Key& key, Door& door, StreamOrder order, TakeErasure take_erasure = {});
+
+  void on_shown(const Call& call, const Opened& opened);
+  void on_delivered(Call& call, const Delivered& delivered);
+  void on_ended(const Call& call, const Ended& ended);
+  void on_refused(const Call& call, const Refused& refused);
+
+  Usages least_usage(std::optional<GroupId> group) const;
+  void check_usage(Usages read, Usages least);
+  void read_usage(GroupId group, const std::function<void()>& then);
+  void demand_usage(GroupId group);
+  void demand_answers();
+  void demand_erased_bytes_gone();
+
+  SimCluster& cluster_;
+  Dice& dice_ = cluster_.dice;
+  SimNetwork& network_ = cluster_.network;
+  const std::set<GroupId>& groups_;
+  std::map<NodeId, Door> doors_;
+  std::deque<Key> keys_;
+  ReaderId readers_ = 0;
+  std::map<GroupId, Usages> usage_;  // as last read
+  Usages removed_usage_;
+};
+
+}  // namespace moehub
