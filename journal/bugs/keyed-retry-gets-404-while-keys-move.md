@@ -1,12 +1,13 @@
-# A keyed retry gets 404 while keys move to another group
+# A keyed retry got 404 while keys moved to another group
 
-Rank 2, open.
+Rank 2, fixed.
 
 **Found by** the simulator with `--changing-groups`, in one seed of 300. It was not run on real processes.
 
-**How it showed.** A keyed request was waiting for a majority of group 0 when the keys were given to group 1. Its retry was sent on to the first attempt's id.
-That attempt then timed out as "may or may not be saved", and the retry was told that the stream is expired or unknown. Nothing had been acknowledged.
+**How it showed.** A keyed request had reached one cut-off coordinator when the keys went to another group. Its retry was told that the stream is expired or unknown. Nothing had been acknowledged.
 
-**Cause.** Not traced further, and no fix has been tried.
+**Cause.** One member's copy is enough for a search, so the retry gave up its own id and only read the first attempt's. That copy was then denied, and the lane took the 404 for an erasure's.
 
-**Test.** None yet. `moehub_sim --changing-groups --replay 1579390568` showed it.
+**Fix.** A 404 says whether the stream was never saved. The lane then takes its own id back and searches again, for up to `stall_timeout_s`. A coordinator of 0.13.0 does not say so, and its 404 stands.
+
+**Tests.** `RelayTest.ARetryIsSavedItselfIfTheAttemptThatItFoundIsDenied`, `RelayTest.ARetryThatKeepsFindingADeniedAttemptMayBeSentAgain` and `GoneStreams.A404SaysWhetherTheKeyIsFree`.

@@ -33,8 +33,8 @@ std::string_view bearer_key(const HttpRequest& request) {
   return boost::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
 }
 
-HttpResponse unready_response(const HttpRequest& health_check) {
-  HttpResponse response = health_response(kKeysUnknown);
+HttpResponse unready_response(const HttpRequest& health_check, const std::string& why) {
+  HttpResponse response = health_response(why);
   response.status = unready_status(health_check);
   return response;
 }
@@ -183,7 +183,7 @@ void ApiServer::serve(HttpRequest request, const std::shared_ptr<HttpExchange>& 
   Call call{std::move(request), exchange};
   const ApiResult<> done = admit(call).and_then([&](const Route* route) -> ApiResult<> {
     if (route->action == &ApiServer::get_health && !vouched && problem_.empty())
-      return call.respond(unready_response(call.request));
+      return call.respond(unready_response(call.request, why_keys_are_unknown()));
     if (!call.caller || vouched) return (this->*route->action)(call);
     if (!asked_around || route->outage == Outage::kWaits) {
       held_calls_.push_back({std::move(call.request), exchange, came_at, route->outage});

@@ -76,6 +76,7 @@ class ApiServer final : public Actor, public HttpHandler {
 
   ApiResult<> save_key_facts(Call& call);
   bool knows_keys(Micros asked_at, Outage outage) const;
+  std::string why_keys_are_unknown() const;
   Micros release_held_calls();
 
   template <Shape shape>

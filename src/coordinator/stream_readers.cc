@@ -289,8 +289,12 @@ EraseDone StreamReaders::not_found_once_saved(Reader& reader) {
   return [this, key, denial = reader.denial](EraseOutcome outcome) {
     Reader* waiting = find(key);
     if (waiting == nullptr || waiting->denial != denial) return;
+    const Refused not_found{.reader = key.reader,
+                            .why = Refusal::kNotFound,
+                            .message = kUnknownStream,
+                            .was_never_saved = !replica_.is_gone(waiting->stream, waiting->owner)};
     remove(*waiting);
-    transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
+    transport_.send(key.lane, outcome.saved ? not_found
                                             : Refused{key.reader, Refusal::kUnavailable,
                                                       outcome.limit.value_or(kTooFewKnow)});
   };

@@ -25,6 +25,12 @@ constexpr const char* kMayBeUnmarked =
 
 }  // namespace
 
+std::string file_lacks_group(GroupId group) {
+  return fmt::format(
+      "this node's cluster file lacks group {0}; if that is gone for good, run `moehub group forget {0}`",
+      group);
+}
+
 Relay::Relay(GroupTable table, const Clock& clock, Transport& transport, RelayListener& listener,
              uint64_t seed)
     : clock_(clock),
@@ -68,9 +74,7 @@ std::string Relay::why_out_of_reach(const Trip& trip) const {
   const GroupNews* row = chooser_.find(trip.group());
   if (row == nullptr || !row->coordinators.empty())
     return fmt::format("no coordinator of group {} can be reached from here", trip.group());
-  return fmt::format(
-      "this node's cluster file lacks group {0}; if that is gone for good, run `moehub group forget {0}`",
-      trip.group());
+  return file_lacks_group(trip.group());
 }
 
 // 0 if no coordinator of the stream's group is left to try.
@@ -186,6 +190,14 @@ void Relay::wait_for_rival(Trip& trip) {
   // At random, so that two who have kept each other out do not meet again.
   const Micros longest = kRestBetweenSearches + std::min(4 * (now - trip.search_.began_at), kHoldTime);
   next_searches_.emplace(now + static_cast<Micros>(random_() % longest), trip.reader());
+}
+
+// One member's copy is enough for a search, and that attempt may then be denied instead of chosen.
+void Relay::search_without_attempt(Trip& trip) {
+  MOEHUB_PROBE("groups.found_attempt_was_denied");
+  trip.begin_search(chooser_, clock_.now(), random_());
+  listener_.on_moved(trip.reader(), trip.id());
+  wait_for_rival(trip);
 }
 
 void Relay::search_again(Micros now) {
@@ -329,6 +341,7 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   Trip::Round& round = trip.round_;
   const bool at_home = is_own(round.control);
   leave_control(trip);
+  if (refused.was_never_saved && trip.has_found_an_attempt()) return search_without_attempt(trip);
   round.left_a_copy |= refused.why == Refusal::kOutcomeUnknown;
   round.may_fit |= !refused.never_fits;
   const bool failed = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOutcomeUnknown;

@@ -12,6 +12,9 @@
 
 namespace moehub {
 
+// Words that for an error.
+std::string file_lacks_group(GroupId group);
+
 // Gets each reader's messages of protocol/reading.h as if from one control lane that never fails. It may call
 // the Relay.
 class RelayListener {
@@ -72,6 +75,7 @@ class Relay final : public Actor {
   void on_searched(Trip& trip, const KeyedFound& answer);
   void wait_for_census(Trip& trip);
   void wait_for_rival(Trip& trip);
+  void search_without_attempt(Trip& trip);
   void search_again(Micros now);
   void on_cut_off(Trip& trip, const CutOff& cut_off);
   void on_delivered(NodeId from, Micros now, Micros as_of);

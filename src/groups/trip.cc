@@ -41,8 +41,6 @@ void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
   round_ = {.delivered = goes_on ? round_.delivered : 0, .progress_at = now};
   Submit* submit = std::get_if<Submit>(&order_);
   if (submit == nullptr) return stage_.enter(kSent);
-  // A key's stream is looked for afresh, since another's id must not be saved.
-  id_ = submit->id;
   submit->boots_mark.reset();
   if (submit->key.digest == 0) return stage_.enter(kSent);
   begin_search(chooser, now, claimant);
@@ -50,7 +48,8 @@ void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
 
 // Rivals could each hold some claims for ever, so one that has met another only looks until it meets none.
 void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
-  // It keeps its id if the keys' groups change while it waits.
+  // It keeps its own id if the keys' groups change while it waits, and must not save another attempt's.
+  id_ = unopened()->id;
   uint32_t& epoch = std::get<Submit>(order_).key.epoch;
   epoch = is_misplaced(chooser) ? key_epoch_of({id_.group()}, search_.catalogue)
                                 : chooser.key_epoch(search_.catalogue);

@@ -135,6 +135,7 @@ class Trip {
   bool ends_a_stream() const { return has<Cancel>() || has<Erase>(); }
   // It has a request to save, and has found no earlier attempt's stream under another id.
   bool saves() const { return has<Submit>() && unopened()->id == id_; }
+  bool has_found_an_attempt() const { return has<Submit>() && !saves(); }
   // No other copy of its request can exist, so nothing ties it to its id.
   bool is_only_copy() const { return has<Submit>() && !has_key_ && !may_be_saved_ && !round_.left_a_copy; }
 

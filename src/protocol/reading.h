@@ -47,6 +47,7 @@ struct Submit {
   Micros age = 0;  // from its arrival at the cluster until `sent_wall`
   LastToken last_token = LastToken::kAtOnce;
   SourcesRead sources_read;
+  bool begins_keyed_list = false;  // which ListBegan will follow, once every choice is saved
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
@@ -132,6 +133,7 @@ struct ListBegan {
   ReaderId reader = 0;
   StreamId id;
   OwnerId owner = 0;
+  bool is_keyed = false;  // so it is charged anyway, and only its first choice is told
 };
 
 struct CutOff {
@@ -196,6 +198,7 @@ struct Refused {
   uint32_t retry_after_s = 1;
   bool never_fits = false;         // with kOverloaded: not even into empty caches
   Micros last_token_can_wait = 0;  // with kStalled, if nothing else is left to compute
+  bool was_never_saved = false;    // with kNotFound: it has not expired or been erased, so its key is free
 };
 
 // From an API lane to its own control lane, on each change. A drain waits for these answers, which may come

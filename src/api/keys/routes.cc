@@ -1,5 +1,6 @@
 // The action behind `moehub key`, and the requests that wait until this node knows which keys are valid.
 
+#include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "api/server.h"
@@ -83,14 +84,23 @@ bool ApiServer::knows_keys(Micros asked_at, Outage outage) const {
   return as_of != 0 && as_of >= asked_at - kKeyLease;
 }
 
+// Any group may know of a revocation.
+std::string ApiServer::why_keys_are_unknown() const {
+  for (const GroupNews& row : readers_.table().groups) {
+    if (row.coordinators.empty())
+      return "not every group can be asked which keys have been revoked: " + file_lacks_group(row.group);
+  }
+  return kKeysUnknown;
+}
+
 // One that has waited too long is refused even if it could now be served: this node may have been frozen.
 Micros ApiServer::release_held_calls() {
   const Micros now = clock_.now();
   for (HeldCall& held : std::exchange(held_calls_, {})) {
     if (held.exchange->closed()) continue;
     if (now >= held.since + kLongestWaitForKeys) {
-      held.exchange->respond(
-          turn_away(held.request, {503, "unavailable", problem_.empty() ? kKeysUnknown : problem_}));
+      held.exchange->respond(turn_away(
+          held.request, {503, "unavailable", problem_.empty() ? why_keys_are_unknown() : problem_}));
     } else if (shut_down_ || knows_keys(held.since, held.outage)) {
       serve(std::move(held.request), held.exchange, held.since);
     } else {

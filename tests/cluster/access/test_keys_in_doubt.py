@@ -66,9 +66,6 @@ def test_no_command_revokes_a_key_whose_table_was_renamed_by_hand(tmp_path):
     assert "[keys.ana]" in keys.read_text()
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/restored-group-never-asks-a-group-that-its-file-lacks.md", strict=False
-)
 def test_a_restored_group_names_the_group_that_its_file_lacks(start_cluster):
     cluster = start_cluster("--keys", groups=2, workers=4, set="key_groups=1")
     cluster.wait_calm()

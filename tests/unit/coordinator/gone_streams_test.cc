@@ -283,5 +283,21 @@ TEST_F(GoneStreams, AGroupThatCannotLearnTheVerdictAcknowledgesNoFollowUp) {
   EXPECT_EQ(at(4).mail.count<Opened>(), 0);
 }
 
+TEST_F(GoneStreams, A404SaysWhetherTheKeyIsFree) {
+  constexpr StreamId kDeleted{1, 4};
+  constexpr StreamId kUnknown{1, 5};
+  at(1).ask(Erase{2, kStream, kOwner});
+  at(1).ask(Erase{3, kDeleted, kOwner});
+  network.run_for(3 * kSecond);
+  network.pause(3);
+  for (const StreamId& id : {kStream, kDeleted, kUnknown}) {
+    at(2).ask(Attach{id.low, id, kOwner});
+    network.run_for(10 * kSecond);
+    const Refused refused = at(2).mail.all<Refused>().back();
+    EXPECT_EQ(refused.why, Refusal::kNotFound);
+    EXPECT_EQ(refused.was_never_saved, id == kUnknown);
+  }
+}
+
 }  // namespace
 }  // namespace moehub

@@ -81,9 +81,10 @@ class RelayTest : public testing::Test, public RelayListener {
     answer(asked_.back(), std::move(message));
   }
   // Until the relay asks again or gives up.
-  void answer_and_await(const KeyedFound& found) {
+  template <typename Message = KeyedFound>
+  void answer_and_await(const Message& message) {
     const size_t asked = asked_.size();
-    answer(found);
+    answer(message);
     network_.run_until([&] { return asked_.size() > asked || refusal_; });
   }
   // Group 1 has the slot of kAway.
@@ -211,6 +212,29 @@ TEST_F(RelayTest, TheLaterOfTwoAttemptsWaitsAndJoins) {
   answer(KeyedFound{.id = StreamId{7, 7}.in_group(1)});
   expect_asked(Attach::kKind, StreamId{7, 7}.in_group(1));
   EXPECT_EQ(refusal_, std::nullopt);
+}
+
+TEST_F(RelayTest, ARetryIsSavedItselfIfTheAttemptThatItFoundIsDenied) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  answer(KeyedFound{.id = kAtHome});
+  expect_asked(Attach::kKind, kAtHome);
+  answer_and_await(Refused{.why = Refusal::kNotFound, .was_never_saved = true});
+  expect_asked(FindKeyed::kKind, kAway);
+  answer(KeyedFound{});
+  expect_asked(Submit::kKind, kAway);
+  EXPECT_EQ(moved_to_, kAway);
+  EXPECT_EQ(refusal_, std::nullopt);
+}
+
+TEST_F(RelayTest, ARetryThatKeepsFindingADeniedAttemptMayBeSentAgain) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  while (!refusal_ && network_.now() < 60 * kSecond) {
+    answer(KeyedFound{.id = kAtHome});
+    answer_and_await(Refused{.why = Refusal::kNotFound, .was_never_saved = true});
+  }
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
 }
 
 TEST_F(RelayTest, ItWithdrawsItsClaimMeanwhileAndClaimsAgainIfItsRivalSavesNothing) {
