@@ -281,6 +281,10 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   const std::string_view key = request.header("idempotency-key");
   const uint64_t schemas_digest = key.empty() ? 0 : digest_of_schemas(*body, request.body);
   const uint64_t digest = key.empty() ? 0 : digest_of_attempt(owner, key, shape, *body);
+  // A mark keeps the salt, since that is how another release finds the stream.
+  const uint64_t unsalted = !key.empty() && find_field(*body, "cache_salt") != nullptr
+                                ? digest_of_attempt(owner, key, shape, *body, /*left_out=*/"cache_salt")
+                                : digest;
   // After the digest, so that attempts with and without the parameter join.
   if (request.parameter("store") == "true") body->erase("store");
   const ApiResult<const ServedModel*> chosen = precedent.model_fingerprint
@@ -313,7 +317,7 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
     choice.catalogue = models_->digest();
     if (!is_named_by_digest) continue;
     choice.unmarked.ids.push_back(choice.id);
-    choice.id = name_by_digest(choice.id, choice.digest);
+    choice.id = name_by_digest(choice.id, digest_with_model(digest_of_choice(unsalted, i), attempt.model));
   }
   return order;
 }

@@ -106,12 +106,15 @@ uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice) {
   return hash_of_values(owner, key, choice)[0];
 }
 
-uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body) {
+uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body,
+                           std::optional<std::string_view> left_out) {
   // As with ids, neither the fields' order nor the way in which the answer is delivered makes another
   // request. Up to 0.10.0, neither did `model`.
   Bytes hashed;
   for (const auto& field : body.items()) {
-    if (field.key() == "stream" || field.key() == "model" || field.value().is_null()) continue;
+    if (field.key() == "stream" || field.key() == "model" || field.key() == left_out ||
+        field.value().is_null())
+      continue;
     wire::encode(field.key(), hashed);
     wire::encode(in_one_spelling(field.value()).dump(), hashed);
   }

@@ -33,7 +33,8 @@ StreamId name_by_digest(const StreamId& id, uint64_t digest);
 uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice);
 
 // For a KeyMark. It is of what the client sent, so no model or version changes it.
-uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body);
+uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body,
+                           std::optional<std::string_view> left_out = {});
 // Never 0.
 uint64_t digest_of_choice(uint64_t attempt, uint64_t choice);
 // With `model` as it was sent, so that a retry finds its stream after that name has moved. Never 0.

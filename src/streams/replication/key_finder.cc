@@ -125,7 +125,10 @@ std::optional<StreamId> KeyFinder::erased_unseen(const KeyQuery& query) const {
 }
 
 std::optional<StreamId> KeyFinder::joined_before(const KeyQuery& query) const {
-  for (const StreamId& id : table_.attempt_marks().ids_with(query.digest)) {
+  std::vector<StreamId> ids = table_.attempt_marks().ids_with(query.digest);
+  // It would have joined this one, had the keys not moved.
+  if (query.target() != query.id.group()) ids.push_back(query.id);
+  for (const StreamId& id : ids) {
     if (mark_of(id, query.owner) && !has_lapsed(id)) return id;
   }
   return std::nullopt;

@@ -170,3 +170,33 @@ def test_a_group_that_was_never_given_keys_is_not_waited_for(start_cluster, tmp_
     assert ids_and_tokens(first, before) == before
     # So many outlast a round of gossip, after which the first group is known to have older keys.
     assert all(send(first, key).read().done for key in range(60))
+
+
+@pytest.mark.parametrize("choices", [1, 4])
+def test_another_salt_joins_also_once_keys_have_moved(start_cluster, choices):
+    cluster = start_cluster(groups=2, workers=4, coordinators=1)
+    cluster.wait_calm()
+    node, file = cluster.coordinators[0], cluster.dir / "cluster.toml"
+
+    def ids(key, **salt):
+        body = completion(1, max_tokens=4, n=choices, **salt)
+        answer = node.post("/v1/completions", body, headers={"Idempotency-Key": str(key)})
+        assert answer.status == 200
+        return answer.stream_id
+
+    first = [ids(key, cache_salt="a") for key in range(8)]
+    assert any(one.startswith("0001") for one in first)
+    assert [ids(key, cache_salt="b") for key in range(8)] == first
+    file.write_text(with_key_groups(file.read_text(), 1))
+    node.restart()
+    cluster.wait_calm()
+    assert [ids(key) for key in range(8)] == first
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/keyed-list-with-another-salt-runs-twice.md")
+def test_another_salt_joins_after_a_change_of_model(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1)
+    first = send(cluster.coordinators[0], 0, cache_salt="a").read().stream_id
+    change_model(cluster, tmp_path, cluster.nodes)
+    cluster.wait_calm()
+    assert send(cluster.coordinators[0], 0, cache_salt="b").read().stream_id == first

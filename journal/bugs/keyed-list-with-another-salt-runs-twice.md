@@ -1,0 +1,14 @@
+# A keyed list that was retried with another `cache_salt` ran twice
+
+Rank 3, partly fixed.
+
+**Found by** an independent tester, a model, on real processes. So did a response with an `item_reference`, and any request once keys had moved.
+
+**Cause.** A key's digest includes the salt. Those ids were made from the digest, and a group that no longer had the key was searched only by it.
+
+**Fix.** The ids leave the salt out. A retry with no stream of its own joins the one that has its id in another group.
+
+**What is left.** Another model gives another id, as does 0.13.0 for a list. A retry that also changes its salt then has nothing in common with its stream.
+Taking the salt out of the digest would mend that, but the same retry with an unchanged salt would then run twice between releases, which is the likelier case. A second digest in each record, ending and erasure needs a new store format.
+
+**Tests.** `test_another_salt_joins_also_once_keys_have_moved`. `test_another_salt_joins_after_a_change_of_model` is expected to fail.
