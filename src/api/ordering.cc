@@ -161,9 +161,10 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
           }
           add_what_the_body_lacks(order, ordering->reading.caller->holder(), ordering->request);
           // Only a response has sources, and it has one choice.
-          order.choices.at(0).sources_read = ordering->sources.read();
+          Submission& only = order.choices.at(0);
           const ApiResult<> submitted =
-              ordering->sources.give_to(order.choices.at(0).request)
+              ordering->sources.give_to(only.request)
+                  .map([&] { only.sources_read = ordering->sources.read_for(only.request); })
                   .and_then([&] { return fit_to_groups(order, readers_.table()); })
                   .and_then([&] { return ordering->take_limits_and_submit(std::move(order)); });
           if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());

@@ -21,6 +21,8 @@ constexpr size_t kOldestSourcesKept = 256;
 // Two ages that never change. They are saved.
 constexpr uint32_t kFromTheStart = UINT32_MAX;
 constexpr uint32_t kNotCopied = UINT32_MAX - 1;
+// Answers that are referred to can have any number behind them. Past this, all count as read in any group.
+constexpr size_t kMostSourcesTraced = 4 * kUsualMostSources;
 
 bool ends_with_the_user(const Presentation& own) {
   return !own.turns || own.turns->empty() || own.turns->back().role == "user";
@@ -52,6 +54,14 @@ std::string salt_for_all(const std::set<std::string>& salts) {
 
 void Sources::add(const Mention& mention, const Request& earlier) {
   mentioned_.push_back(mention.stream);
+  const auto note_group = [&, group = mention.stream.group()](const StreamId& source) {
+    uint32_t& known = read_in_.try_emplace(source, group).first->second;
+    if (known != group) known = SourcesRead::kSeveralGroups;
+  };
+  if (read_in_.size() <= kMostSourcesTraced) {
+    note_group(mention.stream);
+    std::ranges::for_each(earlier.sources, note_group);
+  }
   if (!earlier.cache_salt.empty()) salts_.insert(earlier.cache_salt);
   oldest_wall_ = std::min(oldest_wall_, earlier.created_wall);
   shortest_deadline_ = std::min(shortest_deadline_, earlier.deadline_wall - earlier.created_wall);
@@ -64,8 +74,12 @@ void Sources::add(const Mention& mention, const Request& earlier) {
   }
 }
 
-SourcesRead Sources::read() const {
-  return {static_cast<uint32_t>(std::set(mentioned_.begin(), mentioned_.end()).size()), shortest_deadline_};
+SourcesRead Sources::read_for(const Request& request) const {
+  SourcesRead read{static_cast<uint32_t>(std::set(mentioned_.begin(), mentioned_.end()).size()),
+                   shortest_deadline_};
+  if (read_in_.size() > kMostSourcesTraced) return read;
+  for (const StreamId& source : request.sources) read.read_in.push_back(read_in_.at(source));
+  return read;
 }
 
 void Sources::add_previous(const StreamId& id, const Request& earlier) {

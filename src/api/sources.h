@@ -22,7 +22,8 @@ class Sources {
   void add(const Mention& mention, const Request& earlier);
   // Call after naming it, once it has its prompt.
   ApiResult<> give_to(Request& request) const;
-  SourcesRead read() const;
+  // Call after that.
+  SourcesRead read_for(const Request& request) const;
 
  private:
   void add_previous(const StreamId& id, const Request& earlier);
@@ -30,7 +31,8 @@ class Sources {
   std::map<StreamId, uint32_t> ages_after(uint32_t step) const;
 
   std::vector<StreamId> mentioned_;
-  std::set<StreamId> behind_items_;  // an item of a stream's input may be from any of its sources
+  std::map<StreamId, uint32_t> read_in_;  // as in SourcesRead
+  std::set<StreamId> behind_items_;       // an item of a stream's input may be from any of its sources
   // An answer is no copy of these. But it is erased with them, and then so must a copy of it be.
   std::set<StreamId> behind_answers_;
   std::vector<StreamId> earlier_turns_;  // the sources of the previous response

@@ -20,9 +20,12 @@ std::span<const StreamId> sources_read_for(const Submit& submit) {
 std::set<StreamId> sources_to_mark(const Submit& submit, const Replica& replica, const GroupTable& table) {
   const auto is_foreign = [&](const StreamId& source) { return source.group() != table.home; };
   // What comes from another group may be of a key's second stream, and the copies here of its first.
-  const bool imports = std::ranges::any_of(sources_read_for(submit), is_foreign);
+  const bool imports_any = std::ranges::any_of(sources_read_for(submit), is_foreign);
+  const std::vector<uint32_t>& read_in = submit.sources_read.read_in;
   std::set<StreamId> sources;
-  for (const StreamId& source : submit.request.sources) {
+  for (size_t i = 0; i < submit.request.sources.size(); ++i) {
+    const StreamId& source = submit.request.sources[i];
+    const bool imports = i < read_in.size() ? read_in[i] != table.home : imports_any;
     if (!is_foreign(source) || (!imports && replica.is_copied(submit.request.owner, source))) continue;
     // A DELETE of a removed group's stream excuses no group.
     if (table.find(source.group()) != nullptr || table.whole_at == 0) sources.insert(source);

@@ -1,12 +1,10 @@
 """A conversation goes on without the group in which it began."""
 
-import pytest
 from harness import wait_until
 
 from availability.test_missed_pushes import Files, respond_in, states_of_others
 
 
-@pytest.mark.xfail(reason="journal/bugs/follow-up-gets-503-for-a-silent-group-that-it-does-not-read.md")
 def test_a_follow_up_needs_no_group_that_it_does_not_read(start_cluster):
     files = Files(start_cluster(groups=3, workers=6, coordinators=1, set="key_groups=1"))
     (home,), (other, lost) = files.first_group, files.others
