@@ -9,7 +9,7 @@ Rank 2, open.
 **Cause.** Only that group knows which keys it has, so a new key looks like a retry.
 
 **Why it stays.** For that group's share of the keys no fix is possible. The key may be new, or that group acknowledged it just before the change and its own end, without a message to any other. The rest of the cluster is the same in both cases.
-The other shares could be spared if every earlier placement were saved and could be computed
-again, but earlier releases placed a key by the request as their model parsed it. That was not tried. An operator who accepts second streams can end the wait with `moehub group forget`.
+Nor is any other share sure to be elsewhere. Pushes can miss nodes, so the absent group's own coordinators may have had a file that no other node saw, and that gave it any key.
+The groups that they searched saved only the target and a hash of the placement. After a switch from a single group, its share is every key anyway. An operator who accepts second streams can end the wait with `moehub group forget`.
 
 **Test.** `test_new_keys_are_served_while_a_former_holder_is_away` is expected to fail.

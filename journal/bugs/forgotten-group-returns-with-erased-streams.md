@@ -10,10 +10,11 @@ Rank 1, partly fixed.
 At first a group that died before it had saved one, as 0.12.0 never does, passed for new. Streams found at a start now stop a group that is out of the census.
 Passing the missed erasures on instead would need the others to save one for each 404 in a group that they have been told is gone.
 
+A group that `--lose-streams` had removed was at first excepted, so that `moehub group switch --to` could call the removal off, and that showed its streams again. Now the switch has it erase them first. Their keys then get 404, even one that ran again meanwhile.
+
 **Cost.** Such a group is out of service for up to `deadline_s` plus `retention_s`, unless its folders are emptied. That also holds for one that is restored after it was forgotten.
 
 **Still open.** Until it hears from another group, it serves clients that call it directly. It cannot tell being forgotten from the others being down, in which case it must serve, so no fix is possible there.
 One that was forgotten on 0.12.0, and counts again before its upgrade, [is taken for a new one](upgrade-hides-streams-of-a-group-that-was-once-forgotten.md).
-`moehub group switch --to` also opens one that `--lose-streams` removed. The first fix refused that, but then a removal that had never been pushed could not be called off, and the group cannot tell whether it was.
 
 **Tests.** `test_forgotten_groups.py`; `test_its_streams_stay_hidden_before_it_hears_of_that` and `test_a_forgotten_group_with_its_old_folders_stops_though_it_is_listed_again` are expected to fail.

@@ -1,6 +1,6 @@
 # Restoring a forgotten group brought back erased streams
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a tester of the fixes, a model, before the release. A group lost its disks and was forgotten, a user was erased, and the group started empty. Then its backup was restored with whole logs, and the user's stream was read.
 
@@ -11,6 +11,6 @@ No log has the missed erasures, and stopping the group instead would hide the st
 
 **Cost.** The option is also needed for a backup from before a removal that was called off, and for one that 0.12.0 made after the group's return.
 
-**What remains.** By reading, a third coordinator's old folder does the same if it returns after two emptied ones went on with `--accept-loss`. Nobody has reproduced that, and it has no test.
+A third coordinator's old folder did the same when it returned after two emptied ones had gone on with `--accept-loss`. [It is now refused](removed-coordinator-joins-the-new-group-with-its-number.md).
 
-**Test.** `test_its_old_backup_is_refused_once_it_has_begun_anew`.
+**Tests.** `test_its_old_backup_is_refused_once_it_has_begun_anew` and `test_an_old_folder_is_refused_once_the_others_have_begun_anew`.

@@ -10,6 +10,8 @@ Rank 3, partly fixed.
 
 **What is left.** A retry at another coordinator, or after a restart, computes the uncached rows of each held choice once more. Releases pass no admission, so if they must all compute elsewhere and take longer than the retention, the choices do not end together. That last case is known only by reading.
 
+**Why it stays.** Coordinators share tokens only by saving them, and a saved last token is the ending from which the retention runs, in every release that shares this store format. Computing it again costs time, but no charge and no token changes. Saving it would bring back the 404.
+
 **Cost.** About 100 bytes for each held choice.
 
 **Test.** `test_prompts_that_outgrow_the_kept_blocks_are_computed_once`. Its case with another coordinator is expected to fail.

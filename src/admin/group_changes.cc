@@ -224,6 +224,24 @@ Result<> check_workers_may_go(const EditAttempt& attempt, GroupId group) {
       });
 }
 
+// A list may have begun just before the group closed, and can be finished only while it is open.
+Result<> stay_open_for_lists(const EditAttempt& attempt, GroupId group) {
+  if (attempt.file.config.workers(group).empty()) return {};
+  return are_last_workers(group, attempt.statuses, attempt.edited).and_then([&](bool are_last) {
+    return check_each(are_last ? attempt.file.config.groups() : Groups(), [&](GroupId keeper) {
+      const GroupReplies held = ask_what_it_holds(keeper, attempt.cluster);
+      Result<> none = check_none_half_begun(keeper, held, *status_of(group, attempt.statuses));
+      if (none) return check_majority_answers(keeper, held);
+      const auto is_closed = [](const Result<json>& reply) {
+        return reply && reply->at("state") == "closed";
+      };
+      if (std::ranges::any_of(ask_what_it_holds(group, attempt.cluster), is_closed))
+        put_in_state(group, "open", attempt.cluster);
+      return none;
+    });
+  });
+}
+
 // A group that gets no more requests is first left to finish, since the rest of a list that has begun could
 // go to no other model. One to which a name still leads might never be idle.
 Result<> check_may_close(const EditAttempt& attempt, GroupId group) {
@@ -269,8 +287,11 @@ Result<> check_model_may_go(const EditAttempt& attempt, GroupId group) {
 // Closes first, so that what it then counts can only fall.
 Result<> prepare_removal(const Groups& groups, Removal removal, const EditAttempt& attempt) {
   Result<> idle = check_all_know_of_standby(groups, attempt.statuses);
-  for (const auto step : {check_may_close, close, check_workers_may_go})
+  for (const auto step :
+       {stay_open_for_lists, check_may_close, close, check_workers_may_go, stay_open_for_lists}) {
+    if (step == stay_open_for_lists && removal == Removal::kLosingStreams) continue;
     idle = idle.and_then([&] { return check_each(groups, std::bind_front(step, attempt)); });
+  }
   if (removal == Removal::kWorkers) return idle;
   if (idle && removal == Removal::kWholeGroup)
     idle = check_each(groups, std::bind_front(check_model_may_go, attempt));

@@ -213,6 +213,16 @@ Result<> check_none_unfinished(GroupId group, const GroupReplies& closures, cons
                           count, models_status.value("model", "")));
 }
 
+Result<> check_none_half_begun(GroupId group, const GroupReplies& closures, const json& models_status) {
+  const uint64_t count =
+      highest("/half_begun_lists/" + models_status.value("model_fingerprint", ""), closures);
+  if (count == 0) return {};
+  return fail(fmt::format(
+      "group {} has {} unfinished keyed lists of {}, which a retry can join within `retention_s`; "
+      "--lose-streams gives them up",
+      group, count, models_status.value("model", "")));
+}
+
 Result<> check_no_list_waits(const GroupReplies& closures, const RepliesByGroup& statuses,
                              const json& models_status) {
   std::vector<json> entrances = answers_in(closures);

@@ -39,6 +39,9 @@ Result<> check_has_no_guests(GroupId group, const GroupReplies& closures);
 // Those whose readers have left are computed nowhere, but may yet be resumed.
 Result<> check_none_unfinished(GroupId group, const GroupReplies& closures,
                                const nlohmann::json& models_status);
+// Their clients have been charged, and only that model can compute the other choices.
+Result<> check_none_half_begun(GroupId group, const GroupReplies& closures,
+                               const nlohmann::json& models_status);
 // At that group's coordinators, or at any gateway.
 Result<> check_no_list_waits(const GroupReplies& closures, const RepliesByGroup& statuses,
                              const nlohmann::json& models_status);

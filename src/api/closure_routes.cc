@@ -33,16 +33,21 @@ json fingerprints_json(const std::vector<uint64_t>& models) {
   return fingerprints;
 }
 
+json counts_json(const std::vector<StreamsOfModel>& counts) {
+  json by_model = json::object();
+  for (const auto& [model, count] : counts) by_model[fmt::format("{:016x}", model)] = count;
+  return by_model;
+}
+
 json json_of(const ClosureReply& reply, const Front& front) {
   const Obligations& held = reply.obligations;
-  json unfinished = json::object();
-  for (const auto& [model, count] : held.unfinished) unfinished[fmt::format("{:016x}", model)] = count;
   return {{"group", front.options.groups.home},
           {"version", reply.order.version},
           {"state", kStateNames.at(static_cast<size_t>(reply.order.state))},
           {"binds_all", reply.binds_all},
           {"guests", held.guests},
-          {"unfinished_streams", unfinished},
+          {"unfinished_streams", counts_json(held.unfinished)},
+          {"half_begun_lists", counts_json(held.half_begun_lists)},
           {"streams_in_use", held.streams_in_use},
           {"saved_streams", held.saved_streams},
           {"kept_models", reply.kept_models ? fingerprints_json(*reply.kept_models) : json()},

@@ -97,7 +97,8 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
                   .up_to_date = reading.form == Form::kSnapshot,
                   .key = {choice.digest, choice.catalogue},
                   .last_token = reading.ends_with_its_list ? LastToken::kHeldBack : LastToken::kAtOnce,
-                  .sources_read = choice.sources_read};
+                  .sources_read = choice.sources_read,
+                  .begins_keyed_list = list && choice.idempotent && i == 0};
     submit.age = submit.request.queued_for + reading.exchange->waited();
     OpenRequest& request = add(std::move(reading), std::move(submit),
                                {std::move(choice.unmarked), choice.key_hash, choice.only_joins});

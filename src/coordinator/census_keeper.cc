@@ -5,8 +5,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include "coordinator/closure.h"
 #include "coordinator/removed_groups.h"
+#include "protocol/closure.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_exchange.h"
@@ -124,9 +124,7 @@ void CensusKeeper::note_own_removal(const GroupTable& table) {
   // census.
   if (tenure == 0 && *began_with_streams_ && !own.exists()) tenure = 1;
   const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() && !has_streams;
-  // `moehub group remove` has stopped it already, and a switch may yet call that off.
-  const bool was_told = !own.exists() && own.birth == birth() && Closure(replica_, clock_).is_stopped();
-  if (tenure != 0 && (tenure % 2 == 0 || (own.generation > tenure && !was_told)) && !holds_none)
+  if (tenure != 0 && (tenure % 2 == 0 || own.generation > tenure) && !holds_none)
     return want_saved(row_of_tenure(tenure + tenure % 2));
   // A new group's number may have been used before, which only the others can tell it.
   const bool has_met_another = std::ranges::any_of(
@@ -150,10 +148,10 @@ void CensusKeeper::note_moving_keys(GroupId home) {
 
 // Each member may draw one, and the greatest stands.
 uint64_t CensusKeeper::birth() {
-  const RowKey key = key_of({CensusRowName::kBirth});
-  if (const std::optional<LedgerRow> row = replica_.ledger().rows().find(key)) return row->version;
-  if (replica_.ledger().complete_as_of() != 0) want_saved({key, drawn_birth_});
-  return 0;
+  const uint64_t born = birth_in(replica_.ledger().rows());
+  if (born == 0 && replica_.ledger().complete_as_of() != 0)
+    want_saved({key_of({CensusRowName::kBirth}), drawn_birth_});
+  return born;
 }
 
 // Without the log, a backup from before a removal would bring the group back.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "coordinator/census_keeper.h"
+#include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage_rows.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr Micros kLease = 8 * kSecond;
 // A request that was begun at the lease's last moment is acknowledged, or not, within this.
 constexpr Micros kLongestOpening = 6 * kSecond;
+// The command asks again several times a second.
+constexpr size_t kErasedAtOnce = 256;
 
 LedgerRow row_of(const ClosureOrder& order) {
   return {{RowKind::kClosure}, order.version, {static_cast<uint8_t>(order.state)}};
@@ -30,15 +33,31 @@ bool Closure::is_forgotten() const { return holds_forgotten_streams(replica_.led
 
 bool Closure::is_known() const { return replica_.ledger().heard_as_of() > clock_.now() - kLease; }
 
-void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureReply)>& done) {
+// Once the group has left the census, erasures pass over them.
+bool Closure::erases_lost_streams(GroupId home) {
+  const auto fact = replica_.ledger().rows().find(key_of(CensusRowName{CensusRowName::kFact, home}));
+  const bool has_left = is_forgotten() || (fact && fact->version % 2 == 0);
+  if (order().state != ClosureState::kStopped || !has_left) return false;
+  if (erasing_ > 0) return true;
+  for (const auto& [owner, id] : replica_.some_streams(kErasedAtOnce)) {
+    ++erasing_;
+    replica_.erase(owner, id, [this](EraseOutcome) { --erasing_; });
+  }
+  return erasing_ > 0 || is_forgotten();
+}
+
+void Closure::save(const ClosureOrder& wanted, GroupId home, const std::function<void(ClosureReply)>& done) {
   const ReplicaHealth health = replica_.health();
   if (health.catching_up || !health.has_majority || !health.store_error.empty())
     return done({.failure = "this coordinator is not in step with a majority of its group"});
   if (wanted.state != ClosureState::kOpen && health.format < kFirstFormatThatCloses)
     return done({.failure = "a group closes only once each of its coordinators has run 0.13.0 or later, or "
                             "is declared lost"});
-  if (wanted.version > 0 && wanted.state == ClosureState::kOpen && is_forgotten())
-    return done({.failure = kHoldsForgottenStreams});
+  if (wanted.version > 0 && wanted.state == ClosureState::kOpen) {
+    if (wanted > order() && erases_lost_streams(home))
+      return done({.failure = "it is erasing the streams that --lose-streams gave up"});
+    if (is_forgotten()) return done({.failure = kHoldsForgottenStreams});
+  }
   const ClosureOrder latest = std::max(wanted, order());
   const auto answer = [this, latest, done](bool is_saved) {
     if (!is_saved) return done({.failure = "no majority of this group's coordinators saved it in time"});

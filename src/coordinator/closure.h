@@ -23,14 +23,18 @@ class Closure {
   bool is_known() const;
 
   // Takes `wanted` unless a later order stands. `done` gets the one that does once a majority has saved it,
-  // and adds the obligations.
-  void save(const ClosureOrder& wanted, const std::function<void(ClosureReply)>& done);
+  // and adds the obligations. A stopped group that has been removed opens only once it has erased its
+  // streams, and each order to open erases some.
+  void save(const ClosureOrder& wanted, GroupId home, const std::function<void(ClosureReply)>& done);
 
  private:
+  bool erases_lost_streams(GroupId home);
+
   Replica& replica_;
   const Clock& clock_;
   ClosureOrder saved_;
   Micros saved_at_ = 0;
+  size_t erasing_ = 0;
 };
 
 // Linear in the ledger's charges.

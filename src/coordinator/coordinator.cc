@@ -116,9 +116,11 @@ void Coordinator::assess() {
       assess_condition(records, has_workers ? "" : membership_.missing_coverage(), draining_,
                        membership_.peers_seem_to_serve() || !covered_, membership_.lag());
   const GroupTable& table = streams_.hosts().groups();
-  if (condition.health.serving && !streams_.closure().is_open() &&
+  const Closure& closure = streams_.closure();
+  const bool can_open = !closure.is_forgotten() || closure.order().state == ClosureState::kStopped;
+  if (condition.health.serving && !closure.is_open() &&
       !std::ranges::find(table.groups, table.home, &GroupNews::group)->standby)
-    condition.health = {false, streams_.closure().is_forgotten() ? kHoldsForgottenStreams : kClosedInService};
+    condition.health = {false, can_open ? kClosedInService : kHoldsForgottenStreams};
   condition.may_lack_models = streams_.hosts().groups().lacks_a_group();
   streams_.set_condition(condition);
   membership_.gossiper().set_group_time(streams_.replica().wall());

@@ -5,8 +5,11 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "coordinator/keyed_lists.h"
 #include "plan/cost_model.h"
 #include "protocol/block_names.h"
+#include "streams/ledger/ledger_exchange.h"
+#include "streams/records/record.h"
 #include "text/request_check.h"
 
 namespace moehub {
@@ -435,6 +438,12 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     request.queued_for = std::max(request.queued_for, submit.queued_for) + clock_.now() - reader.came_at;
     request.created_wall = wall;
     request.deadline_wall = request.created_wall + options_.settings.deadline;
+    // The peers get this before the record, which first needs a round trip.
+    if (submit.begins_keyed_list) {
+      const Micros life = later_by(options_.settings.deadline, options_.settings.retention);
+      replica_.ledger().save(rows_of_begun_list(replica_, stream.id, life, request.model_fingerprint),
+                             [](bool) {});
+    }
     // A random id's first copy needs no vote: it counts as accepted below the ballots of any that follow.
     const bool has_rivals = submit.idempotent && !submit.only_copy;
     replica_.create(stream.id, std::move(request), submit.idempotent, submit.key, submit.boots_mark,

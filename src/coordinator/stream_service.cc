@@ -6,7 +6,9 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "coordinator/erase_orders.h"
+#include "coordinator/keyed_lists.h"
 #include "coordinator/replica_options.h"
+#include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage.h"
 
 namespace moehub {
@@ -22,6 +24,14 @@ constexpr size_t kMostOpensPerSweep = 512;
 // The scheduler sets how many may run.
 Admission admission_for(const StreamOptions& options) {
   return {0, options.settings.max_queued_streams, options.max_prompt_positions};
+}
+
+auto answer_once_saved(Transport& transport, Address to, auto answer) {
+  return [&transport, to, answer](bool saved) {
+    if (saved) return transport.send(to, answer);
+    transport.send(
+        to, Refused{answer.reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});
+  };
 }
 
 }  // namespace
@@ -68,11 +78,7 @@ void StreamService::on_message(const Envelope& envelope) {
 template <typename Answer>
 void StreamService::settle(Address from, OwnerId owner, const StreamId& id, ListVerdict verdict,
                            const Answer& answer) {
-  const auto done = [this, from, answer](bool saved) {
-    if (saved) return transport_.send(from, answer);
-    transport_.send(
-        from, Refused{answer.reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});
-  };
+  const auto done = answer_once_saved(transport_, from, answer);
   condition_.broken ? done(false) : replica_.usage().settle(owner, id, verdict, done);
 }
 
@@ -90,7 +96,11 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   copy_desk_.on_message(envelope);
   bar_settler_.on_message(envelope, hosts_.groups().home);
   envelope.handle<ListBegan>([&](const ListBegan& began) {
-    settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader});
+    const Ended answer{began.reader};
+    if (!began.is_keyed) return settle(from, began.owner, began.id, ListVerdict::kServed, answer);
+    const Micros life = later_by(options_.settings.deadline, options_.settings.retention);
+    replica_.ledger().save(rows_of_whole_list(replica_, began.id, life),
+                           answer_once_saved(transport_, from, answer));
   });
   envelope.handle<Detach>(
       [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
@@ -124,7 +134,7 @@ void StreamService::on_erase(Address from, const Erase& erase) {
 
 void StreamService::on_closure_query(Address from, const ClosureQuery& query) {
   if (from.node() != transport_.self().node()) return;
-  closure_.save(query.order, [this, from, number = query.query](ClosureReply reply) {
+  closure_.save(query.order, hosts_.groups().home, [this, from, number = query.query](ClosureReply reply) {
     reply.query = number;
     if (reply.failure.empty()) reply.obligations = obligations();
     transport_.send(from, reply);
@@ -148,6 +158,7 @@ Obligations StreamService::obligations() {
   if (const std::optional<KeysHeld> keys = replica_.keys_held()) held.bars_keys = keys->any_digest;
   if (closure_.is_stopped() || (!closure_.is_open() && held.saved_streams == 0))
     held.uncharged_choices = count_uncharged_choices(replica_);
+  held.half_begun_lists = count_half_begun_lists(replica_);
   return held;
 }
 

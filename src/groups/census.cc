@@ -39,6 +39,7 @@ void Census::remove(GroupId group, uint64_t birth) {
   GroupFact fact = of(group);
   fact.generation = std::max<uint64_t>(fact.generation + fact.generation % 2, 2);
   fact.birth = birth;
+  fact.was_given_keys = false;
   merge(fact);
 }
 

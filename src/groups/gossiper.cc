@@ -102,8 +102,11 @@ Gossiper::OwnNews Gossiper::observe() const {
   return own;
 }
 
+// Only the census tells apart the groups that have had one number.
 bool Gossiper::was_given_keys(GroupId group) const {
-  return past_key_holders_.contains(group) || census_.of(group).was_given_keys;
+  const GroupFact fact = census_.of(group);
+  return fact.was_given_keys || std::ranges::count(listed_.key_holders, group) > 0 ||
+         (fact.generation <= 1 && past_key_holders_.contains(group));
 }
 
 GroupTable Gossiper::table() const {
@@ -138,6 +141,8 @@ std::optional<KeysHeld> Gossiper::unless_outdated(GroupId group, const LastKeys&
 }
 
 std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
+  // What was last heard may be of an earlier group with its number.
+  if (census_.of(group).generation > 1 && !was_given_keys(group)) return KeysHeld{};
   const auto last = last_keys_.find(group);
   const bool heard = last != last_keys_.end();
   if (clock_.now() - (heard ? last->second.seen_at : started_at_) > longest_life_in(group)) return KeysHeld{};
@@ -206,6 +211,10 @@ void Gossiper::merge(Gossip& gossip) {
     const Micros seen_at = now - news.age;
     if (!added && seen_at <= known->second.seen_at) continue;
     census_.merge(GroupFact{.group = news.group});
+    if (GroupFact fact = census_.of(news.group); fact.generation > 1 && fact.exists()) {
+      fact.was_given_keys = news.keys && news.keys->any_digest;
+      census_.merge(fact);
+    }
     any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
     if (news.keys) last_keys_[news.group] = {*news.keys, seen_at};
     known->second = {std::move(news), seen_at};

@@ -54,6 +54,7 @@ struct Obligations {
   uint64_t saved_streams = 0;
   std::optional<bool> bars_keys;   // of streams that have gone; unknown while it may lack some
   uint64_t uncharged_choices = 0;  // of lists that may yet be refused; counted only once no stream is left
+  std::vector<StreamsOfModel> half_begun_lists;
 };
 
 struct ClosureReply {

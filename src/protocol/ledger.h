@@ -26,6 +26,7 @@ enum class RowKind : uint8_t {
   kGroupFact = 32,     // that another group exists, or was removed
   kKeyPlacement = 33,  // where Idempotency-Keys have been sent
   kAttempt = 34,       // under which id a request with such a key was to be sent
+  kKeyedList = 35,     // whether a list with such a key has begun all its choices
   kDeletion = 48,      // a DELETE's bar on follow-ups, and its verdict
   kCopied = 49,        // that another group may hold a follow-up of a stream
 };

@@ -44,6 +44,16 @@ struct StoreFormats {
   bool reads(const StoreFormats& peer) const { return peer.in_use <= newest; }
 };
 
+// Which of the groups that have had a number wrote a store. Both are rows of its census, or 0.
+struct Tenure {
+  uint64_t generation = 0;
+  uint64_t birth = 0;
+
+  bool was_followed_by(const Tenure& other) const {
+    return generation != 0 && other.generation > generation && other.birth != birth;
+  }
+};
+
 // The greeting and the heartbeat.
 struct MemberStatus {
   static constexpr MessageKind kKind = 0x0301;
@@ -68,6 +78,7 @@ struct MemberStatus {
   StoreFormats formats;
   bool disk_seems_intact = false;  // whether or not the receiver has said what it remembers
   bool restored = false;           // so it will tell of no record until it has merged its peers'
+  Tenure tenure;
 };
 
 // From a worker, the highest that the receiver has told it. From a member, in answer, a higher one.

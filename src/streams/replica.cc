@@ -10,6 +10,7 @@
 #include "streams/erasure/eraser.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/erasure/follow_up_finder.h"
+#include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage.h"
 #include "streams/replication/damage_watch.h"
@@ -22,6 +23,9 @@ namespace moehub {
 namespace {
 
 constexpr Micros kClockJitter = 100 * kMillisecond;
+constexpr const char* kOutlived =
+    "its data folder is from before its group was removed or forgotten, and may have missed erasures; "
+    "stop it and empty that folder";
 
 }  // namespace
 
@@ -89,7 +93,23 @@ class Replica::Parts final : private RecordTable::Observer {
             lacking};
   }
 
+  // No peer counts as alive before its status has passed here, so a later group gets nothing of this store.
+  bool is_from_a_later_group(const Envelope& envelope) {
+    MemberStatus status;
+    if (!envelope.read(status) || !table.ready()) return false;
+    const Tenure own = group.is_restored() ? Tenure{} : tenure_of_store(table.ledger());
+    group.set_tenure(own);
+    const std::optional<Seat> from = group.member_of(envelope.from.node());
+    if (!from || !own.was_followed_by(status.tenure)) return false;
+    // A live peer may only have its rows sooner.
+    return (group.alive() & only(*from)) == 0 || group.boots()[*from] != status.boot;
+  }
+
   void on_message(const Envelope& envelope) {
+    if (is_outlived || is_from_a_later_group(envelope)) {
+      is_outlived |= !group.has_majority();
+      return;
+    }
     if (MemberStatus status; envelope.read(status) && status.old_retention && table.ready() &&
                              group.member_of(envelope.from.node()) &&
                              !table.reconcile(*status.old_retention)) {
@@ -142,6 +162,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Denials denials;
   Opener opener;
   Voucher voucher;
+  bool is_outlived = false;
 
  private:
   // A backup may be from while the group was closed. A closing is not logged, since it could reach a later
@@ -362,6 +383,17 @@ void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& 
   }
 }
 
+std::vector<std::pair<OwnerId, StreamId>> Replica::some_streams(size_t most) const {
+  const StreamIndex& index = parts_->table.index();
+  std::vector<std::pair<OwnerId, StreamId>> streams;
+  for (const OwnerId owner : index.owners()) {
+    for (auto id = index.first_of(owner, {}); id && streams.size() < most; id = index.first_of(owner, *id)) {
+      if (holds(*id)) streams.emplace_back(owner, *id);
+    }
+  }
+  return streams;
+}
+
 LedgerExchange& Replica::ledger() { return parts_->ledger; }
 
 Usage& Replica::usage() { return parts_->usage; }
@@ -411,6 +443,7 @@ ReplicaHealth Replica::health() const {
                        .format = group.format()};
   if (health.store_error.empty()) health.store_error = group.why_program_is_too_old();
   if (health.store_error.empty()) health.store_error = parts_->repair.why_restore_waits();
+  if (parts_->is_outlived) health.store_error = kOutlived;
   if (!health.current) health.damage = damage_;
   for (Seat member = 0; member < group.size(); ++member) {
     if ((group.alive() & only(member)) == 0) health.absent.push_back(group.node(member));

@@ -260,6 +260,9 @@ class Replica : public Actor {
   // Linear in their number, so call it on a timer. `visit` may call only const methods.
   void for_each_unfinished(const std::function<void(const RecordView&)>& visit) const;
 
+  // Of those that it holds(). Linear in their number, and in that of the erased ones.
+  std::vector<std::pair<OwnerId, StreamId>> some_streams(size_t most) const;
+
   // As in HeldRecords.
   std::optional<std::vector<uint64_t>> kept_models() const;
 

@@ -14,6 +14,16 @@ namespace {
 // Each takes up to a few seconds.
 constexpr uint32_t kTriesToCharge = 3;
 
+// No client waits for this. If it fails, a removal of the model waits until the first choice has expired.
+void tell_that_list_is_whole(RequestLane& lane, const Reading& clients, const StreamId& first,
+                             uint32_t tries_left) {
+  lane.run_errand(clients, ListBegan{.id = first, .owner = clients.caller->owner(), .is_keyed = true},
+                  [&lane, clients, first, tries_left](bool saved) {
+                    if (!saved && tries_left > 1)
+                      tell_that_list_is_whole(lane, clients, first, tries_left - 1);
+                  });
+}
+
 }  // namespace
 
 ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order)
@@ -89,7 +99,11 @@ void ChoiceList::on_opened(OpenRequest& choice) {
   ask_again(line_.on_opened());
   for (size_t i = 1; keyed_ && opened_.size() == 1 && i < choices_.size(); ++i) ask_again(i);
   if (opened_.size() < choices_.size()) return;
-  if (keyed_) return on_charged();
+  if (keyed_) {
+    tell_that_list_is_whole(lane_, {.caller = reading.caller, .key = reading.key}, opened_.at(0),
+                            kTriesToCharge);
+    return on_charged();
+  }
   uncharged_ = opened_.size();
   charge_->may_be_saved = true;
   for (const auto& [index, id] : opened_) charge(id, kTriesToCharge);

@@ -15,4 +15,19 @@ uint64_t tenure_in(const LedgerCopy& ledger) {
 
 LedgerRow row_of_tenure(uint64_t tenure) { return {key_of({CensusRowName::kTenure}), tenure}; }
 
+uint64_t birth_in(const LedgerCopy& ledger) {
+  return ledger.find(key_of({CensusRowName::kBirth})).value_or(LedgerRow{}).version;
+}
+
+// A group that was removed empty is ready for the next generation, which may go to another.
+Tenure tenure_of_store(const LedgerCopy& ledger) {
+  Tenure tenure{tenure_in(ledger), birth_in(ledger)};
+  for (const LedgerRow& row : ledger.rows_of(RowKind::kGroupFact)) {
+    if (!row.key.name.starts_with(static_cast<char>(CensusRowName::kFact))) break;
+    if (row.version % 2 == 0 && tenure.birth != 0 && !row.counts.empty() && row.counts[0] == tenure.birth)
+      tenure.generation = row.version;
+  }
+  return tenure;
+}
+
 }  // namespace moehub

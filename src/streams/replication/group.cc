@@ -299,7 +299,8 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
                                .life = condition_.life,
                                .formats = formats_,
                                .disk_seems_intact = standing_.disk == DiskState::kIntact,
-                               .restored = is_restored()});
+                               .restored = is_restored(),
+                               .tenure = tenure_});
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {

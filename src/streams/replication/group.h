@@ -40,6 +40,7 @@ class ReplicaGroup {
   std::optional<Incoming> receive(const Envelope& envelope);
   void on_link_down(Address peer);
   Micros poll(const Condition& condition);
+  void set_tenure(const Tenure& tenure) { tenure_ = tenure; }
 
   // Skips this member and those that are not alive.
   template <typename Message>
@@ -179,6 +180,7 @@ class ReplicaGroup {
   std::vector<uint64_t> loss_accepted_by_;  // as in MemberStatus; void once lost_versions change
   std::set<NodeId> witnesses_;              // the workers that have said what they remember
   Condition condition_;
+  Tenure tenure_;
   MemberSet alive_ = 0;
   MemberSet greeted_ = 0;
   bool started_ = false;

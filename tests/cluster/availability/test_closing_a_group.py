@@ -335,10 +335,21 @@ def test_a_removal_waits_for_the_retry_of_a_keyed_list_that_has_begun(half_begun
     assert removal.wait(120) == 0
 
 
-@pytest.mark.xfail(strict=False, reason="no record says that a list has choices that never began")
-@pytest.mark.parametrize("grace_s", [60])
-def test_a_keyed_list_whose_begun_choices_have_ended_is_finished_after_a_removal(half_begun_list):
+@pytest.mark.parametrize(("has_closed", "grace_s"), [(False, 60), (True, 60)])
+def test_a_removal_waits_for_a_keyed_list_whose_begun_choices_have_ended(half_begun_list, has_closed):
     cluster, check_retry_at = half_begun_list
     wait_until(lambda: cluster.node("c0").status()["unfinished_streams"] == {})
-    run(cluster, "group", "remove", 0, "--wait", 60, check=False)
+    if has_closed:
+        closing = {"group": 0, "version": 1, "state": "closed"}
+        assert cluster.node("c0").post("/admin/closure", closing).status == 200
+    cluster.node("c0").restart()
+    cluster.wait_calm()
+
+    def has_met_the_list():
+        done = run(cluster, "group", "remove", 0, "--wait", 0, check=False)
+        assert done.returncode == 1
+        return "1 unfinished keyed lists" in done.stderr
+
+    wait_until(has_met_the_list)
     check_retry_at(cluster.node("c1"))
+    run(cluster, "group", "remove", 0, "--wait", 30)

@@ -1,13 +1,21 @@
 """A group that was taken for lost too soon shows nothing that may have been erased meanwhile."""
 
+import os
 import shutil
 import signal
 import time
 
 import pytest
 from harness import completion, moehub, wait_until
+from one_ending.test_keyed_retries import with_key_groups
 
-from availability.test_missed_pushes import Files, lose_second_group, respond_in
+from availability.test_missed_pushes import (
+    Files,
+    key_of_second_group,
+    lose_second_group,
+    respond_in,
+    send_keyed,
+)
 
 
 def forget_second_group(start_cluster, *settings):
@@ -76,6 +84,98 @@ def test_its_old_backup_is_refused_once_it_has_begun_anew(start_cluster):
     returning.wipe()
     assert "forgotten" in moehub(*restore, input=logs, check=False).stderr
     moehub(*restore, "--accept-undone-erasures", input=logs)
+
+
+def test_new_keys_do_not_wait_for_the_next_group_with_its_number(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1))
+    (staying,) = files.first_group
+    key_of_second_group(staying)
+    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    files.give(staying, with_key_groups(files.whole, 1))
+    wait_until(lambda: len(staying.status()["groups"]) == 2, "it to be listed again")
+    assert send_keyed(staying, "new").status == 200
+    staying.restart()
+    wait_until(staying.healthy)
+    assert send_keyed(staying, "newer").status == 200
+
+
+def begin_anew(files, emptied, late):
+    for node in emptied:
+        node.wipe()
+        node.restart()
+    wait_until(emptied[0].healthy)
+    moehub("declare-lost", "--config", files.shared, late.name, "--accept-loss")
+    for node in emptied:
+        log = files.cluster.folder / f"{node.name}-restarted.log"
+        wait_until(lambda log=log: "counts again" in log.read_text(), "it to begin anew")
+
+
+def test_an_old_folder_is_refused_once_the_others_have_begun_anew(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, set="key_groups=1"))
+    *emptied, late = files.others
+    saved = f"/v1/responses/{respond_in(1, late)}"
+    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    wait_until(lambda: files.first_group[0].request("DELETE", saved).status == 404, "its erasure")
+    for node in files.first_group:
+        files.give(node, files.whole)
+    begin_anew(files, emptied, late)
+
+    late.restart()
+    wait_until(lambda: late.healthy() or has_stopped(late))
+    assert [node.get(saved).status for node in files.others] == [404, 404, 503]
+    later = respond_in(1, emptied[0])
+    late.kill()
+    late.wipe()
+    late.restart()
+    wait_until(late.healthy)
+    assert late.get(f"/v1/responses/{later}").status == 200
+
+
+@pytest.mark.parametrize("absence", ["off", "frozen", "only_afterwards"])
+def test_a_removed_coordinator_does_not_close_the_next_group_with_its_number(start_cluster, absence):
+    files = Files(start_cluster(groups=2, workers=4, set="key_groups=1"))
+    *emptied, late = files.others
+    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared)
+    unpushed = shutil.copy(files.shared, files.cluster.dir / "unpushed.toml")
+    moehub("group", "remove", 1, "--config", unpushed)
+    if absence != "only_afterwards":
+        os.kill(late.pid, signal.SIGSTOP)
+    moehub("group", "remove", 1, "--and-saved-streams", "--config", unpushed)
+    if absence == "only_afterwards":
+        wait_until(lambda: "counts again" in (files.cluster.dir / f"logs/{late.name}.log").read_text())
+    if absence != "frozen":
+        late.kill()
+    for node in emptied:
+        node.kill()
+    begin_anew(files, emptied, late)
+
+    if absence == "frozen":
+        os.kill(late.pid, signal.SIGCONT)
+    else:
+        late.restart()
+    wait_until(lambda: has_stopped(late), "the old folder to be refused")
+    assert emptied[0].post("/admin/closure", {}).json()["state"] == "open"
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_a_switch_back_after_lose_streams_opens_it_without_them(start_cluster, coordinators):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=coordinators, set="key_groups=1"))
+    staying, returning = files.first_group[0], files.others[0]
+    saved = f"/v1/responses/{respond_in(1, returning)}"
+    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared)
+    on_standby = files.shared.read_text()
+    for node in files.first_group:
+        pushed = files.give(node, on_standby)
+    moehub("group", "remove", 1, "--and-saved-streams", "--lose-streams", "--config", pushed)
+    wait_until(lambda: len(files.first_group[-1].status()["groups"]) == 1, "the removal to be read")
+    assert files.first_group[-1].request("DELETE", saved).status == 404
+
+    moehub("group", "switch", "--from", 0, "--to", 1, "--config", files.shared, "--wait", 30)
+    for node in files.first_group:
+        files.give(node, files.shared.read_text())
+    assert respond_in(1, staying)
+    wait_until(lambda: all(node.healthy() for node in files.others))
+    assert {node.get(saved).status for node in files.others} == {404}
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/forgotten-group-returns-with-erased-streams.md")

@@ -1,10 +1,14 @@
 """Requests that need two groups, while one of those still runs the last release."""
 
+import contextlib
+import os
+import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MOEHUB, moehub, wait_until
+from harness import MOEHUB, PATIENCE, moehub, wait_until
 
 from availability import test_rolling_upgrade
 from availability.test_forgotten_groups import has_stopped
@@ -41,6 +45,31 @@ def test_a_retry_need_not_wait_for_the_last_releases_drain(start_cluster, last_p
 
     with ThreadPoolExecutor(16) as pool:
         assert set(pool.map(status_of_retry, range(16))) == {200}
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/first-upgraded-coordinator-refuses-keys-for-5-s.md", raises=AssertionError
+)
+def test_keys_need_no_group_that_the_last_release_removed(start_cluster, last_program):
+    cluster = start_cluster(program=last_program, groups=2)
+    first, leaving = cluster.coordinators[0], cluster.coordinators[3].states()
+
+    def change(command):
+        argv = [last_program, "group", *command.split(), "--config", cluster.dir / "cluster.toml"]
+        subprocess.run(argv, check=True, timeout=PATIENCE)
+
+    change("switch --from 0 --to 1")
+    wait_until(lambda: first.status()["groups"][0]["standby"])
+    send_keyed(first, "old")
+    change("switch --from 1 --to 0")
+    change("remove 1 --and-saved-streams")
+    for node in map(cluster.node, leaving):
+        node.expected_alive = False
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(node.pid, signal.SIGKILL)
+    install(first, MOEHUB)
+    wait_until(first.healthy)
+    assert send_keyed(first, "new").status == 200
 
 
 def forget_and_list_again(start_cluster, last_program):

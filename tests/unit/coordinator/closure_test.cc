@@ -19,7 +19,13 @@ struct ClosureTest : testing::Test {
     return member.mail.all<ClosureReply>().back();
   }
 
-  StreamOptions options{.settings = {.hub_lanes = 1}, .members = {1, 2, 3}};
+  static StreamOptions with_short_lives() {
+    StreamOptions options{.settings = {.hub_lanes = 1}, .members = {1, 2, 3}};
+    options.settings.deadline = options.settings.retention = 100 * kSecond;
+    return options;
+  }
+
+  StreamOptions options = with_short_lives();
   SimNetwork network;
   SimulatedCoordinator first{network, 1, options};
   SimulatedCoordinator second{network, 2, options};
@@ -47,6 +53,28 @@ TEST_F(ClosureTest, NamesTheModelOfEachStreamUntilItExpires) {
     EXPECT_EQ(order(*member).kept_models, std::vector{options.model_fingerprint});
   network.run_for(10 * kSecond);
   EXPECT_EQ(order(third).kept_models, std::vector<uint64_t>());
+}
+
+TEST_F(ClosureTest, AKeyedListCountsUntilItIsWholeOrHasGone) {
+  const auto begin_list = [&] {
+    first.ask(Submit{.reader = 1,
+                     .id = kStream,
+                     .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                     .idempotent = true,
+                     .begins_keyed_list = true});
+    network.run_for(15 * kSecond);
+  };
+  const auto models = [&] { return order(third).obligations.half_begun_lists.size(); };
+  begin_list();
+  EXPECT_EQ(models(), 1);
+  second.ask(ListBegan{1, kStream, kOwner, /*is_keyed=*/true});
+  network.run_for(kSecond);
+  EXPECT_EQ(models(), 0);
+  network.run_for(2 * (options.settings.deadline + options.settings.retention));
+  begin_list();
+  EXPECT_EQ(models(), 1);
+  network.run_for(options.settings.retention);
+  EXPECT_EQ(models(), 0);
 }
 
 TEST_F(ClosureTest, AMemberThatWakesUnawareBeginsNone) {
