@@ -134,6 +134,14 @@ std::optional<StreamId> KeyFinder::joined_before(const KeyQuery& query) const {
   return std::nullopt;
 }
 
+// Claims go when all who hold them restart. But the group in which an attempt is to be saved has its mark.
+bool KeyFinder::may_have_lost_a_rival(const KeyQuery& query) const {
+  return clock_.now() - started_at_ < claims_.claim_life() &&
+         std::ranges::any_of(
+             table_.attempt_marks().ids_with(query.digest),
+             [&](const StreamId& id) { return id != query.id.in_group(query.target()); });
+}
+
 // A member that starts answers only once it has caught up, and by then this has reached it.
 void KeyFinder::pass_claims_on() {
   for (Seat peer = 0; peer < group_.size(); ++peer) {
@@ -153,7 +161,7 @@ void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
   KeyAnswer answer{search, look_up(query),
                    table_.index().keys().old_keys().may_have_other_model(
                        query.owner, query.unmarked.key_seconds, query.unmarked.model_fingerprint),
-                   clock_.now() < epochs_differ_until_, !claims_.note(query)};
+                   clock_.now() < epochs_differ_until_, !claims_.note(query) || may_have_lost_a_rival(query)};
   // It is about to be denied, or else chosen.
   if (answer.id && has_lapsed(*answer.id)) {
     answer.id.reset();

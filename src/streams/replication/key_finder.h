@@ -58,6 +58,7 @@ class KeyFinder {
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
+  bool may_have_lost_a_rival(const KeyQuery& query) const;
   void pass_claims_on();
   std::optional<StreamId> erased_unseen(const KeyQuery& query) const;
   std::vector<Lapsing<KeyTarget>> targets() const;
@@ -70,6 +71,7 @@ class KeyFinder {
   bool has_lapsed(const StreamId& id) const;
 
   const Clock& clock_;
+  const Micros started_at_ = clock_.now();
   ReplicaGroup& group_;
   RecordTable& table_;
   Eraser& eraser_;

@@ -122,6 +122,17 @@ TEST_F(KeyClaims, AGroupTellsWhereAnotherEpochPutKeysForAsLongAsTheirStreamsLast
   EXPECT_THAT(outcome_of(old_file).other_groups, testing::IsEmpty());
 }
 
+TEST_F(KeyClaims, AClaimOutlastsARestartOfTheWholeGroup) {
+  const KeyQuery new_file{.id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}, .withdraws = true};
+  const KeyQuery old_file{.id = kId, .digest = 7, .epoch = 2, .groups = {0}};
+  outcome_of(old_file);
+  restart_all();
+  EXPECT_TRUE(outcome_of(new_file).has_rival);
+  EXPECT_FALSE(outcome_of(old_file).has_rival);
+  wait(40 * kSecond);
+  EXPECT_FALSE(outcome_of(new_file).has_rival);
+}
+
 TEST_F(KeyClaims, AGroupThatStopsWholeStillTellsWhereAnotherEpochPutKeys) {
   outcome_of({.id = kId, .digest = 7, .epoch = 3, .groups = {1, 0}});
   restart_all();
