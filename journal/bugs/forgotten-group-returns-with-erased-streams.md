@@ -15,6 +15,6 @@ A group that `--lose-streams` had removed was at first excepted, so that `moehub
 **Cost.** Such a group is out of service for up to `deadline_s` plus `retention_s`, unless its folders are emptied. That also holds for one that is restored after it was forgotten.
 
 **Still open.** Until it hears from another group, it serves clients that call it directly. It cannot tell being forgotten from the others being down, in which case it must serve, so no fix is possible there.
-One that was forgotten on 0.12.0, and counts again before its upgrade, [is taken for a new one](upgrade-hides-streams-of-a-group-that-was-once-forgotten.md).
+Nor can 0.12.0 be made to stop. Once upgraded, such a group [goes by the removal's time](upgrade-hides-streams-of-a-group-that-was-once-forgotten.md), if 0.13.1 or later noted that.
 
-**Tests.** `test_forgotten_groups.py`; `test_its_streams_stay_hidden_before_it_hears_of_that` and `test_a_forgotten_group_with_its_old_folders_stops_though_it_is_listed_again` are expected to fail.
+**Tests.** `test_forgotten_groups.py`; `test_its_streams_stay_hidden_before_it_hears_of_that` is expected to fail.

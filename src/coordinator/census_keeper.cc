@@ -22,7 +22,7 @@ LedgerRow row_of(const GroupFact& fact) {
   return {.key = key_of({CensusRowName::kFact, fact.group}),
           .version = fact.generation,
           .counts = {fact.birth, static_cast<uint64_t>(fact.longest_life), fact.was_given_keys,
-                     fact.common_format}};
+                     fact.common_format, static_cast<uint64_t>(fact.removed_wall)}};
 }
 
 std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
@@ -32,11 +32,18 @@ std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
     if (!wire::decode(Bytes(row.key.name.begin(), row.key.name.end()), name) ||
         name.topic != CensusRowName::kFact)
       continue;
-    row.counts.resize(4);
+    row.counts.resize(5);
     facts.push_back({name.group, row.version, row.counts[0], static_cast<Micros>(row.counts[1]),
-                     row.counts[2] != 0, static_cast<uint32_t>(row.counts[3])});
+                     row.counts[2] != 0, static_cast<uint32_t>(row.counts[3]),
+                     static_cast<Micros>(row.counts[4])});
   }
   return facts;
+}
+
+bool holds_a_stream_from_before(Micros wall, const Replica& replica) {
+  return wall != 0 && std::ranges::any_of(replica.some_streams(SIZE_MAX), [&](const auto& stream) {
+           return replica.created_wall_of(stream.second).value_or(kNever) < wall;
+         });
 }
 
 }  // namespace
@@ -120,9 +127,10 @@ void CensusKeeper::note_own_removal(const GroupTable& table) {
     log_ledger_row(row_of_tenure(tenure));
     spdlog::info("this group counts again, in generation {}", tenure);
   }
-  // Streams that are older than any such row are known to be forgotten only while the group is out of the
-  // census.
-  if (tenure == 0 && *began_with_streams_ && !own.exists()) tenure = 1;
+  // 0.12.0 saved no such row, and others may have put the group back since it was forgotten.
+  if (tenure == 0 && *began_with_streams_ &&
+      (!own.exists() || holds_a_stream_from_before(own.removed_wall, replica_)))
+    tenure = 1;
   const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() && !has_streams;
   if (tenure != 0 && (tenure % 2 == 0 || own.generation > tenure) && !holds_none)
     return want_saved(row_of_tenure(tenure + tenure % 2));
@@ -185,7 +193,7 @@ void CensusKeeper::forget(Address asker, const AdminCommand& command) {
   if (!runs && !gossiper_.has_listened())
     return reply(AdminOutcome::kUnavailable, "this coordinator has only just started");
   // One that was taken for lost counts again if it returns.
-  gossiper_.census().remove(group, runs ? row->birth : 0);
+  gossiper_.census().remove(group, runs ? row->birth : 0, replica_.wall());
   gossiper_.tell_api_lanes();
   replica_.ledger().save({row_of(gossiper_.census().of(group))}, [reply, group](bool saved) {
     if (!saved) return reply(AdminOutcome::kUnavailable, "no majority of coordinators saved it in time");

@@ -15,6 +15,7 @@ void Census::merge(const GroupFact& fact) {
   known.longest_life = std::max(known.longest_life, fact.longest_life);
   known.was_given_keys |= fact.was_given_keys;
   known.common_format = std::max(known.common_format, fact.common_format);
+  known.removed_wall = std::max(known.removed_wall, fact.removed_wall);
 }
 
 void Census::merge(const std::vector<GroupFact>& facts) {
@@ -31,15 +32,21 @@ void Census::bring_back(GroupId group) {
   const GroupFact known = of(group);
   if (known.exists()) return;
   if (known.generation != 0) MOEHUB_PROBE("groups.number_used_again");
-  facts_[group] = {
-      group, known.generation + 1, 0, known.longest_life, known.was_given_keys, known.common_format};
+  facts_[group] = {group,
+                   known.generation + 1,
+                   0,
+                   known.longest_life,
+                   known.was_given_keys,
+                   known.common_format,
+                   known.removed_wall};
 }
 
-void Census::remove(GroupId group, uint64_t birth) {
+void Census::remove(GroupId group, uint64_t birth, Micros wall) {
   GroupFact fact = of(group);
   fact.generation = std::max<uint64_t>(fact.generation + fact.generation % 2, 2);
   fact.birth = birth;
   fact.was_given_keys = false;
+  fact.removed_wall = wall;
   merge(fact);
 }
 

@@ -15,7 +15,7 @@ class Census {
   void merge(const std::vector<GroupFact>& facts);
   // Overrules a removal.
   void bring_back(GroupId group);
-  void remove(GroupId group, uint64_t birth);
+  void remove(GroupId group, uint64_t birth, Micros wall = 0);
   // `table` has been completed.
   void note_formats(const GroupTable& table);
 

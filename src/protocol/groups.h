@@ -84,6 +84,7 @@ struct GroupFact {
   Micros longest_life = 0;  // that any stream of its may have been given
   bool was_given_keys = false;
   uint32_t common_format = 0;  // of the store, which it knows that all groups once had together
+  Micros removed_wall = 0;     // for the last time; 0.13.0 noted none
 
   bool exists() const { return generation % 2 == 1; }
 };

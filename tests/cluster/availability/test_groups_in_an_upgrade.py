@@ -104,8 +104,5 @@ def test_a_forgotten_group_that_began_anew_keeps_its_streams(start_cluster, last
     assert returning.get(f"/v1/responses/{saved}").status == 200
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/forgotten-group-returns-with-erased-streams.md", raises=AssertionError
-)
 def test_a_forgotten_group_with_its_old_folders_stops_though_it_is_listed_again(start_cluster, last_program):
     assert stops_once_upgraded(*forget_and_list_again(start_cluster, last_program))
