@@ -136,10 +136,10 @@ std::optional<StreamId> KeyFinder::joined_before(const KeyQuery& query) const {
 
 // Claims go when all who hold them restart. But the group in which an attempt is to be saved has its mark.
 bool KeyFinder::may_have_lost_a_rival(const KeyQuery& query) const {
-  return clock_.now() - started_at_ < claims_.claim_life() &&
-         std::ranges::any_of(
-             table_.attempt_marks().ids_with(query.digest),
-             [&](const StreamId& id) { return id != query.id.in_group(query.target()); });
+  return may_lack_claims() &&
+         std::ranges::any_of(table_.attempt_marks().ids_with(query.digest), [&](const StreamId& id) {
+           return id != query.id.in_group(query.target()) && !marks_with_claims_.contains({query.digest, id});
+         });
 }
 
 // A member that starts answers only once it has caught up, and by then this has reached it.
@@ -177,6 +177,9 @@ void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
     } else if (!answer.has_rival && !answer.joined) {
       // A member that cannot write would pile these up.
       if (!table_.error().empty()) return;
+      if (may_lack_claims() &&
+          std::ranges::count(table_.attempt_marks().ids_with(query.digest), query.id) == 0)
+        marks_with_claims_.emplace(query.digest, query.id);
       commit = table_.attempt_marks().keep({query.id, query.owner, {query.digest, query.epoch}}, until_wall);
       if (!commit) return;
     }
@@ -202,6 +205,7 @@ void KeyFinder::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) { on_answer(from, answer); });
   envelope.handle<KeyClaimsHeld>([this](const KeyClaimsHeld& held) {
     claims_.adopt(held);
+    for (const auto& [claim, time_left] : held.claims) marks_with_claims_.emplace(claim.digest, claim.id);
     // 0.12.0 has these only in memory, and reads none from its ledger.
     for (const auto& [target, time_left] : held.targets) {
       const LedgerRow row = row_of(target, later_by(group_.wall(), std::max<Micros>(time_left, 0)));
@@ -212,6 +216,7 @@ void KeyFinder::on_message(Seat from, const Envelope& envelope) {
 
 Micros KeyFinder::poll() {
   pass_claims_on();
+  if (!may_lack_claims()) marks_with_claims_.clear();
   std::erase_if(owed_, [this](const auto& entry) {
     const auto& [asked, owed] = entry;
     if (!table_.ledger().is_committed(owed.commit)) return false;

@@ -58,6 +58,7 @@ class KeyFinder {
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
+  bool may_lack_claims() const { return clock_.now() - started_at_ < claims_.claim_life(); }
   bool may_have_lost_a_rival(const KeyQuery& query) const;
   void pass_claims_on();
   std::optional<StreamId> erased_unseen(const KeyQuery& query) const;
@@ -79,6 +80,7 @@ class KeyFinder {
   uint32_t last_epoch_ = 0;  // that was asked about
   Micros epochs_differ_until_ = 0;
   KeyClaimBook claims_;
+  std::set<std::pair<uint64_t, StreamId>> marks_with_claims_;  // that claims_ has had, while it may lack some
   KeyTargets targets_;
   std::set<StreamId> denying_;
   std::map<std::pair<Seat, uint64_t>, OwedAnswer> owed_;  // by asker and search
