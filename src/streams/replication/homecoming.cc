@@ -5,12 +5,11 @@
 namespace moehub {
 
 bool Homecoming::must_see(const RecordSummary& summary) const {
-  if (table_.erasures().stored().has_any_of(summary.id) ||
-      std::ranges::count(fitted_, summary.id, &RecordCopy::id) > 0)
-    return true;
+  if (table_.erasures().stored().has_any_of(summary.id)) return true;
   const std::optional<EndedEntry> own = table_.entry_held(summary.id);
-  return own &&
-         (summary.created_wall > own->created_wall || summary.restore != 0 || table_.is_behind(summary));
+  // A summary does not show a follow-up's sources.
+  return !own || summary.created_wall > own->created_wall || summary.restore != 0 ||
+         table_.is_behind(summary);
 }
 
 void Homecoming::give_way_to(const RecordCopy& theirs, const RecordCopy* own) {
@@ -18,6 +17,7 @@ void Homecoming::give_way_to(const RecordCopy& theirs, const RecordCopy* own) {
   for (Erasure& erasure : erasures_that_name(theirs, table_.erasures())) {
     if (spare_later_stream(theirs, erasure)) table_.replace(erasure);
   }
+  spare_later_follow_up(theirs, table_);
   if (own == nullptr) {
     const std::optional<EndedEntry> expired = table_.entry_held(theirs.id);
     if (table_.holds(theirs.id) || (expired ? expired->created_wall >= theirs.origin.request.created_wall

@@ -158,6 +158,7 @@ Result<> fit_to_what_is_held(StoppedMember& target, std::vector<Erasure>& erasur
     for (const RecordCopy& copy : found) held[copy.id] = &copy;
     for (Erasure& erasure : erasures) {
       if (const RecordCopy* own = held[erasure.id]) spare_later_stream(*own, erasure);
+      spare_later_follow_ups(target.table(), erasure);
     }
     for (RecordCopy& copy : std::exchange(copies, {})) {
       const RecordCopy* own = held[copy.id];
@@ -178,6 +179,7 @@ Result<> merge_records(StoppedMember& target, std::vector<Erasure> erasures, std
       if (erasure.made_at() <= copy.origin.request.created_wall && spare_later_stream(copy, erasure))
         target.table().replace(erasure);
     }
+    spare_later_follow_up(copy, target.table());
     target.table().absorb(copy);
   }
   // An earlier stream of the same key makes way only with a commit.

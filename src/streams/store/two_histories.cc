@@ -1,6 +1,6 @@
 #include "streams/store/two_histories.h"
 
-#include "streams/erasure/held_erasures.h"
+#include "streams/records/record_table.h"
 #include "streams/store/disk_format.h"
 
 namespace moehub {
@@ -19,6 +19,12 @@ bool is_one_answer(const RecordCopy& one, const RecordCopy& other) {
 RecordProgress only_tokens_of(RecordProgress progress) {
   const auto length = static_cast<uint32_t>(progress.tokens.size());
   return {.tokens = std::move(progress.tokens), .complete = progress.complete, .saved = length};
+}
+
+bool spare_follow_ups_from(Micros created_wall, Erasure& erasure) {
+  if (created_wall < erasure.made_at() || created_wall >= erasure.end_of_follow_ups()) return false;
+  erasure.follow_ups_before_wall = created_wall;
+  return true;
 }
 
 }  // namespace
@@ -79,6 +85,28 @@ bool spare_later_stream(const RecordCopy& held, Erasure& erasure) {
   erasure.before_wall = created_wall;
   if (created_wall < erasure.end_of_follow_ups()) erasure.follow_ups_before_wall = created_wall;
   return true;
+}
+
+void spare_later_follow_up(const RecordCopy& copy, RecordTable& table) {
+  if (!may_have_been_shown(copy.progress)) return;
+  const Request& request = copy.origin.request;
+  for (const StreamId& source : request.sources) {
+    const Erasure* known =
+        table.erasures().find_stored({source, request.owner, 0, Erasure::Cause::kErasedUnseen});
+    if (known == nullptr) continue;
+    if (Erasure erasure = *known; spare_follow_ups_from(request.created_wall, erasure))
+      table.replace(erasure);
+  }
+}
+
+void spare_later_follow_ups(RecordTable& table, Erasure& erasure) {
+  if (!erasure.with_follow_ups) return;
+  for (const StreamId& id : table.follow_ups_of(erasure.owner, {&erasure.id, 1})) {
+    const Record* record = table.find(id);
+    const std::optional<EndedEntry> held = table.entry_held(id);
+    if (held && (record == nullptr || may_have_been_shown(record->progress)))
+      spare_follow_ups_from(held->created_wall, erasure);
+  }
 }
 
 }  // namespace moehub

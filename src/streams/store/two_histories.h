@@ -10,6 +10,7 @@
 namespace moehub {
 
 class HeldErasures;
+class RecordTable;
 
 inline auto place_in_time(const RecordCopy& copy) {
   return std::pair(copy.origin.request.created_wall, copy.origin.restore);
@@ -24,5 +25,11 @@ std::vector<Erasure> erasures_that_name(const RecordCopy& copy, const HeldErasur
 
 // Narrows the erasure, and returns true, if `held` came from sending its key again afterwards.
 bool spare_later_stream(const RecordCopy& held, Erasure& erasure);
+
+// A follow-up that was made after its source's erasure copied a retry, which may have gone since. These two
+// narrow the table's erasures for a copy that is to come in, and an erasure that is to come in for its
+// copies.
+void spare_later_follow_up(const RecordCopy& copy, RecordTable& table);
+void spare_later_follow_ups(RecordTable& table, Erasure& erasure);
 
 }  // namespace moehub

@@ -211,6 +211,25 @@ TEST_F(RetryOfADeletedStream, ComesBackFromItsOwnBackupDespiteTheOldLogs) {
   expect_both(true);
 }
 
+TEST_F(RetryOfADeletedStream, LeavesAFollowUpThatNeedsNoCopyOfIt) {
+  drive(b_, 10, kFollowUp);
+  b_->erase(0, kId, [](EraseOutcome) {});
+  wait();
+  const std::array disks{a_.disk.contents, b_.disk.contents};
+  // It is in the restored folder, at a peer, or only in the backup.
+  for (size_t place = 0; place <= disks.size(); ++place) {
+    restart_all([&] {
+      clear_disks();
+      if (place < disks.size()) members_[place]->disk.contents = disks[place];
+      restore(a_, place < disks.size() ? backup_ : disks[0], logged_);
+    });
+    for (const auto& member : members_) {
+      EXPECT_TRUE((*member)->holds(kFollowUp)) << place;
+      EXPECT_FALSE((*member)->holds(kId)) << place;
+    }
+  }
+}
+
 TEST_F(RetryOfADeletedStream, StaysGoneIfItWasDeletedToo) {
   backup_ = a_.disk.contents;
   std::ranges::copy(delete_it().erasures, std::back_inserter(logged_.erasures));
