@@ -232,6 +232,40 @@ TEST_F(GoneStreams, AFollowUpThatHasWaitedSinceBeforeItsOwnerWasErasedIsNotSaved
   EXPECT_THAT(at(3).refusals(), ElementsAre(Refusal::kUnavailable));
 }
 
+struct SkewedGroups : GoneStreams {
+  // The follow-up's group has the erasure, and the parent's, whose clocks are `lead` ahead, not yet.
+  bool saves_a_follow_up(Micros lead, bool parent_comes_first) {
+    constexpr StreamId kParent{2, 2};
+    for (const NodeId node : {1, 2, 3}) network.set_wall_skew(lead > 0 ? node : node + 3, std::abs(lead));
+    network.run_for(20 * kSecond);
+    for (const bool makes_the_parent : {parent_comes_first, !parent_comes_first}) {
+      if (makes_the_parent) {
+        at(2).ask(Submit{1, kParent, {{.prompt = {1}, .max_tokens = kLength}, kOwner}});
+      } else {
+        at(5).ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = at(5).service.replica().wall()});
+      }
+      network.run_for(kSecond);
+    }
+    Submit submit{1, kFollowUp, {{.prompt = {1}, .max_tokens = kLength}, kOwner}};
+    submit.request.sources = {kParent};
+    submit.request.created_wall = at(2).mail.all<Opened>().at(0).request.created_wall;
+    submit.sources_read.count = 1;
+    submit.sent_wall = at(4).service.replica().wall();
+    at(4).ask(submit);
+    network.run_for(4 * kSecond);
+    return at(4).mail.count<Opened>() == 1;
+  }
+};
+
+TEST_F(SkewedGroups, AnOwnersErasureCoversAFollowUpWhoseParentOnlySeemsLater) {
+  EXPECT_FALSE(saves_a_follow_up(12 * kSecond, /*parent_comes_first=*/true));
+  EXPECT_EQ(at(4).refusals().size(), 1);
+}
+
+TEST_F(SkewedGroups, AnOwnersErasureSparesAFollowUpWhoseParentOnlySeemsEarlier) {
+  EXPECT_TRUE(saves_a_follow_up(-12 * kSecond, /*parent_comes_first=*/false));
+}
+
 TEST_F(GoneStreams, ADeleteThatIsHeldUpUntilAFollowUpIsAcknowledgedErasesNothing) {
   const DeleteTicket ticket = bar_everywhere();
   network.run_for(8 * kSecond);
