@@ -8,9 +8,11 @@ Rank 1, fixed.
 
 **Cause.** A node was known only by its name, wherever it called from. The manual said to disable the old unit, which cannot be done on a dead host. A replaced worker's old machine likewise took over its successor's links.
 
-**Fix.** A hello names its sender's host, and is refused if the acceptor's cluster file has that name on another. Refusing every such difference would cut off nodes behind a proxy or with two names.
-So the acceptor calls the listed address, and also accepts the host that answers there.
+**Fix.** A hello has its sender's IP address, and is refused if the acceptor's cluster file leads to another. Refusing every such difference would cut off nodes behind a proxy.
+So the acceptor calls the listed address, and also accepts the one that answers there. A node also breaks its links to any peer whose host changes in its file.
 
-**Cost.** A node that missed the push refuses the new machine until it gets the file. A node whose own file spells its host differently loses its first link to each peer. An old machine that runs 0.13.0 or earlier names no host, and is accepted as before.
+**On the way.** The first fix compared hosts as the files spell them, and only when a link opened. A tester, a model, got past it with a host name that moved to the new machine, and with an old worker that booted before the push.
 
-**Tests.** `test_a_replaced_coordinator_makes_no_second_majority`, `NetworkTest.AReplacedMachineDoesNotSpeakForItsSuccessor` and `ANodeBehindAProxyIsCalledBackAndThenAccepted`.
+**Cost.** A node that missed the push refuses the new machine until it gets the file. A node behind a proxy loses its first link to each peer. A host name is looked up for links in both directions. An old machine that runs 0.13.0 or earlier names no host, and is accepted as before.
+
+**Tests.** `test_a_replaced_coordinator_makes_no_second_majority`, `NetworkTest.AReplacedMachineDoesNotSpeakForItsSuccessor`, `AMachineLosesItsLinksWhenItIsReplaced` and `ANodeBehindAProxyIsCalledBackAndThenAccepted`.

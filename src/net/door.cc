@@ -43,6 +43,7 @@ class QuietLog {
 };
 
 using HostAndPort = std::pair<std::string, uint16_t>;
+using Endpoints = std::vector<tcp::endpoint>;
 
 // A connection on its way to becoming a link.
 struct Attempt {
@@ -57,7 +58,8 @@ struct Attempt {
   asio::steady_timer deadline;
   std::string label;  // for the log
   bool dialling = false;
-  HostAndPort dialled;
+  tcp::endpoint reached;
+  Hello hello;  // the peer's
   Lane lane = 0;
   Address peer;
   bool greeted = false;
@@ -87,6 +89,7 @@ class AsioDoor final : public Door {
           tcp::resolver(io_).resolve(options_.host, std::to_string(options_.port), tcp::resolver::passive);
       acceptor_ = tcp::acceptor(io_, found->endpoint());
       port_ = acceptor_.local_endpoint().port();
+      options_.identity.address = acceptor_.local_endpoint().address().to_string();
       return {};
     } catch (const boost::system::system_error& error) {
       return fail(
@@ -150,14 +153,20 @@ class AsioDoor final : public Door {
     const DirectoryEntry* entry = find(to.node());
     if (!entry) return give_up(*attempt);
     attempt->label = fmt::format("to {} at {}:{}", entry->name, entry->host, entry->port);
-    attempt->dialled = {entry->host, entry->port};
+    locate(*entry, attempt);
+  }
 
+  void locate(const DirectoryEntry& entry, const AttemptPtr& attempt) {
     error_code not_numeric;
-    const auto address = asio::ip::make_address(entry->host, not_numeric);
+    const auto address = asio::ip::make_address(entry.host, not_numeric);
     // A name takes a thread, which numeric addresses can do without.
-    if (!not_numeric) return connect(attempt, std::array{tcp::endpoint(address, entry->port)});
+    if (!not_numeric) return on_located(attempt, {tcp::endpoint(address, entry.port)});
     limit(attempt, kHandshakeLimit);
-    resolve(attempt->dialled, attempt);
+    resolve({entry.host, entry.port}, attempt);
+  }
+
+  void on_located(const AttemptPtr& attempt, const Endpoints& endpoints) {
+    attempt->dialling ? connect(attempt, endpoints) : admit(*attempt, endpoints);
   }
 
   // Asio's own look-ups share one thread, so a name that hangs would hold up all others.
@@ -173,7 +182,7 @@ class AsioDoor final : public Door {
         const auto done = look_ups_.extract(name);
         for (const AttemptPtr& waiting : done.mapped().waiting) {
           if (error) give_up(*waiting, "its name is unknown: " + error.message());
-          if (!waiting->over) connect(waiting, found);
+          if (!waiting->over) on_located(waiting, Endpoints(found.begin(), found.end()));
         }
       });
     });
@@ -186,13 +195,14 @@ class AsioDoor final : public Door {
     return nullptr;
   }
 
-  template <typename Endpoints>
   void connect(const AttemptPtr& attempt, const Endpoints& endpoints) {
     limit(attempt, kConnectLimit);
-    asio::async_connect(attempt->socket, endpoints, [this, attempt](error_code error, const tcp::endpoint&) {
-      if (error || attempt->over) return give_up(*attempt);
-      shake_hands(attempt);
-    });
+    asio::async_connect(attempt->socket, endpoints,
+                        [this, attempt](error_code error, const tcp::endpoint& reached) {
+                          if (error || attempt->over) return give_up(*attempt);
+                          attempt->reached = reached;
+                          shake_hands(attempt);
+                        });
   }
 
   void limit(const AttemptPtr& attempt, std::chrono::milliseconds time) {
@@ -243,24 +253,32 @@ class AsioDoor final : public Door {
     if (link.from_gateway() && (directory_.contains(attempt->peer.node()) || attempt->lane != kControlLane))
       return give_up(*attempt, "it has only the gateways' secret, but acts as a node");
     if (!link.transmit()) return give_up(*attempt);
+    attempt->hello = *hello;
     const DirectoryEntry* entry = link.from_gateway() ? nullptr : find(attempt->peer.node());
-    const std::string& host = hello->identity.host;
-    if (attempt->dialling) {
-      answering_hosts_[attempt->dialled] = host;
-    } else if (entry && !is_listed_host(host, *entry)) {
-      if (!answering_hosts_.contains({entry->host, entry->port})) look_up(attempt->lane, attempt->peer);
-      return give_up(*attempt, fmt::format("{:?} runs on {:?}, but this node's cluster file has it on {}",
-                                           entry->name, host, entry->host));
-    }
-    finish(*attempt, "");
-    handler_(attempt->lane, {attempt->peer, std::move(attempt->link), hello->boot});
+    if (attempt->dialling) answering_addresses_[attempt->reached] = hello->identity.address;
+    if (attempt->dialling || !entry || hello->identity.address.empty()) return hand_over(*attempt);
+    locate(*entry, attempt);
   }
 
   // A machine that was replaced may boot again, and must not speak for its successor.
-  bool is_listed_host(const std::string& host, const DirectoryEntry& entry) const {
-    const auto answering = answering_hosts_.find({entry.host, entry.port});
-    return host.empty() || host == entry.host ||
-           (answering != answering_hosts_.end() && answering->second == host);
+  void admit(Attempt& attempt, const Endpoints& listed) {
+    const Identity& peer = attempt.hello.identity;
+    bool has_answered = false;
+    for (const tcp::endpoint& endpoint : listed) {
+      if (endpoint.address().to_string() == peer.address) return hand_over(attempt);
+      const auto answering = answering_addresses_.find(endpoint);
+      if (answering == answering_addresses_.end()) continue;
+      if (answering->second == peer.address) return hand_over(attempt);
+      has_answered = true;
+    }
+    if (!has_answered) look_up(attempt.lane, attempt.peer);
+    give_up(attempt, fmt::format("{:?} runs on {:?}, but this node's cluster file has it on {}", peer.name,
+                                 peer.address, listed.front().address().to_string()));
+  }
+
+  void hand_over(Attempt& attempt) {
+    finish(attempt, "");
+    handler_(attempt.lane, {attempt.peer, std::move(attempt.link), attempt.hello.boot});
   }
 
   void greet(Attempt& attempt) {
@@ -290,7 +308,7 @@ class AsioDoor final : public Door {
     if (attempt.dialling) handler_(attempt.lane, {.peer = attempt.peer, .refused = !refusal.empty()});
   }
 
-  const NetworkOptions options_;
+  NetworkOptions options_;
   const NodeId node_;
   const uint64_t boot_;
   const Handler handler_;
@@ -301,7 +319,7 @@ class AsioDoor final : public Door {
   asio::steady_timer accept_pause_{io_};
   uint16_t port_ = 0;
   Directory directory_;
-  std::map<HostAndPort, std::string> answering_hosts_;  // which differ from the dialled ones behind a proxy
+  std::map<tcp::endpoint, std::string> answering_addresses_;  // which differ behind a proxy
   size_t accepted_handshakes_ = 0;
   QuietLog log_;
   std::array<uint8_t, 4096> scratch_{};

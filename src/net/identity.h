@@ -22,7 +22,7 @@ struct Identity {
   bool is_coordinator = false;
   // Its group had none when it started. Such coordinators can change their model and cut one by one.
   bool lacks_workers = false;
-  std::string host;  // of its link, when it started
+  std::string address;  // on which it listens for links; the door fills it in
 };
 
 // The first frame in each direction.

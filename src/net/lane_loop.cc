@@ -149,6 +149,10 @@ void LaneLoop::hand_over(Arrival arrival) {
   leave_mail([&](Mail& mail) { mail.arrivals.push_back(std::move(arrival)); });
 }
 
+void LaneLoop::break_links_to(NodeId node) {
+  post([this, node] { peers_.break_links_to(node); });
+}
+
 void LaneLoop::start() {
   thread_ = std::thread([this] { run(); });
 }

@@ -38,6 +38,7 @@ class LaneLoop final : public LaneHost, private Actor {
   void stop();
   // These are thread-safe.
   void hand_over(Arrival arrival);
+  void break_links_to(NodeId node);
   void add_traffic(Traffic& total) const;
 
  private:

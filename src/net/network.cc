@@ -48,7 +48,14 @@ class ThreadedNetwork final : public Network {
     for_each_lane([](LaneLoop& lane) { lane.stop(); });
   }
 
-  void set_directory(Directory directory) override { door_->set_directory(std::move(directory)); }
+  void set_directory(Directory directory) override {
+    door_->set_directory(directory);
+    for (const auto& [node, before] : std::exchange(directory_, std::move(directory))) {
+      const auto now = directory_.find(node);
+      if (now != directory_.end() && now->second.host != before.host)
+        for_each_lane([&](LaneLoop& lane) { lane.break_links_to(now->first); });
+    }
+  }
   uint16_t port() const override { return door_->port(); }
 
   Traffic traffic() const override {
@@ -68,6 +75,7 @@ class ThreadedNetwork final : public Network {
   const NodeId node_;
   const Micros delay_;
   bool started_ = false;
+  Directory directory_;
   std::unique_ptr<Door> door_;
   LaneLoop::Siblings lanes_;
 };

@@ -86,6 +86,12 @@ void Peers::hang_up(Address address) {
   Bytes().swap(found->second.queue);
 }
 
+void Peers::break_links_to(NodeId node) {
+  for (auto& [address, peer] : peers_) {
+    if (address.node() == node && peer.link) fail(peer);
+  }
+}
+
 void Peers::flush() {
   if (next_dial_ != kNever && next_dial_ <= clock_.now()) {
     for (Peer* peer : std::exchange(to_dial_, {})) list(*peer);

@@ -38,6 +38,7 @@ class Peers {
   size_t backlog(Address address) const;
   uint64_t departures(Address address) const;
   void hang_up(Address address);
+  void break_links_to(NodeId node);
   // Writes once to each peer that was sent to, and starts the dials that are due.
   void flush();
   // The time by which to flush again.

@@ -55,8 +55,7 @@ Identity identity_of(const NodeSpec& spec) {
                                 spec.config.settings.hub_lanes),
           .coordinators = coordinator_list(spec.config, self.group),
           .is_coordinator = self.role == Role::kCoordinator,
-          .lacks_workers = spec.config.workers(self.group).empty(),
-          .host = self.link.host};
+          .lacks_workers = spec.config.workers(self.group).empty()};
 }
 
 Directory directory_of(const ClusterConfig& config) {

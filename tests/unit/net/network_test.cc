@@ -300,7 +300,7 @@ TEST_F(NetworkTest, ARestartedPeerReplacesItsHalfOpenLink) {
 
 NetworkOptions options_on(const std::string& host) {
   NetworkOptions options = options_for("b");
-  options.identity.host = host;
+  options.host = host;
   return options;
 }
 
@@ -320,10 +320,23 @@ TEST_F(NetworkTest, AReplacedMachineDoesNotSpeakForItsSuccessor) {
   EXPECT_EQ(seen.links_down, 0);
 }
 
+TEST_F(NetworkTest, AMachineLosesItsLinksWhenItIsReplaced) {
+  TestNode a(options_for("a"));
+  TestNode replaced(options_on("127.0.0.1"));
+  TestNode successor(options_on("127.0.0.2"));
+  a.learn(replaced);
+  a.send(replaced.address());
+  replaced.recorders[0].after(1);
+  a.learn(successor, "127.0.0.2");
+  a.recorders[0].after(0, 1);
+  a.send(successor.address());
+  EXPECT_EQ(successor.recorders[0].after(1).numbers, counting(1));
+}
+
 TEST_F(NetworkTest, ANodeBehindAProxyIsCalledBackAndThenAccepted) {
   TestNode a(options_for("a"));
-  TestNode b(options_on("behind.invalid"));
-  a.learn(b);
+  TestNode b(options_on("127.0.0.1"));
+  a.learn(b, "0.0.0.0");  // which leads there too
   b.learn(a);
   for (int tries = 0; tries < 3000 && a.recorders[1].after(0).numbers.empty(); ++tries) {
     const Lane lane = a.recorders[0].after(0).numbers.empty() ? 0 : 1;
