@@ -8,8 +8,10 @@ Rank 2, fixed.
 
 **Cause.** The manual's blocks kept or deleted the whole list by the last `ssh` alone, and never compared it with the cluster file. So they also forgot a node whose host was off, unless it came last.
 
-**Fix.** They skip nodes that the cluster file lists, delete each line once it is done, and fail with those that are left.
+**Fix.** They skip names that the cluster file lists, delete each line once it is done, and fail with those that are left.
 
-**Cost.** None.
+**On the way.** At first the host had to match too, and a tester, a model, got past that by spelling it differently.
+
+**Cost.** An old node whose name has gone to another machine stays enabled, and [is refused](replaced-coordinators-old-host-makes-a-second-majority.md).
 
 **Test.** `test_a_removal_stops_no_node_in_service_and_forgets_none_that_was_off`.

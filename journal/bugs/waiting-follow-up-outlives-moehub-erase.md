@@ -8,6 +8,6 @@ Rank 2, fixed.
 
 **Fix.** A follow-up comes with the date of the oldest stream that it has read. A member that knows a later cut-off does not let it be saved, if it reached the cluster before or soon after that. Its client gets 503, and then 404 for the parent.
 
-**Cost.** If the command fails between its two steps, that key's follow-ups of older turns get 503 for 49 s. Between two groups the comparison is only as good as their clocks.
+**Cost.** If the command fails between its two steps, that key's follow-ups of older turns get 503 for 49 s. Between two groups the comparison [at first relied on their clocks](queued-follow-up-outlives-erase-with-skewed-group.md).
 
 **Test.** `GoneStreams.AFollowUpThatHasWaitedSinceBeforeItsOwnerWasErasedIsNotSaved`.

@@ -87,7 +87,7 @@ void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
   if (marks == nullptr || replica_.was_cut_off(ask.owner, ask.copies_from_wall, ask.age)) return;
   // A mark that a slow clock had dated could be forgotten at once.
   if (replica_.health().time_unknown || replica_.may_outwait_erasures(ask.age)) return;
-  CopyMarked answer{.number = ask.number, .group = table_.home};
+  CopyMarked answer{.number = ask.number, .group = table_.home, .wall = replica_.wall()};
   std::vector<LedgerRow> rows;
   for (const StreamId& source : ask.sources) {
     if (source.group() != table_.home && !replica_.is_copied(ask.owner, source)) continue;
@@ -113,6 +113,8 @@ void CopyDesk::on_marked(const CopyMarked& answer) {
   if (found == held_.end()) return;
   Held& held = found->second;
   if (!answer.doomed.empty()) return deny(answer.number, held);
+  if (answer.wall != 0)
+    held.leads[answer.group] = answer.wall - replica_.wall() + (clock_.now() - held.came_at);
   const std::span read = sources_read_for(held.submit);
   for (const StreamId& source : answer.marked) {
     if (source.group() == answer.group || std::ranges::count(read, source) == 0) held.unmarked.erase(source);
@@ -132,7 +134,15 @@ void CopyDesk::deny(uint64_t number, Held& held) {
 }
 
 void CopyDesk::release(uint64_t number) {
-  if (auto entry = held_.extract(number)) pass_on_(entry.mapped().key.lane, entry.mapped().submit);
+  auto entry = held_.extract(number);
+  if (!entry) return;
+  Held& held = entry.mapped();
+  // Its sources' date will be compared with this group's cut-offs.
+  std::set<Micros> leads;
+  for (const StreamId& source : sources_read_for(held.submit)) leads.insert(held.leads[source.group()]);
+  Micros& copies_from_wall = held.submit.request.created_wall;
+  if (copies_from_wall != 0 && !leads.empty()) copies_from_wall -= *leads.rbegin();
+  pass_on_(held.key.lane, held.submit);
 }
 
 // 0.12.0 would never answer. A group takes every stream from before its format rose to be marked.

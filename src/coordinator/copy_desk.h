@@ -40,7 +40,8 @@ class CopyDesk {
     std::set<StreamId> unmarked;
     Micros came_at = 0;
     size_t turn = 0;
-    bool is_doomed = false;  // so it waits for its denial to be saved
+    bool is_doomed = false;           // so it waits for its denial to be saved
+    std::map<GroupId, Micros> leads;  // the most by which each group's time is ahead of this one's
   };
 
   void ask(uint64_t number, Held& held);

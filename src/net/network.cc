@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <cerrno>
+#include <mutex>
 
 #include "base/check.h"
 #include "net/lane_loop.h"
@@ -49,6 +50,7 @@ class ThreadedNetwork final : public Network {
   }
 
   void set_directory(Directory directory) override {
+    const std::lock_guard lock(directory_mutex_);
     door_->set_directory(directory);
     for (const auto& [node, before] : std::exchange(directory_, std::move(directory))) {
       const auto now = directory_.find(node);
@@ -75,6 +77,7 @@ class ThreadedNetwork final : public Network {
   const NodeId node_;
   const Micros delay_;
   bool started_ = false;
+  std::mutex directory_mutex_;
   Directory directory_;
   std::unique_ptr<Door> door_;
   LaneLoop::Siblings lanes_;

@@ -198,7 +198,7 @@ def test_a_removal_stops_no_node_in_service_and_forgets_none_that_was_off(tmp_pa
     push() { :; }
     sleep() { :; }
     """
-    (tmp_path / "nodes-to-stop.txt").write_text("reused c3\n")
+    (tmp_path / "nodes-to-stop.txt").write_text("reused c3\nrespelt c3\n")
     assert subprocess.run(["bash", "-c", stand_ins + block], cwd=tmp_path).returncode == 1
     assert (tmp_path / "stopped").read_text() == "moehub@c1\n"
     assert (tmp_path / "nodes-to-stop.txt").read_text() == "off c0\n"
