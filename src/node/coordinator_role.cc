@@ -102,8 +102,7 @@ class CoordinatorRole final : public NodeRole {
                                           control_->coordinator().replica(), clock_);
     control.add(*cluster_marker_);
     std::vector<OldUsage> old_usage = read_old_usage(spec_.self().data_dir, spec_.self().name);
-    key_host_ =
-        make_key_host(control_->coordinator(), control_->membership(), old_usage, spec_.config.keys_file);
+    key_host_ = make_key_host(control_->coordinator(), control_->membership(), old_usage);
     control.add(key_keeper_.emplace(api_->key_facts(), *key_host_, table_of(spec_.config, spec_.self().group),
                                     clock_, control));
     for (Actor* actor : control_->actors()) control.add(*actor);

@@ -2,7 +2,6 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "api/keys.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage.h"
@@ -27,9 +26,8 @@ LedgerRow row_of(const KeyFact& fact) {
 
 class LedgerKeyHost final : public KeyHost {
  public:
-  LedgerKeyHost(Coordinator& coordinator, Membership& membership, const std::vector<OldUsage>& old_usage,
-                bool keys_were_used)
-      : coordinator_(coordinator), membership_(membership), keys_were_used_(keys_were_used) {
+  LedgerKeyHost(Coordinator& coordinator, Membership& membership, const std::vector<OldUsage>& old_usage)
+      : coordinator_(coordinator), membership_(membership) {
     for (const OldUsage& file : old_usage) {
       for (const auto& account : file.counts.owners) old_owners_.insert(account.owner);
     }
@@ -40,8 +38,7 @@ class LedgerKeyHost final : public KeyHost {
     return {.ready = !health.catching_up,
             .suspect = health.disk_suspect,
             .is_new = health.disk_new,
-            .was_suspect = health.disk_suspect || health.recovered,
-            .keys_were_used = keys_were_used_};
+            .was_suspect = health.disk_suspect || health.recovered};
   }
 
   uint64_t version() const override { return ledger().rows().last_change(RowKind::kKeyFact); }
@@ -82,7 +79,6 @@ class LedgerKeyHost final : public KeyHost {
 
   Coordinator& coordinator_;
   Membership& membership_;
-  const bool keys_were_used_;
   std::set<OwnerId> old_owners_;
   std::set<KeyFact> logged_;
 };
@@ -133,11 +129,8 @@ std::unique_ptr<DebtBook> make_debt_book(Replica& replica) {
 }
 
 std::unique_ptr<KeyHost> make_key_host(Coordinator& coordinator, Membership& membership,
-                                       const std::vector<OldUsage>& old_usage, const std::string& keys_file) {
-  // Empty disks cannot tell that by themselves: a peer that has yet to start may have a folder.
-  const Result<KeysFile> keys = read_keys_file(keys_file);
-  return std::make_unique<LedgerKeyHost>(coordinator, membership, old_usage,
-                                         !keys_file.empty() && (!keys || !keys->unused));
+                                       const std::vector<OldUsage>& old_usage) {
+  return std::make_unique<LedgerKeyHost>(coordinator, membership, old_usage);
 }
 
 }  // namespace moehub

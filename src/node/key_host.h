@@ -13,7 +13,7 @@ namespace moehub {
 // Keeps the facts about keys as rows of the coordinator's ledger. Both must outlive it, and the coordinator
 // be polled after whoever saves through it. The names in `old_usage` are taken even before it is imported.
 std::unique_ptr<KeyHost> make_key_host(Coordinator& coordinator, Membership& membership,
-                                       const std::vector<OldUsage>& old_usage, const std::string& keys_file);
+                                       const std::vector<OldUsage>& old_usage);
 
 std::unique_ptr<DebtBook> make_debt_book(Replica& replica);
 

@@ -119,9 +119,9 @@ void KeyKeeper::assess() {
   if (!state_.ready) {
     memory_ = KeyMemory::kNone;
   } else if (in_doubt) {
-    // A disk counts as empty until it has read every peer, but one that was once out of doubt knows its
-    // cluster.
-    const bool is_new = state_.is_new && (!state_.keys_were_used || doubt.stamp > 1);
+    // Empty disks cannot tell a new cluster from one whose absent member has a folder. But a disk counts as
+    // empty until it has read every peer, and one that was once out of doubt knows its cluster.
+    const bool is_new = state_.is_new && doubt.stamp > 1;
     memory_ = is_new ? KeyMemory::kNew : state_.suspect ? KeyMemory::kBehind : KeyMemory::kOwnGroups;
   } else {
     memory_ = KeyMemory::kIntact;

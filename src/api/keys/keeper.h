@@ -12,11 +12,10 @@ namespace moehub {
 class KeyHost {
  public:
   struct State {
-    bool ready = false;           // it has been read, and has caught up with a majority
-    bool suspect = false;         // it started empty, old or salvaged, and has not yet merged from every peer
-    bool is_new = false;          // suspect only for being empty
-    bool was_suspect = false;     // at any time since the replica started
-    bool keys_were_used = false;  // by some cluster, so empty disks do not show that this one is new
+    bool ready = false;        // it has been read, and has caught up with a majority
+    bool suspect = false;      // it started empty, old or salvaged, and has not yet merged from every peer
+    bool is_new = false;       // suspect only for being empty
+    bool was_suspect = false;  // at any time since the replica started
   };
 
   virtual ~KeyHost() = default;

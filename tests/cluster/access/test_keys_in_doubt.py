@@ -9,10 +9,8 @@ from harness import free_port, moehub, wait_until
 
 from access.test_revocations import add_key, first_status_at, status_at
 
-STILL_NEW = pytest.mark.xfail(reason="journal/bugs/added-coordinators-serve-a-revoked-key.md", strict=False)
 
-
-@pytest.mark.parametrize("file_was_used", [True, pytest.param(False, marks=STILL_NEW)])
+@pytest.mark.parametrize("file_was_used", [True, False])
 def test_added_coordinators_wait_for_the_one_that_knows_of_a_revocation(start_cluster, file_was_used):
     cluster = start_cluster("--keys", workers=2, coordinators=1)
     old, keys = cluster.coordinators[0], cluster.dir / "keys.toml"
@@ -39,6 +37,9 @@ def test_two_that_have_served_without_the_third_serve_again_after_a_restart(star
     keys.write_text("unused = true\n" + keys.read_text().replace("unused = true\n", ""))
     for node in two + cluster.workers:
         node.restart()
+    assert first_status_at(two[0], cluster.api_key) == 503
+    give_up = ("declare-lost", "--accept-loss", cluster.coordinators[2].name, "--dir", cluster.dir)
+    wait_until(lambda: moehub(*give_up, check=False).returncode == 0, "the declaration")
     cluster.wait_healthy()
     key, revoked = add_key(keys, "ana"), add_key(keys, "bo")
     older_keys = keys.read_text()

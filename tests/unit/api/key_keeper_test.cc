@@ -15,7 +15,7 @@ class EmptyDisk final : public KeyHost {
   void save(const std::vector<KeyFact>& /*facts*/, std::function<void(bool)> /*done*/) override {}
   std::set<OwnerId> owners_of_streams() const override { return {}; }
   std::vector<GroupFact> census() const override { return groups; }
-  bool has_read_census() const override { return false; }
+  bool has_read_census() const override { return is_read; }
   void alarm_workers(Micros /*until*/) override {}
   std::vector<WorkerWord> workers() const override { return {}; }
 
