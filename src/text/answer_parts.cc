@@ -56,14 +56,21 @@ void AnswerParts::read(std::string_view text) {
 
 std::vector<AnswerParts::Growth> AnswerParts::take_growth() {
   std::vector<Growth> growth;
+  if (call_taken_ && *call_taken_ + 1 < parts_taken_) {
+    const std::string_view mark = std::string_view(parts()[*call_taken_].text).substr(call_bytes_taken_);
+    if (!mark.empty()) growth.push_back({*call_taken_, false, mark, {}});
+  }
   if (parts_taken_ > 0) {
     const AnswerPart& last = parts()[parts_taken_ - 1];
     if (last.text.size() > bytes_taken_ || last.tokens.size() > tokens_taken_)
       growth.push_back({parts_taken_ - 1, false, std::string_view(last.text).substr(bytes_taken_),
                         std::span(last.tokens).subspan(tokens_taken_)});
   }
-  for (; parts_taken_ < parts().size(); ++parts_taken_)
+  for (; parts_taken_ < parts().size(); ++parts_taken_) {
     growth.push_back({parts_taken_, true, parts()[parts_taken_].text, parts()[parts_taken_].tokens});
+    if (parts()[parts_taken_].kind == AnswerPart::Kind::kCall) call_taken_ = parts_taken_;
+  }
+  if (call_taken_) call_bytes_taken_ = parts()[*call_taken_].text.size();
   if (parts_taken_ > 0) {
     bytes_taken_ = parts().back().text.size();
     tokens_taken_ = parts().back().tokens.size();

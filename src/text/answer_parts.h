@@ -67,6 +67,8 @@ class AnswerParts {
   // Of the last of those.
   size_t bytes_taken_ = 0;
   size_t tokens_taken_ = 0;
+  std::optional<size_t> call_taken_;  // the last, which in a chat can be marked after text has followed
+  size_t call_bytes_taken_ = 0;
 };
 
 // From the start. `has_ended` is true unless more tokens may come.

@@ -28,8 +28,10 @@ void check_answer(uint8_t choice, std::string_view answer) {
   std::vector<std::string> streamed;
   const auto take_growth = [&] {
     for (const auto& [part, is_new, text, tokens] : parts.take_growth()) {
-      MOEHUB_CHECK(part == streamed.size() - !is_new && valid_utf8(text) == text);
-      (is_new ? streamed.emplace_back() : streamed.back()) += text;
+      const bool is_mark = !is_new && text == "," && parts.parts()[part].kind == AnswerPart::Kind::kCall;
+      MOEHUB_CHECK(part == streamed.size() - !is_new || (is_mark && part + 2 == streamed.size()));
+      MOEHUB_CHECK(valid_utf8(text) == text);
+      (is_new ? streamed.emplace_back() : streamed[part]) += text;
     }
   };
   std::string unfinished;

@@ -83,6 +83,17 @@ def test_nor_with_a_brace_too_many_or_a_tag_too_few(tmp_path, family, call):
     assert response["output"][0]["status"] == "incomplete"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response keeps the events of 0.13.0")
+@pytest.mark.parametrize(("end", "status"), [(",", "completed"), (', "days": 30}}', "incomplete")])
+def test_a_responses_arguments_are_json_just_if_its_call_is_whole(tmp_path, end, status):
+    call = '<tool_call>{"name": "f", "arguments": {"a": 1}}' + end + "</tool_call>"
+    model = ScriptedModel(tmp_path, "qwen3", [call])
+    body = {"input": "Hi", "tools": [{"type": "function", "name": "f"}]} | model.says(call)
+    with serving(model) as cluster:
+        item = cluster.coordinators[0].post("/v1/responses", body).json()["output"][0]
+    assert (item["status"], item["arguments"] == '{"a": 1}') == (status, status == "completed")
+
+
 @pytest.fixture(scope="module")
 def harmony(tmp_path_factory):
     model = ScriptedModel(tmp_path_factory.mktemp("harmony"), "gptoss", ["final", "It is final."])

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from availability import test_rolling_upgrade
 from availability.test_groups_in_an_upgrade import upgrade
 from availability.test_rolling_upgrade import REBUILDS, formats_of, install
@@ -10,6 +11,7 @@ from scripted_models import ScriptedModel
 
 pytestmark = REBUILDS
 last_program = test_rolling_upgrade.last_program
+patched_program = test_rolling_upgrade.patched_program
 
 URL = {"type": "string", "format": "uri", "maxLength": 40}
 ITEMS = [URL, URL, {"type": "string", "maxLength": 30}, {"type": "number", "minimum": 0}]
@@ -60,3 +62,23 @@ def test_a_malformed_call_is_read_as_it_began_or_not_at_all(tmp_path, last_progr
         install(cluster.gateway, MOEHUB)
         wait_until(cluster.gateway.healthy)
         assert events_at(cluster.gateway, later) == events_at(node, later)
+
+
+PINNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.13.0 takes it for a leading message")
+
+
+@pytest.mark.parametrize("last_node", [0, pytest.param(1, marks=PINNED)])
+def test_a_developers_message_goes_with_its_question_after_a_turn_at_0_13_0(
+    tmp_path, patched_program, last_node
+):
+    model = ScriptedModel(tmp_path, "qwen3", ["Yes."], context=2048, program=patched_program)
+    body = model.says("Yes.") | {"truncation": "auto", "max_tokens": 16}
+    short, long = ({"role": "user", "content": text} for text in ("Hi", "a" * 1200))
+    rule = {"role": "developer", "content": "A passing rule."}
+    with Cluster(tmp_path, program=patched_program, model=model.path, workers=2) as cluster:
+        upgrade(cluster, cluster.coordinators[:1])
+        for number, turns in [(0, [long]), (0, [rule, long]), (1, [short]), (last_node, [long])]:
+            node = cluster.coordinators[number]
+            body["previous_response_id"] = node.post("/v1/responses", body | {"input": turns}).json()["id"]
+        listed = node.get(f"/v1/responses/{body['previous_response_id']}/input_items").json()["data"]
+    assert [item["role"] for item in listed] == ["user", "assistant", "user"]

@@ -351,6 +351,19 @@ def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, mod
         turns, new, previous = [*turns, *new, said("assistant", "Yes.")], [], chained["id"]
 
 
+@with_think_tags
+def test_a_response_that_keeps_megabytes_hands_on_its_truncated_turns(respond):
+    turns = [said("user", "a" * 2500), said("assistant"), said("user")]
+    last = respond(LONG_PLAN, "Yes.", input=turns, tools=[], truncation="auto", max_tokens=3000)
+    for _ in range(6):
+        last = respond(
+            LONG_PLAN, "Yes.", input="Hi", tools=[], previous_response_id=last["id"], max_tokens=3000
+        )
+        assert last["usage"]["input_tokens"] < 2500
+    last = respond("Yes.", input="Hi", tools=[], previous_response_id=last["id"], max_tokens=5)
+    assert last["usage"]["input_tokens"] > 2500
+
+
 def test_turns_that_have_returned_give_way_again(respond):
     turns = [said("user", "a" * 2500), said("assistant"), said("user")]
     last = respond("Yes.", input=turns, tools=[], truncation="auto", max_tokens=3000)

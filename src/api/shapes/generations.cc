@@ -110,16 +110,14 @@ class ResponseFitter {
     json bare = json::object();
     if (const json* variables = find_field(body_, "chat_template_kwargs"))
       bare["chat_template_kwargs"] = *variables;
-    const size_t own_bytes = bytes_of(ways_.at(taken));
     const size_t longest = first_that_fits(0, taken, [&](size_t way) {
       std::vector<Turn> turns = ways_.at(way);
-      if (own_bytes + bytes_of(turns) > kMostBytesAfterTruncation) return false;
+      if (bytes_of(turns) > kMostBytesAfterTruncation) return false;
       const Parsed<ChatPrompt> prompt = encode_input(bare, std::move(turns), served_);
       return prompt && prompt->tokens.size() < served_.limits.context_limit;
     });
     std::vector<Turn> turns = ways_.at(longest, taken);
-    if (std::ranges::any_of(turns, &Turn::was_truncated) &&
-        own_bytes + bytes_of(turns) <= kMostBytesAfterTruncation)
+    if (std::ranges::any_of(turns, &Turn::was_truncated) && bytes_of(turns) <= kMostBytesAfterTruncation)
       parsed.presentation.handed_on = as_prompted(std::move(turns), parsed);
   }
 

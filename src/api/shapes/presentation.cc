@@ -1,6 +1,9 @@
 #include "api/shapes/presentation.h"
 
 #include <algorithm>
+#include <span>
+#include <tuple>
+#include <utility>
 
 #include "base/tagged.h"
 #include "base/wire.h"
@@ -12,6 +15,10 @@ namespace {
 constexpr uint8_t kPresentationVersion = 1;
 // The same form, which 0.12.0 and earlier do not take.
 constexpr uint8_t kGuardedVersion = 2;
+
+// 0.13.0 and earlier hand on no `leading_turns`, but do hand on a system message's `answered_call`, unread.
+// So the first that does not lead is saved with this one.
+constexpr std::string_view kEndsLeadingTurns = "-";
 
 struct PlainTurn {
   std::string role;
@@ -34,6 +41,7 @@ struct HandedTurn {
   PlainTurn plain;
   TurnDetails details;
   bool was_truncated = false;
+  std::optional<uint32_t> same_as;  // one of the Head's turns, which is not saved twice
 };
 
 // In the tagged encoding, so it and the structs in it may gain fields at their ends.
@@ -70,7 +78,8 @@ bool is_sound(const Tail& tail, size_t turns) {
            std::ranges::all_of(details.calls, is_sound_call);
   };
   const auto is_sound_turn = [&](const HandedTurn& turn) {
-    return are_text(turn.plain.role, turn.plain.content) && are_sound(turn.details);
+    return are_text(turn.plain.role, turn.plain.content) && are_sound(turn.details) &&
+           (!turn.same_as || *turn.same_as < turns);
   };
   const AnswerFormat format = tail.format.value_or(AnswerFormat());
   return (tail.details.empty() || tail.details.size() == turns) &&
@@ -93,6 +102,19 @@ std::optional<Saved> decode_saved(const std::string& text) {
   return saved;
 }
 
+std::vector<HandedTurn> without_copies(std::span<const Turn> handed_on, std::span<const Turn> own) {
+  const auto said = [](const Turn& turn) { return std::tie(turn.role, turn.content, turn.details); };
+  std::vector<HandedTurn> saved;
+  for (uint32_t next = 0; const Turn& turn : handed_on) {
+    if (next < own.size() && said(own[next]) == said(turn)) {
+      saved.push_back({.was_truncated = turn.was_truncated, .same_as = next++});
+    } else {
+      saved.push_back({{turn.role, turn.content}, turn.details, turn.was_truncated});
+    }
+  }
+  return saved;
+}
+
 }  // namespace
 
 std::string Presentation::encode() const {
@@ -111,8 +133,12 @@ std::string Presentation::encode_rest(const MadeWith& made_with) const {
   if (turns && std::ranges::any_of(*turns, [](const Turn& turn) { return turn.details != TurnDetails(); })) {
     for (const Turn& turn : *turns) tail.details.push_back(turn.details);
   }
-  for (const Turn& turn : handed_on)
-    tail.handed_on.push_back({{turn.role, turn.content}, turn.details, turn.was_truncated});
+  const std::span<const Turn> own = turns ? *turns : std::span<const Turn>();
+  if (leading_turns && *leading_turns < own.size() && own[*leading_turns].role == "system") {
+    tail.details.resize(own.size());
+    tail.details[*leading_turns].answered_call = kEndsLeadingTurns;
+  }
+  tail.handed_on = without_copies(handed_on, own);
   if (!source_ages.empty()) tail.source_ages = source_ages;
   const Bytes rest = tagged::encode(tail);
   return encoded(made_with).append(rest.begin(), rest.end());
@@ -131,16 +157,26 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
   presentation.last_turn_goes_on = tail.last_turn_goes_on.value_or(false);
   presentation.schemas_digest = tail.schemas_digest.value_or(0);
   presentation.format = std::move(tail.format);
-  for (auto& [plain, details, was_truncated] : tail.handed_on)
-    presentation.handed_on.push_back(
-        {std::move(plain.role), std::move(plain.content), std::move(details), "", was_truncated});
   if (tail.source_ages) presentation.source_ages = std::move(*tail.source_ages);
   presentation.leading_turns = tail.leading_turns;
-  if (!head.turns) return presentation;
-  tail.details.resize(head.turns->size());
-  std::vector<Turn>& turns = presentation.turns.emplace();
-  for (auto& [role, content] : *head.turns)
-    turns.push_back({std::move(role), std::move(content), std::move(tail.details[turns.size()])});
+  std::vector<Turn> turns;
+  if (head.turns) {
+    tail.details.resize(head.turns->size());
+    for (auto& [role, content] : *head.turns) {
+      TurnDetails& details = tail.details[turns.size()];
+      if (role == "system" && std::exchange(details.answered_call, {}) == kEndsLeadingTurns &&
+          !presentation.leading_turns)
+        presentation.leading_turns = turns.size();
+      turns.push_back({std::move(role), std::move(content), std::move(details)});
+    }
+  }
+  for (auto& [plain, details, was_truncated, same_as] : tail.handed_on) {
+    presentation.handed_on.push_back(
+        same_as ? turns[*same_as]
+                : Turn{std::move(plain.role), std::move(plain.content), std::move(details)});
+    presentation.handed_on.back().was_truncated = was_truncated;
+  }
+  if (head.turns) presentation.turns = std::move(turns);
   return presentation;
 }
 

@@ -168,7 +168,7 @@ class LengthCounter {
     for (std::vector<Spot> waiting(is_new ? 1 : 0, start); !waiting.empty();) {
       const Spot spot = waiting.back();
       waiting.pop_back();
-      work_.spend(grammar_.edges_of(spot.state).size() / 2);
+      work_.spend(std::max<size_t>(grammar_.edges_of(spot.state).size() / 2, 6));
       for (const Edge& edge : grammar_.edges_of(spot.state)) {
         if (spot == start && !opens(edge, start)) continue;
         const Spot next = after(edge, spot.count);

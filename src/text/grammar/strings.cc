@@ -137,7 +137,7 @@ uint32_t past_plain_links(Sketch& work, const Pattern& pattern, uint32_t node) {
   return node;
 }
 
-// No grammar has room for a longer string, unless its pattern ends it sooner.
+// No answer has so many characters.
 constexpr uint64_t kLongestCounted = 1 << 30;
 
 }  // namespace
@@ -185,7 +185,8 @@ void add_string(Sketch& sketch, State from, const Pattern& pattern, Count length
   const auto most = static_cast<int32_t>(std::min(limit, kLongestCounted));
   // About as many characters in a block as there are blocks. A host name's labels are its blocks.
   const int32_t block = pattern.longest != UINT64_MAX ? 1 : 1 << std::bit_width<uint32_t>(most) / 2;
-  if (!in_blocks || sketch.limit_length(boundaries, most, block)) sketch.skip(from, first);
+  if (!in_blocks || limit > kLongestCounted || sketch.limit_length(boundaries, most, block))
+    sketch.skip(from, first);
 }
 
 }  // namespace moehub

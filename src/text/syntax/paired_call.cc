@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kEndOfCall = "</tool_call>";
 constexpr std::string_view kEndOfKey = "</arg_key>";
+constexpr std::string_view kStartOfValue = "<arg_value>";
 constexpr std::string_view kEndOfValue = "</arg_value>";
 
 std::string json_string_of(std::string_view text) {
@@ -52,6 +53,14 @@ bool stands_as_json(std::string_view value, unsigned allowed) {
                             (allowed & ~unsigned{kString} & type_of_json(value)) != 0);
 }
 
+// The tag that closed it was a later argument's. A value that quotes a whole pair closes that itself.
+bool has_run_on(std::string_view value) {
+  const size_t start = value.rfind(kStartOfValue);
+  if (start == value.npos || value.find(kEndOfValue, start) != value.npos) return false;
+  const std::string_view before = value.substr(0, start);
+  return before.substr(0, before.find_last_not_of(kBlanks) + 1).ends_with(kEndOfKey);
+}
+
 class PairedCallReader final : public CallReader {
  public:
   PairedCallReader(const AnswerFormat& format, PartList& list) : format_(format), list_(list) {}
@@ -62,7 +71,7 @@ class PairedCallReader final : public CallReader {
         if (tags_.take(byte, {"<arg_key>", kEndOfCall}, text_)) return end_name();
         return text_.size() <= kMaxToolNameBytes + kBlanks.size() ? Step::kMore : Step::kBroken;
       case Place::kKey:
-        if (tags_.take(byte, {"<arg_value>", kEndOfCall}, text_)) return end_key();
+        if (tags_.take(byte, {kStartOfValue, kEndOfCall}, text_)) return end_key();
         return Step::kMore;
       default:
         if (ends_value(byte)) return end_value();
@@ -119,8 +128,8 @@ class PairedCallReader final : public CallReader {
     }
     const std::string key = text_.substr(0, text_.find(kEndOfKey));
     const size_t rest = text_.find_first_not_of(kBlanks, key.size() + kEndOfKey.size());
-    if (rest != text_.npos && format_.slips != AnswerFormat::Slips::kUnseen)
-      strays_ += text_.substr(key.size());
+    if (rest != text_.npos) add_stray(text_.substr(key.size()));
+    if (key.size() == text_.size()) add_stray(kStartOfValue);
     text_.clear();
     if (const auto* parameter = format_.find_text_parameter(tool_, key))
       place_ = parameter->may_be_null ? Place::kTextOrNull : Place::kText;
@@ -131,7 +140,12 @@ class PairedCallReader final : public CallReader {
     return Step::kMore;
   }
 
+  void add_stray(std::string_view text) {
+    if (format_.slips != AnswerFormat::Slips::kUnseen) strays_ += text;
+  }
+
   Step end_value() {
+    if (has_run_on(passed_on_ + text_)) add_stray(kStartOfValue);
     if (place_ == Place::kText) {
       pass_text_on();
       list_.add_arguments("\"");
@@ -141,6 +155,7 @@ class PairedCallReader final : public CallReader {
       list_.add_arguments(stands ? text_ : json_string_of(text_));
       text_.clear();
     }
+    passed_on_.clear();
     return after_tag();
   }
 
@@ -153,6 +168,7 @@ class PairedCallReader final : public CallReader {
   }
 
   void pass_text_on() {
+    passed_on_ += text_;
     const std::string json = json_string_of(std::exchange(text_, {}));
     list_.add_arguments(std::string_view(json).substr(1, json.size() - 2));
   }
@@ -161,9 +177,10 @@ class PairedCallReader final : public CallReader {
   PartList& list_;
   Place place_ = Place::kName;
   TagFinder tags_;
-  std::string text_;    // since the last tag, unless it has been passed on
-  std::string blanks_;  // after the closing tag that `tags_` holds
-  std::string strays_;  // between keys and their values. They come last, where they add no event
+  std::string text_;       // since the last tag, unless it has been passed on
+  std::string blanks_;     // after the closing tag that `tags_` holds
+  std::string passed_on_;  // of this value
+  std::string strays_;     // what was out of place. They come last, where they add no event
   std::string tool_;
   size_t keys_ = 0;
   uint8_t allowed_types_ = json_schema::kAny;  // for the last key

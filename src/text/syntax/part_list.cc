@@ -50,7 +50,9 @@ void PartList::complete_call() {
 }
 
 void PartList::break_call(std::string_view mark) {
-  if (!hides_call_ && std::exchange(parts_.back().is_whole_call, false)) add_arguments(mark);
+  const auto call =
+      std::ranges::find(parts_.rbegin(), parts_.rend(), AnswerPart::Kind::kCall, &AnswerPart::kind);
+  if (!hides_call_ && std::exchange(call->is_whole_call, false)) call->text += mark;
 }
 
 }  // namespace moehub

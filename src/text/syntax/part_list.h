@@ -44,7 +44,7 @@ class PartList {
   void begin_call(std::string_view tool);
   void add_arguments(std::string_view text);
   void complete_call();
-  // Undoes that, if nothing has been added since, and adds `mark` to its arguments.
+  // Undoes that, even if text has followed, and adds `mark` to its arguments.
   void break_call(std::string_view mark);
 
   const std::vector<AnswerPart>& parts() const { return parts_; }

@@ -76,9 +76,23 @@ class TagReader final : public SyntaxReader {
 
   // If more members follow, its last brace came too soon.
   void check_end_of_call(char byte) {
-    follows_brace_ = byte == ',' && format_.calls == CallSyntax::kList;
-    if (!follows_brace_ && (byte == ',' || byte == '"'))
-      list_.break_call(format_.slips == Slips::kMarked ? "," : "");
+    const bool is_list = format_.calls == CallSyntax::kList;
+    if (stray_ == 0) {
+      stray_ = byte;
+      stray_offset_ = offset_;
+      // A stray is text, at which a response must close the call's item. A chat can wait for what follows.
+      const bool is_stray = byte == ',' || byte == '"';
+      const bool waits = format_.slips == Slips::kMarked ? is_stray : is_list && byte == ',';
+      if (!waits) judge_call(is_stray);
+    } else if (offset_ > stray_offset_ && byte != ',') {
+      judge_call(is_list && stray_ == ',' ? byte == '"' : byte != '<' && byte != ']');
+    }
+  }
+
+  void judge_call(bool has_slipped) {
+    follows_brace_ = false;
+    stray_ = 0;
+    if (has_slipped) list_.break_call(format_.slips == Slips::kMarked ? "," : "");
   }
 
   bool find_tag(char byte, std::initializer_list<std::string_view> tags) {
@@ -166,6 +180,8 @@ class TagReader final : public SyntaxReader {
   bool drops_line_breaks_ = false;
   bool in_json_ = false;
   bool follows_brace_ = false;  // that ended a call
+  char stray_ = 0;              // the first byte after it
+  size_t stray_offset_ = 0;
   std::unique_ptr<CallReader> call_;
   std::string unread_;        // the call's text, until it has appeared
   size_t opening_bytes_ = 0;  // of that

@@ -34,9 +34,11 @@ Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t
   const auto push = [&](Token token, const TextPiece& piece) {
     parts.push(token, piece);
     for (const auto& [part, is_new, text, tokens] : parts.take_growth()) {
-      EXPECT_EQ(part, streamed.size() - !is_new);
+      const bool is_mark = format.slips == AnswerFormat::Slips::kMarked && !is_new && text == "," &&
+                           parts.parts()[part].kind == Kind::kCall;
+      EXPECT_TRUE(part == streamed.size() - !is_new || (is_mark && part + 2 == streamed.size()));
       EXPECT_EQ(valid_utf8(text), text);
-      (is_new ? streamed.emplace_back() : streamed.back()) += text;
+      (is_new ? streamed.emplace_back() : streamed.at(part)) += text;
     }
   };
   while (!answer.empty()) {
@@ -121,6 +123,29 @@ TEST(AnswerParts, FindsListedCalls) {
   AnswerFormat one = format_of(CallSyntax::kList);
   one.shows_one_call = true;
   EXPECT_EQ(read(one, "<tool_call>" + list), Parts{both[0]});
+}
+
+TEST(AnswerParts, AStrayWithNothingAfterItLeavesACallWhole) {
+  const std::string call = R"(<tool_call>{"name": "f", "arguments": {"a": 1}})";
+  for (const char* end : {",", "\"", ",\n</tool_call>", "\"\n</tool_call>", ",}</tool_call>", "\"]"}) {
+    for (const CallSyntax syntax : {CallSyntax::kTagged, CallSyntax::kList})
+      EXPECT_EQ(read(format_of(syntax), call + end).at(0), R"(call f {"a": 1})") << end;
+  }
+}
+
+TEST(AnswerParts, APairedCallThatLacksAnyTagIsNotWhole) {
+  const AnswerFormat format = format_of(CallSyntax::kPairs);
+  const std::string pair = "<arg_key>b</arg_key>\n<arg_value>2</arg_value>";
+  for (const std::string key : {"text", "n"}) {
+    const std::string start = "<tool_call>note<arg_key>" + key + "</arg_key>\n<arg_value>1";
+    const std::string call = std::string(start).append("</arg_value>\n" + pair + "</tool_call>");
+    for (size_t at = call.find("</"); at < call.rfind('<'); at = call.find('<', at + 1)) {
+      const std::string slip = std::string(call).erase(at, call.find('>', at) + 1 - at);
+      EXPECT_TRUE(read(format, slip).at(0).starts_with("cut note")) << slip;
+    }
+    const std::string quoting = std::string(start).append(pair + ".</arg_value></tool_call>");
+    EXPECT_TRUE(read(format, quoting).at(0).starts_with("call note"));
+  }
 }
 
 TEST(AnswerParts, KeepsWhatDoesNotFitACallButReadsEarlierStreamsAsBefore) {

@@ -113,6 +113,14 @@ TEST(CountedStrings, ThatCannotFitAllowNothing) {
   expect_answers(R"({"format": "hostname", "minLength": 3})", {R"("a.b")"}, {R"("ab")"});
 }
 
+TEST(CountedStrings, NeedNoCountForALimitThatNoAnswerReaches) {
+  const std::string path(1000, 'x');
+  json rules{{"format", "uri"}, {"maxLength", INT32_MAX}, {"pattern", "^https://[a-z]+/" + path + "$"}};
+  expect_answers(rules.dump(), {json("https://a/" + path).dump()}, {R"("https://a/x")"});
+  rules["maxLength"] = 1'000'000'000;
+  EXPECT_FALSE(compile(rules.dump()));
+}
+
 TEST(Escapes, StandForTheirCharacters) {
   const std::vector<std::string> characters{"a",      "/",      "\x01", "é",  "ü",         "東",
                                             "\uD7FF", "\uE000", "😀",   "😁", "\U0010FFFF"};
