@@ -22,7 +22,7 @@ It does build. The row on masks decided. No other C++ library was found in Debia
 
 | Question | Chosen | Against |
 |---|---|---|
-| What is saved | The automaton: 5 KB for four properties, at most 3.4 MB | The schema is smaller, but then no bug in its translation could be fixed without changing running answers, and each new driver would translate it on a hub, for up to 0.3 s |
+| What is saved | The automaton: 5 KB for four properties, at most 6.8 MB | The schema is smaller, but then no bug in its translation could be fixed without changing running answers, and each new driver would translate it on a hub, for up to 1 s |
 | Alternatives, as in `anyOf` | Resolved when the request is read, by the subset construction. JSON shows its brackets, so this works with a stack too | Following a set of stacks needs no table, but a schema could then choose the cost of each byte |
 | Lengths and counts | Unrolled, at about 300 bytes a character. The costly formats are [counted in blocks](bugs/formats-forbid-everyday-urls-and-host-names.md) | A counter is smaller, but alternatives with different counts are then no longer deterministic |
 | Masks in strings | Ready made for tokens of plain characters, by their length: 48 µs with Granite's vocabulary, and 29 under `maxLength` | Walking the whole trie takes 1,320 µs. A cache by state would miss at every token under `maxLength`, and needs memory for each stream |

@@ -21,7 +21,7 @@ So it is never refused for them, and has every turn that it had before. The list
 Reading them from the earlier responses would make no copies, but those expire, and none holds what a request dropped of its own input.
 
 **Cost.** A truncated response saves up to one more context of text, and takes a second search to parse. The turns that it saves stay within
-6.5 MiB in all, so one that keeps over half of that hands on no dropped ones. Nor does a turn that 0.13.0 parses during an upgrade.
+6.5 MiB in all, which is also a follow-up's room, and none is saved twice. A turn that 0.13.0 parses during an upgrade hands on no dropped ones.
 
 **Tests.** `test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation` and its neighbours in `tests/trained/test_conversations.py`, and
 `Truncations.AnEndlessChainHandsOnNoMoreThanAContextHolds`.

@@ -70,6 +70,37 @@ def test_a_small_schema_fits(tmp_path, schema):
         assert cluster.coordinators[0].post("/v1/completions", body).status == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exact-grammars-outgrow-their-room")
+def test_a_glm_argument_may_be_a_host_name_or_a_long_text(tmp_path):
+    options = [
+        {"type": "string", "maxLength": 256},
+        {"type": "string", "format": "hostname", "maxLength": 64},
+    ]
+    tool = {
+        "type": "function",
+        "name": "f",
+        "strict": True,
+        "parameters": {"properties": {"a": {"anyOf": options}}},
+    }
+    with Cluster(
+        tmp_path, model=ScriptedModel(tmp_path, "glm4moe").path, workers=2, coordinators=1
+    ) as cluster:
+        answer = cluster.coordinators[0].post(
+            "/v1/responses", {"input": "Hi", "max_tokens": 1, "tools": [tool]}
+        )
+        assert answer.status == 200, answer.text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="number-beyond-its-bounds-gains-an-exponent")
+def test_a_number_beyond_its_bounds_gains_no_exponent(tmp_path):
+    model = ScriptedModel(tmp_path, "qwen3", ["8.5"])
+    form = {"type": "json_schema", "schema": {"type": "number", "minimum": 0, "maximum": 5}}
+    body = {"prompt": "a", "max_tokens": 30, "response_format": form} | model.says("8.5")
+    with Cluster(tmp_path, model=model.path, workers=2, coordinators=1) as cluster:
+        answer = cluster.coordinators[0].post("/v1/completions", body).json()
+    assert not answer["choices"][0]["text"].startswith("8.5")
+
+
 def test_a_value_can_be_written_if_and_only_if_it_is_valid(tmp_path):
     # Each is one token, and its bracket keeps it from passing as the start of another value.
     answers = [json.dumps([value]) for value in VALUES]

@@ -1,0 +1,14 @@
+# A number beyond its bounds gains an exponent
+
+Rank 3, open.
+
+**Found by** a tester of the fixes to requests and answers, a model, on real processes. 0.13.0 does not have it.
+
+**How it shows.** Trained Granite wants 8.5 where the `maximum` is 5, and writes `8.52222222222222e-06`. With 0.13.0 it wrote `0.85`. Both are valid, and neither is what it meant.
+
+**Cause.** Since [a bounded number may have an exponent](constrained-number-loses-its-exponent.md), `8.5` begins a valid one. A mask cannot know whether the model means to add it.
+
+**Tried, and undone.** Forbidding a first digit above a bound of one whole digit. That gave `0.85` again, but changed all 8 valid values tried between 0 and 1:
+`3e-4` became `0.003`, and `7e-12` became `1.25e-12`. To change a valid value is worse than to change an invalid one in another way.
+
+**Tests.** `test_a_number_beyond_its_bounds_gains_no_exponent` in `tests/trained/test_valid_values.py` is expected to fail.
