@@ -255,9 +255,10 @@ class AsioDoor final : public Door {
     if (!link.transmit()) return give_up(*attempt);
     attempt->hello = *hello;
     const DirectoryEntry* entry = link.from_gateway() ? nullptr : find(attempt->peer.node());
-    if (attempt->dialling) answering_addresses_[attempt->reached] = hello->identity.address;
-    if (attempt->dialling || !entry || hello->identity.address.empty()) return hand_over(*attempt);
-    locate(*entry, attempt);
+    if (!entry || hello->identity.address.empty()) return hand_over(*attempt);
+    if (!attempt->dialling) return locate(*entry, attempt);
+    answering_addresses_[attempt->reached] = hello->identity.address;
+    hand_over(*attempt);
   }
 
   // A machine that was replaced may boot again, and must not speak for its successor.
