@@ -40,7 +40,7 @@ test-rebuilds: test-tools
 	MOEHUB_TEST_REBUILDS=1 $(VENV)/bin/pytest tests/cluster/operator_tools/test_package.py -k install_from_a_clone
 	MOEHUB_TEST_REBUILDS=1 $(VENV)/bin/pytest tests/cluster/availability/test_rolling_upgrade.py \
 		tests/cluster/availability/test_groups_in_an_upgrade.py tests/cluster/saved_streams/test_marks_in_an_upgrade.py \
-		tests/trained/test_answers_in_an_upgrade.py
+		tests/cluster/saved_streams/test_replaced_machines.py tests/trained/test_answers_in_an_upgrade.py
 
 sanitize: sanitize-address sanitize-thread
 

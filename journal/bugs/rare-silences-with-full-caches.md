@@ -1,6 +1,6 @@
 # The simulator found rare silences in clusters with little cache memory
 
-Rank 2, fixed.
+Rank 2, partly fixed.
 
 **Found by** the simulator, in two of 16,000 seeds at 2c14c8cc, and traced by a developer, a model.
 
@@ -18,4 +18,4 @@ a token, a piece, or a hub's word that a pass or a mask is getting done. That al
 whole `stall_timeout_s` even in a group that has long been stalled. A keeper of 0.13.0 or earlier does not tell a newer host how long a flex request has waited, so during an upgrade that one can wait until its deadline.
 
 **Tests.** `CoordinatorWatch.ALaneThatIsAlwaysLateStillFindsAFrozenCoordinatorGone`, `StreamServiceTest.AWaitForRoomIsAStallOnceNobodyInTheGroupComputes`, and the two
-`AFlexRequestThatKeepsComingBack...` of `QueueWaits` and `GuestsTest`.
+`AFlexRequestThatKeepsComingBack...` of `QueueWaits` and `GuestsTest`. `AFlexRequestShouldLearnThatThoughNobodyTellsItsHostHowLongItHasWaited` is expected to fail.

@@ -1,6 +1,6 @@
 # A replaced coordinator's old machine made a second majority
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 **Found by** a tester of the operator's tools, a model, as a lead. It was then shown on real processes.
 
@@ -13,6 +13,8 @@ So the acceptor calls the listed address, and also accepts the one that answers 
 
 **On the way.** The first fix compared hosts as the files spell them, and only when a link opened. A tester, a model, got past it with a host name that moved to the new machine, and with an old worker that booted before the push.
 
-**Cost.** A node that missed the push refuses the new machine until it gets the file. A node behind a proxy loses its first link to each peer. A host name is looked up for links in both directions. An old machine that runs 0.13.0 or earlier names no host, and is accepted as before.
+**Cost.** A node that missed the push refuses the new machine until it gets the file. A node behind a proxy loses its first link to each peer. A host name is looked up for links in both directions.
 
-**Tests.** `test_a_replaced_coordinator_makes_no_second_majority`, `NetworkTest.AReplacedMachineDoesNotSpeakForItsSuccessor`, `AMachineLosesItsLinksWhenItIsReplaced` and `ANodeBehindAProxyIsCalledBackAndThenAccepted`.
+**What remains.** An old machine that runs 0.13.0 or earlier tells no address, and is accepted as before, since an upgrade must roll. A connection's source is no substitute: a host with several addresses, or a proxy, shows another.
+
+**Tests.** `test_a_replaced_coordinator_makes_no_second_majority`, whose case with 0.13.0 is expected to fail, `NetworkTest.AReplacedMachineDoesNotSpeakForItsSuccessor`, `AMachineLosesItsLinksWhenItIsReplaced` and `ANodeBehindAProxyIsCalledBackAndThenAccepted`.

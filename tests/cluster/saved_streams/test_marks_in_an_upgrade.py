@@ -1,7 +1,11 @@
 """While a group can go back to the last release, a restore can use every coordinator's log."""
 
-from availability.test_rolling_upgrade import REBUILDS, install, last_program  # noqa: F401
-from harness import MOEHUB, completion, wait_until
+import subprocess
+
+import pytest
+from availability.test_rolling_upgrade import REBUILDS, install, last_program, patched_program  # noqa: F401
+from harness import MOEHUB, completion, moehub, wait_until
+from operator_tools.test_killed_commands import kill_at_each
 
 
 @REBUILDS
@@ -18,3 +22,19 @@ def test_a_coordinator_that_is_wiped_in_mid_upgrade_marks_no_more_than_its_peers
     log = cluster.folder / f"{node.name}-restarted.log"
     wait_until(lambda: f"erased stream={stream}" in log.read_text(), "its line")
     assert not any("erased stream" in line and "cluster=" in line for line in log.read_text().splitlines())
+
+
+@REBUILDS
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.13.0 leaves the file restore-unfinished")
+def test_a_restore_that_an_earlier_release_finished_counts_as_finished(start_cluster, patched_program):  # noqa: F811
+    cluster = start_cluster(coordinators=1, workers=2)
+    (node,) = cluster.coordinators
+    node.stream(completion(1)).read()
+    node.kill()
+    backup = node.data_dir.rename(cluster.dir / "backup")
+    which = ("--config", cluster.dir / "cluster.toml", "--name", "c0")
+    restore = ("restore", "--accept-undone-erasures", *which, "--from", backup)
+    next(kill_at_each("syncfs", *restore))
+    subprocess.run([patched_program, *restore], check=True)
+    finished = node.data_dir.rename(cluster.dir / "finished")
+    assert "cut short" not in moehub("restore", "--check", *which, "--from", finished, check=False).stderr

@@ -3,10 +3,19 @@
 import os
 import re
 
-from harness import completion, wait_until
+import pytest
+from availability import test_rolling_upgrade
+from harness import MOEHUB, completion, wait_until
+
+patched_program = test_rolling_upgrade.patched_program
+TELLS_NO_ADDRESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.13.0 tells no address")
 
 
-def test_a_replaced_coordinator_makes_no_second_majority(start_cluster):
+@pytest.mark.parametrize(
+    "is_outdated", [False, pytest.param(True, marks=[test_rolling_upgrade.REBUILDS, TELLS_NO_ADDRESS])]
+)
+def test_a_replaced_coordinator_makes_no_second_majority(request, start_cluster, is_outdated):
+    program = request.getfixturevalue("patched_program") if is_outdated else MOEHUB
     cluster = start_cluster()
     cluster.wait_calm()
     c0, c1, c2 = cluster.coordinators
@@ -27,7 +36,7 @@ def test_a_replaced_coordinator_makes_no_second_majority(start_cluster):
     c2.kill()
     c2.argv = [str(old_file) if word == str(file) else word for word in c2.argv]
     c0.restart()
-    c2.restart()
+    test_rolling_upgrade.install(c2, program)
     log = cluster.folder / "c0-restarted.log"
     wait_until(lambda: c0.healthy() or f"has it on {host}" in log.read_text(), "c0 to hear the old machine")
     assert c0.resume(erased).status == 503
