@@ -1,6 +1,6 @@
 # A restore deleted a retry's follow-ups, unless it met the retry first
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 **Found by** a tester of the fixes, a model, on real processes. About half were lost, and all if the retry had expired or been deleted with `follow_ups=keep`.
 

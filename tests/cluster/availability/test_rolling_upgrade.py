@@ -73,7 +73,9 @@ def last_program(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def patched_program(tmp_path_factory):
-    return os.environ.get("MOEHUB_PATCHED") or last_release.build(tmp_path_factory, last_release.PATCHED_COMMIT)
+    return os.environ.get("MOEHUB_PATCHED") or last_release.build(
+        tmp_path_factory, last_release.PATCHED_COMMIT
+    )
 
 
 def test_the_next_releases_changes_still_apply():
