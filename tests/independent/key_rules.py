@@ -81,7 +81,7 @@ def _uncounted(history: History, served: list[Exchange]) -> set[int]:
         lost = [p for p in away if p.overlap(earlier.sent, later.answered)]
         if len({p.node for p in lost}) >= COUNTERS:
             since = min(p.start for p in lost) - SAVING_PERIOD_S - record.slack_s
-            uncounted += [e for e in served if since < e.answered < later.sent]
+            uncounted += [e for e in served if since < e.answered < later.sent][-REQUESTS_PER_MINUTE:]
     return set(map(id, uncounted))
 
 

@@ -103,9 +103,9 @@ def turn_that_races(story: Tenancy) -> None:
     story.delete()
 
 
-def more_prompts_after_deaths(story: Tenancy, deaths: int, at: float = 21) -> None:
+def more_prompts_after_deaths(story: Tenancy, deaths: int, at: float = 21, bursts: int = 1) -> None:
     story.record.periods.clear()
-    story.use("slow", REQUESTS_PER_MINUTE)
+    story.use("slow", bursts * REQUESTS_PER_MINUTE)
     for number in range(deaths):
         story.record.groups[f"c{number}"] = 0
         story.during("dead", at, node=f"c{number}")
@@ -179,6 +179,7 @@ DOCTORINGS = [
     ("limits", "prompts were served", lambda s: s.use("slow", REQUESTS_PER_MINUTE + 1)),
     ("limits", "prompts were served", lambda s: more_prompts_after_deaths(s, 2)),
     ("limits", "prompts were served", lambda s: more_prompts_after_deaths(s, 3, at=22)),
+    ("limits", "prompts were served", lambda s: more_prompts_after_deaths(s, 3, bursts=2)),
     (
         "limits",
         "prompts were served",
@@ -214,3 +215,38 @@ def test_a_doctored_record_fails(rule, words, doctor):
     story = Tenancy()
     doctor(story)
     assert any(words in sentence for sentence in violations(History(story.record)).get(rule, []))
+
+
+def usage_refused_after_a_delete(
+    path: str = "0000p", status: int = 200, erased_at: float = 31, asked_at: float = 35, away: str = "c1"
+) -> Record:
+    """A peer is away from 30 to 40. The turns p and q still run, in two groups."""
+    story = Tenancy()
+    story.record.groups |= {"c1": 0, "d0": 1}
+    story.during("unnoticed", 30, end=50)
+    story.during("dead", 30, end=40, node=away)
+    story.turn("0000p", 20)
+    story.turn("0001q", 20)
+    user = "payer-a" if path == "0000a" else "family"
+    story.add(user, None, "DELETE", f"/v1/responses/resp_{path}", erased_at, [], {}, status)
+    story.add("", None, "GET", "/usage", asked_at, [], None, 503)
+    return story.record
+
+
+@pytest.mark.parametrize(
+    ("is_excused", "changes"),
+    [
+        (True, {}),
+        (True, {"path": "0001q" + ERASE}),
+        (False, {"path": "0001q"}),
+        (False, {"path": "0000a"}),
+        (False, {"status": 409}),
+        (False, {"erased_at": 25}),
+        (False, {"erased_at": 38}),
+        (False, {"asked_at": 45}),
+        (False, {"away": "d0"}),
+    ],
+)
+def test_usage_may_wait_only_for_a_peer_that_missed_a_running_streams_erasure(is_excused, changes):
+    found = violations(History(usage_refused_after_a_delete(**changes)))
+    assert ("unnoticed" not in found) == is_excused

@@ -6,6 +6,7 @@ import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
+from math import inf
 
 from .dialogues import TEAMS
 from .history import History, group_of
@@ -121,18 +122,37 @@ def _falls(audits: list[tuple[Exchange, dict]]):
                 yield f"{name}'s {counter} fell from {high} to {now} at {e.node}, asked at {e.sent:.3f}"
 
 
-def awaits_a_coordinator(history: History, e: Exchange, struck: set[str]) -> bool:
-    """Whether it asks for usage, and a struck peer may have to say what it held of an unfinished stream."""
-    record = history.record
-    if e.path != "/usage" or record.groups[e.node] not in map(record.groups.get, struck):
+def _may_erase_a_running_stream(delete: Reading, streams: dict[str, list[Reading]], group: int) -> bool:
+    e = delete.exchange
+    if e.stranger or e.outcome == "refused" or e.status not in (None, 200, 404, 503):
         return False
-    for readings in history.by_user.values():
-        streams = _streams_of(readings)
-        for r in (r for r in readings if r.erases and r.exchange.sent < e.closed):
-            had_ended = any(o.ending and o.exchange.closed < r.exchange.sent for o in streams[r.stream])
-            if not had_ended or r.exchange.user == "family":  # whose DELETEs take running follow-ups too
-                return True
-    return False
+    return any(
+        group_of(stream) == group
+        and any(r.exchange.sent < e.closed for r in about)
+        and not any(r.ending and r.exchange.closed < e.sent for r in about)
+        for stream, about in streams.items()
+        if stream in e.path or "follow_ups=erase" in e.path
+    )
+
+
+def awaits_a_coordinator(history: History, e: Exchange, struck: set[str]) -> bool:
+    """Whether it asks for usage while a peer is away that may have held more of a stream erased meanwhile."""
+    record = history.record
+    if e.path != "/usage":
+        return False
+    group, slack_s = record.groups[e.node], record.slack_s
+    absences = [
+        p.start
+        for p in record.periods_of("dead", "frozen", "draining", "cut", "damaged")
+        if p.node in struck and record.groups.get(p.node) == group and p.overlap(e.sent - slack_s, e.closed)
+    ]
+    since = min(absences, default=inf) - slack_s
+    return any(
+        _may_erase_a_running_stream(r, _streams_of(readings), group)
+        for readings in history.by_user.values()
+        for r in readings
+        if r.erases and since < r.exchange.closed and r.exchange.sent < e.closed
+    )
 
 
 def usage(history: History):
