@@ -10,4 +10,5 @@ Rank 3, fixed.
 
 **Cost.** On a host that really is busy, a restarted worker's first two silences count as deaths again.
 
-**Test.** `BusyHost.RestartsDoNotPassForHoldUps`. The trial was not run again.
+**Test.** `BusyHost.RestartsDoNotPassForHoldUps`. With the fix, one run of the independent check's `guests-tenants` trial passed (45 s, seed 127966, ten faults, a lost layer among them).
+The seed was a new one, so it need not have had the same restarts.
