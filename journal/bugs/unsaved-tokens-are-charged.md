@@ -38,3 +38,4 @@ If its note was lost, that recurs at each absence until the charge is folded.
 **Tests.** `RandomUnendedUsage.IsWhatAMajoritySaved` and the scripts beside it, `Usages.TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding` and
 `TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk`. `AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered` guards the other side.
 `TokensThatWereOnTheirWayToAMemberThatWentAwaitItsWord` shows the 503, and `TokensThatWereOnTheirWayToALostDiskShouldNotCount` is expected to fail.
+So is `UsageAfterRestart.UnsavedTokensShouldNotCountAfterASecondOne`. A restarted member now keeps its note in memory until it has heard every peer, since its disk may be a snapshot, and so a second restart loses the note.

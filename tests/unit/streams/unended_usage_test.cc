@@ -105,6 +105,42 @@ TEST_F(UnendedUsage, AWipedMemberDoesNotSayThatItHeldNothing) {
   EXPECT_EQ(read(b_), counts_of(1, 30));
 }
 
+class UsageAfterRestart : public UnendedUsage {
+ protected:
+  // Only a has more than 10 tokens. The stream is erased while c is away and b has restarted.
+  UsageAfterRestart() {
+    begin(a_, 10);
+    wait();
+    cut_off(a_);
+    drive(a_, 70);
+    c_.crash();
+    restart_b();
+    erase(a_);
+    wait();
+  }
+
+  void restart_b() {
+    b_.crash();
+    b_.start();
+    wait(3 * kSecond);
+  }
+  uint64_t tokens_once_all_are_back() {
+    heal();
+    c_.start();
+    wait(3 * kSecond);
+    return read(a_)[kCompletionTokens];
+  }
+};
+
+TEST_F(UsageAfterRestart, UnsavedTokensDoNotCount) { EXPECT_EQ(tokens_once_all_are_back(), 10); }
+
+// A known issue: b keeps its note in memory until it has heard every peer.
+TEST_F(UsageAfterRestart, UnsavedTokensShouldNotCountAfterASecondOne) {
+  restart_b();
+  const uint64_t tokens = tokens_once_all_are_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
+}
+
 class UsageAfterSnapshot : public UnendedUsage {
  protected:
   // Member b delivers 30 tokens, which only a has too. Then a goes away, and b is put back to 10.
