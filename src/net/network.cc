@@ -52,10 +52,10 @@ class ThreadedNetwork final : public Network {
   void set_directory(Directory directory) override {
     const std::lock_guard lock(directory_mutex_);
     door_->set_directory(directory);
-    for (const auto& [node, before] : std::exchange(directory_, std::move(directory))) {
-      const auto now = directory_.find(node);
-      if (now != directory_.end() && now->second.host != before.host)
-        for_each_lane([&](LaneLoop& lane) { lane.break_links_to(now->first); });
+    for (const auto& [node, entry] : directory) {
+      const std::string before = std::exchange(last_hosts_[node], entry.host);
+      if (!before.empty() && before != entry.host)
+        for_each_lane([moved = node](LaneLoop& lane) { lane.break_links_to(moved); });
     }
   }
   uint16_t port() const override { return door_->port(); }
@@ -78,7 +78,7 @@ class ThreadedNetwork final : public Network {
   const Micros delay_;
   bool started_ = false;
   std::mutex directory_mutex_;
-  Directory directory_;
+  std::unordered_map<NodeId, std::string> last_hosts_;  // of removed nodes too, whose links may last
   std::unique_ptr<Door> door_;
   LaneLoop::Siblings lanes_;
 };

@@ -185,3 +185,19 @@ def test_its_streams_stay_hidden_before_it_hears_of_that(start_cluster):
     returning.restart()
     wait_until(lambda: returning.healthy() or has_stopped(returning))
     assert returning.get(f"/v1/responses/{saved}").status != 200
+
+
+@pytest.mark.xfail(reason="journal/bugs/switch-back-makes-a-live-retry-404.md")
+def test_a_switch_back_after_lose_streams_leaves_their_keys_free(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
+    (returning,), (staying,) = files.first_group, files.others
+    assert send_keyed(returning, "k").status == 200
+    moehub("group", "switch", "--from", 0, "--to", 1, "--config", files.shared)
+    pushed = files.give(staying, files.shared.read_text())
+    moehub("group", "remove", 0, "--and-saved-streams", "--lose-streams", "--config", pushed)
+    wait_until(lambda: len(staying.status()["groups"]) == 1, "the removal to be read")
+
+    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared, "--wait", 30)
+    files.give(staying, files.shared.read_text())
+    wait_until(lambda: send_keyed(returning, "k").status != 503, "keyed requests to be served")
+    assert send_keyed(returning, "k").status == 200

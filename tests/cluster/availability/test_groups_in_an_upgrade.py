@@ -10,13 +10,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import MOEHUB, PATIENCE, moehub, wait_until
 
-from availability import test_rolling_upgrade
+from availability import test_closing_a_group, test_rolling_upgrade
 from availability.test_forgotten_groups import has_stopped
 from availability.test_missed_pushes import Files, lose_second_group, respond_in, send_keyed
 from availability.test_rolling_upgrade import REBUILDS, install
 
 pytestmark = REBUILDS
 last_program = test_rolling_upgrade.last_program
+patched_program = test_rolling_upgrade.patched_program
+half_begun_list = test_closing_a_group.half_begun_list
 
 
 def upgrade(cluster, nodes):
@@ -106,3 +108,14 @@ def test_a_forgotten_group_that_began_anew_keeps_its_streams(start_cluster, last
 
 def test_a_forgotten_group_with_its_old_folders_stops_though_it_is_listed_again(start_cluster, last_program):
     assert stops_once_upgraded(*forget_and_list_again(start_cluster, last_program))
+
+
+@pytest.mark.xfail(reason="journal/bugs/finished-lists-block-a-removal-after-the-upgrade.md")
+@pytest.mark.parametrize("grace_s", [60])
+def test_a_list_that_an_older_node_finished_holds_up_no_removal(patched_program, half_begun_list):
+    cluster, check_retry_at = half_begun_list
+    install(cluster.node("c1"), patched_program)
+    cluster.wait_calm()
+    check_retry_at(cluster.node("c1"))
+    upgrade(cluster, [cluster.node("c1")])
+    test_closing_a_group.run(cluster, "group", "remove", 0, "--wait", 10)

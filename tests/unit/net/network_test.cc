@@ -333,6 +333,20 @@ TEST_F(NetworkTest, AMachineLosesItsLinksWhenItIsReplaced) {
   EXPECT_EQ(successor.recorders[0].after(1).numbers, counting(1));
 }
 
+TEST_F(NetworkTest, ARemovedMachineLosesItsLinksWhenAnotherGetsItsName) {
+  TestNode a(options_for("a"));
+  TestNode removed(options_on("127.0.0.1"));
+  TestNode successor(options_on("127.0.0.2"));
+  a.learn(removed);
+  a.send(removed.address());
+  removed.recorders[0].after(1);
+  a.network->set_directory({});
+  a.learn(successor, "127.0.0.2");
+  ASSERT_EQ(a.recorders[0].after(0, 1).links_down, 1);
+  a.send(successor.address());
+  EXPECT_EQ(successor.recorders[0].after(1).numbers, counting(1));
+}
+
 TEST_F(NetworkTest, ANodeBehindAProxyIsCalledBackAndThenAccepted) {
   TestNode a(options_for("a"));
   TestNode b(options_on("127.0.0.1"));
