@@ -9,4 +9,4 @@ Rank 3, open.
 
 **Fix.** None yet. Starting the last coordinator ends the refusals.
 
-**Test.** None yet.
+**Test.** `test_a_new_cluster_that_refuses_every_key_is_not_said_to_serve` is expected to fail.

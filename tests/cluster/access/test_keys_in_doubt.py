@@ -87,3 +87,21 @@ def test_a_restored_group_names_the_group_that_its_file_lacks(start_cluster):
     first_status_at(first, key)
     answer = first.get("/v1/models", key=key)
     assert answer.status == 200 or "group 1" in answer.text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the status leaves out keys in doubt")
+def test_a_new_cluster_that_refuses_every_key_is_not_said_to_serve(start_cluster):
+    cluster = start_cluster("--keys", workers=2)
+    two = cluster.coordinators[:2]
+    for node in cluster.nodes:
+        node.kill(signal.SIGINT)
+        node.wipe()
+    for node in two + cluster.workers:
+        node.restart()
+    assert [first_status_at(node, cluster.api_key) for node in two] == [503, 503]
+
+    def status():
+        return moehub("status", "--dir", cluster.dir, check=False).stdout
+
+    wait_until(lambda: re.search(r"sees it: serving|\bkeys\b", status()), "a verdict")
+    assert "sees it: serving" not in status()
