@@ -8,4 +8,4 @@ Rank 3, open.
 
 **Fix.** None yet. An oldest date for each group should mend it.
 
-**Test.** None yet.
+**Test.** `SourcesInTwoGroups.AnEarlierErasureShouldSpareTheirFollowUpThoughClocksDiffer` is expected to fail.

@@ -1,6 +1,7 @@
 // A reader or a DELETE that is held up or cut off, while its stream expires or gets a follow-up.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -264,6 +265,39 @@ TEST_F(SkewedGroups, AnOwnersErasureCoversAFollowUpWhoseParentOnlySeemsLater) {
 
 TEST_F(SkewedGroups, AnOwnersErasureSparesAFollowUpWhoseParentOnlySeemsEarlier) {
   EXPECT_TRUE(saves_a_follow_up(-12 * kSecond, /*parent_comes_first=*/false));
+}
+
+struct SourcesInTwoGroups : GoneStreams {
+  // Both are made after their owner's erasure. The follow-up goes to the group that is `lead` ahead.
+  bool saves_a_follow_up(Micros lead) {
+    for (const NodeId node : {1, 2, 3}) network.set_wall_skew(node, lead);
+    network.run_for(20 * kSecond);
+    for (const NodeId node : {3, 6})
+      at(node).ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = at(node).service.replica().wall()});
+    network.run_for(kSecond);
+    Submit submit{1, {2, 3}, {{.prompt = {1}, .max_tokens = kLength}, kOwner}};
+    const std::vector<StreamId> sources{{2, 2}, kFollowUp};
+    at(2).ask(Submit{1, sources[0], submit.request});
+    at(5).ask(Submit{1, sources[1], submit.request});
+    network.run_for(kSecond);
+    submit.request.sources = sources;
+    submit.request.created_wall = at(5).mail.all<Opened>().at(0).request.created_wall;
+    submit.sources_read.count = 2;
+    submit.sent_wall = at(1).service.replica().wall();
+    at(1).ask(submit);
+    network.run_for(4 * kSecond);
+    return at(1).refusals().empty() && at(1).mail.count<Opened>() > opened_before;
+  }
+
+  const size_t opened_before = at(1).mail.count<Opened>();
+};
+
+TEST_F(SourcesInTwoGroups, AnEarlierErasureSparesTheirFollowUp) { EXPECT_TRUE(saves_a_follow_up(0)); }
+
+// A known issue: one date stands for the sources of both groups.
+TEST_F(SourcesInTwoGroups, AnEarlierErasureShouldSpareTheirFollowUpThoughClocksDiffer) {
+  const bool is_saved = saves_a_follow_up(12 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
 }
 
 TEST_F(GoneStreams, ADeleteThatIsHeldUpUntilAFollowUpIsAcknowledgedErasesNothing) {
