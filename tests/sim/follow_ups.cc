@@ -18,6 +18,7 @@ void Clients::maybe_follow_up(User& parent) {
     user.idempotent = user.dated = dice_.one_in(2);
     user.sources = parent.sources;
     user.sources.insert(user.sources.begin(), parent.id);
+    cluster_.note("{} follows {}", user.id.to_string(), parent.id.to_string());
     for (const StreamId& source : user.sources) {
       user.erasures_ordered += users_.at(source).follow_ups_may_go;
       user.erased_at = std::min(user.erased_at, users_.at(source).follow_ups_erased_at);
