@@ -5,20 +5,19 @@ Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
-| 1 | Open | [A restore cuts a retry whose holders are restored too, or start late](restoring-every-coordinator-still-cuts-a-retry.md) |
-| 1 | Open | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
+| 1 | Open | [A `DELETE` that a snapshot hid takes a later follow-up](hidden-delete-takes-a-later-follow-up.md) |
 | 1 | Partly fixed | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
 | 1 | Partly fixed | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
-| 1 | Partly fixed | [`uri`, `hostname` and `email` forbade everyday values](formats-forbid-everyday-urls-and-host-names.md) |
 | 1 | Partly fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](known-6-restore-undoes-erasure-and-cancel.md) |
 | 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
-| 1 | Partly fixed | [A restore cut a retry down to a cancel in the backup](restore-cuts-delivered-tokens-to-the-backups-cancel.md) |
-| 1 | Partly fixed | [Restoring a forgotten group brought back erased streams](restore-of-a-forgotten-group-brings-back-erased-streams.md) |
+| 1 | Partly fixed | [A replaced coordinator's old machine made a second majority](replaced-coordinators-old-host-makes-a-second-majority.md) |
+| 1 | Partly fixed | [A restore deleted a retry's follow-ups, unless it met the retry first](restore-deletes-follow-ups-of-a-retry.md) |
 | 1 | Partly fixed | [A backup's expired copy deleted the running retry of its key](restore-of-an-expired-copy-deletes-a-live-retry.md) |
 | 1 | Partly fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
 | 1 | Partly fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
+| 1 | Partly fixed | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
 | 1 | Partly fixed | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
 | 1 | Partly fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
 | 1 | Fixed | [A group that was new or down counted as not upgraded, and changed the others' answers](absent-group-counts-as-not-upgraded.md) |
@@ -40,11 +39,13 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](checkpoint-with-damaged-size-aborts-worker.md) |
 | 1 | Fixed | [While groups changed, one Idempotency-Key got 503 or two streams](claim-on-a-key-is-lost-or-refuses.md) |
 | 1 | Fixed | [A clock jump at one coordinator could expire everywhere a stream that had ended while the time was unknown](clock-jump-expires-an-ending-of-unknown-time.md) |
+| 1 | Fixed | [A constrained string garbled escaped letters](constrained-string-garbles-escaped-letters.md) |
 | 1 | Fixed | [A continued message that mentioned `<think>` went on as reasoning](continued-message-that-quotes-think-becomes-reasoning.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](copied-up-folder-joins-the-running-original.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](damaged-model-config-is-served-silently.md) |
 | 1 | Fixed | [After a restore, a `DELETE` did without the group that held a follow-up](delete-after-a-restore-skips-the-group-with-the-follow-up.md) |
 | 1 | Fixed | [During a group's removal, a `DELETE` succeeded while other nodes served the text](delete-during-group-removal-confirms-nothing.md) |
+| 1 | Fixed | [A plain `DELETE` erased an acknowledged follow-up that a snapshot had hidden](delete-erases-a-follow-up-that-a-snapshot-hid.md) |
 | 1 | Fixed | [A `DELETE` answered 409 although it had erased the stream](delete-gives-409-though-it-erased.md) |
 | 1 | Fixed | [`DELETE` missed a follow-up that had joined an earlier stream by its key](delete-misses-follow-up-that-joined-by-key.md) |
 | 1 | Fixed | [A deleted request whose outcome was unknown ran once keys had moved](delete-of-unknown-outcome-lapses-when-keys-move.md) |
@@ -71,6 +72,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A follow-up lost all of an answer before a quoted `</think>`](follow-up-loses-answer-before-a-quoted-think-tag.md) |
 | 1 | Fixed | [A follow-up split a continued message into two turns](follow-up-splits-a-continued-message.md) |
 | 1 | Fixed | [A `format` beside `anyOf`, `allOf`, `$ref` or `enum` was silently dropped](format-beside-anyof-or-ref-is-silently-dropped.md) |
+| 1 | Fixed | [`uri`, `hostname` and `email` forbade everyday values](formats-forbid-everyday-urls-and-host-names.md) |
 | 1 | Fixed | [A coordinator that woke from a long freeze saved a queued follow-up of erased text](frozen-nodes-queued-follow-up-saves-erased-text.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](gateway-request-replayed-after-expiry.md) |
 | 1 | Fixed | [GLM's string argument `3.10` reached the client as a number](glm-string-argument-arrives-as-a-number.md) |
@@ -81,6 +83,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [An import lost a tenth of its top tokens to outlier keys](import-loses-precision-to-outlier-channels.md) |
 | 1 | Fixed | [`import` converted left-over shards and ignored `model.safetensors`](import-takes-stale-shards-over-model-safetensors.md) |
 | 1 | Fixed | [`moehub import` wrote over another model whose manifest was newer or damaged](import-writes-over-finished-folder.md) |
+| 1 | Fixed | [A coordinator served a restore that had been cut short, and so undid logged cancels](interrupted-restore-undoes-logged-cancels.md) |
 | 1 | Fixed | [A salvage that was interrupted, or short of room, lost every stream in a table with one wrong bit](interrupted-salvage-loses-readable-streams.md) |
 | 1 | Fixed | [No constrained string could hold a tab or a carriage return](json-strings-cannot-hold-a-tab.md) |
 | 1 | Fixed | [Revoking a key as root made the keys file unreadable, so the key went on working](key-revoke-as-root-locks-service-out-of-keys-file.md) |
@@ -122,24 +125,30 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A reasoning item with only its id was silently dropped](reasoning-item-sent-by-id-is-silently-dropped.md) |
 | 1 | Fixed | [After a change of cut, `group remove` handed the name and the default to another model](remove-hands-name-to-another-model.md) |
 | 1 | Fixed | [The last step of a change unlisted a model whose streams another group kept](remove-unlists-a-model-whose-streams-another-group-keeps.md) |
+| 1 | Fixed | [A removed group's coordinator joined the new group that had its number](removed-coordinator-joins-the-new-group-with-its-number.md) |
+| 1 | Fixed | [A removed group answered for the next group with its number](removed-group-answers-for-its-successor.md) |
 | 1 | Fixed | [A removed group took its usage with it](removed-group-takes-its-usage-along.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](renaming-coordinators-loses-saved-streams.md) |
 | 1 | Fixed | [A keyed retry whose `text.format` was spelt otherwise started a second response](respelt-text-format-starts-second-response.md) |
 | 1 | Fixed | [A restart forgot a pledge, and a late denial dropped an acknowledged request](restart-forgets-a-pledge.md) |
 | 1 | Fixed | [A restarted coordinator took the time of a peer whose machine had been suspended](restarted-coordinator-takes-suspended-peers-time.md) |
+| 1 | Fixed | [A key got two streams if a whole group restarted while keys moved](restarted-group-forgets-a-claim.md) |
 | 1 | Fixed | [After going back, a restore skipped keyed streams' erasures](restore-after-going-back-skips-keyed-erasures.md) |
 | 1 | Fixed | [A removed group's logs passed for the restored group's](restore-counts-a-removed-groups-logs.md) |
 | 1 | Fixed | [A restore counted logs by today's size of the group](restore-counts-logs-by-todays-group-size.md) |
+| 1 | Fixed | [A restore cut a retry down to a cancel in the backup](restore-cuts-delivered-tokens-to-the-backups-cancel.md) |
 | 1 | Fixed | [A restore replaced a key's second stream with its expired first one](restore-deletes-second-stream-of-a-key.md) |
 | 1 | Fixed | [`moehub restore --logs` deleted a stream whose id had once got a 404](restore-deletes-stream-once-denied.md) |
 | 1 | Fixed | [A restore left out its own cluster's lines from after a change of secret](restore-drops-own-lines-from-after-a-change-of-secret.md) |
 | 1 | Fixed | [A restore after a change of model lost the removed group's usage](restore-loses-a-removed-groups-usage.md) |
 | 1 | Fixed | [A restore missed a gap in the logs that ends at a restart](restore-misses-a-gap-that-ends-at-a-restart.md) |
+| 1 | Fixed | [Restoring a forgotten group brought back erased streams](restore-of-a-forgotten-group-brings-back-erased-streams.md) |
 | 1 | Fixed | [Restoring a backup of 0.7.0 gave its streams the retention of the day of the restore](restore-redates-streams-of-old-backup.md) |
 | 1 | Fixed | [A restore silently skipped collected log lines that were long or escaped](restore-skips-long-or-escaped-json-log-lines.md) |
 | 1 | Fixed | [A restore spared a deleted stream after a margin was raised](restore-spares-a-deleted-stream-after-a-margin-is-raised.md) |
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
 | 1 | Fixed | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |
+| 1 | Fixed | [A restore cut a retry whose holders were restored too, or started late](restoring-every-coordinator-still-cuts-a-retry.md) |
 | 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](resumed-scored-prompts-abort-coordinator.md) |
 | 1 | Fixed | [A retry that came just as its key's erasure lapsed was acknowledged and then lost](retry-as-an-erasure-lapses-is-acknowledged-and-lost.md) |
 | 1 | Fixed | [A keyed retry at a node that lacked an added group started a second stream](retry-at-node-that-lacks-added-group-starts-second-stream.md) |
@@ -191,28 +200,27 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A coordinator that started with a wrong clock dated the requests that it passed on](wrong-clock-dates-requests-that-it-passes-on.md) |
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
-| 2 | Open | [A follow-up lacks the turns that an earlier request truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
-| 2 | Open | [A keyed retry gets 404 while keys move to another group](keyed-retry-gets-404-while-keys-move.md) |
-| 2 | Open | [The simulator finds rare silences in clusters with little cache memory](rare-silences-with-full-caches.md) |
-| 2 | Partly fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
-| 2 | Partly fixed | [A batch never erased the earlier streams of a `store: false` request](batch-leaves-an-unstored-requests-earlier-streams.md) |
+| 2 | Open | [A format beside tools turns the answer into endless calls](format-beside-tools-turns-the-answer-into-endless-calls.md) |
+| 2 | Open | [After a switch back to a group that lost its streams, their keys get 404](switch-back-makes-a-live-retry-404.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
+| 2 | Partly fixed | [A call with a brace too many was whole without its arguments](call-closed-early-is-whole-without-its-arguments.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
-| 2 | Partly fixed | [During an upgrade, a GLM stream that was resumed at 0.12.0 gave a broken call](glm-call-breaks-when-resumed-at-an-old-node.md) |
-| 2 | Partly fixed | [A keyed list could not be finished while `group remove` waited for it](keyed-list-cannot-finish-while-remove-waits-for-it.md) |
 | 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
 | 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
 | 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
+| 2 | Partly fixed | [One turn at 0.13.0 pins a developer's message for good](one-turn-at-0-13-pins-a-developer-message-for-good.md) |
 | 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
-| 2 | Partly fixed | [References push a conversation's turns out of its sources](references-push-a-conversations-turns-out-of-its-sources.md) |
+| 2 | Partly fixed | [The simulator found rare silences in clusters with little cache memory](rare-silences-with-full-caches.md) |
 | 2 | Partly fixed | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
 | 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
 | 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
+| 2 | Fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
 | 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](attention-drops-the-tail-of-a-long-context.md) |
 | 2 | Fixed | [A background request was sent again for a minute, even after its client had left](background-request-is-sent-on-after-its-client-left.md) |
 | 2 | Fixed | [Closed connections stayed counted while their background streams ran](background-stream-keeps-connection-counted.md) |
 | 2 | Fixed | [The manual's backup packed an old folder if `data_dir` was not named after its node](backup-packs-stale-folder-when-data-dir-differs.md) |
+| 2 | Fixed | [A batch never erased the earlier streams of a `store: false` request](batch-leaves-an-unstored-requests-earlier-streams.md) |
 | 2 | Fixed | [`cache_salt` was ignored](cache-salt-is-ignored.md) |
 | 2 | Fixed | [A cancelled answer never showed the text held back for a stop string](cancelled-answer-hides-held-text.md) |
 | 2 | Fixed | [A cancelled response's stream never got the text that was held for a marker](cancelled-response-stream-never-gets-its-held-text.md) |
@@ -221,6 +229,8 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Choices held room for answers while their siblings waited for some, until all got 429](choices-deadlock-on-answer-room.md) |
 | 2 | Fixed | [A chown or chmod made an intact store count as copied](chown-makes-intact-store-count-as-copied.md) |
 | 2 | Fixed | [A scored message that a call followed escaped `max_readers_mib`](closing-an-item-escapes-the-readers-memory-limit.md) |
+| 2 | Fixed | [A constrained number lost its exponent](constrained-number-loses-its-exponent.md) |
+| 2 | Fixed | [A counted string held the schema threads for minutes](counted-string-holds-the-schema-threads-for-minutes.md) |
 | 2 | Fixed | [In `mixed`, one partly cut-off coordinator slowed every other's streams up to 30 times](cut-off-coordinators-roster-slows-everyones-streams.md) |
 | 2 | Fixed | [A failed `moehub erase` on a fast clock could date a stray request past a later 404](cut-off-dates-a-stray-request-past-its-404.md) |
 | 2 | Fixed | [While the first coordinator was cut off from the workers, no restarted worker loaded](cut-off-first-coordinator-blocks-worker-placement.md) |
@@ -235,6 +245,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [DELETE by a completion's `id` said "deleted", but erased only its first choice](delete-by-completion-id-leaves-other-choices.md) |
 | 2 | Fixed | [DELETE missed the copy that a moved request had left in its first group](delete-misses-copy-left-in-first-group.md) |
 | 2 | Fixed | [An erasure missed text that truncation had saved](delete-misses-text-that-truncation-saved.md) |
+| 2 | Fixed | [Documents without a `text` reached the model empty](documents-without-text-are-silently-empty.md) |
 | 2 | Fixed | [A drain cut off a streamed list that had choices saved for later](drain-cuts-streamed-list.md) |
 | 2 | Fixed | [`moehub drain` hung for an hour on a worker that could not load a part](drain-hangs-on-failed-worker.md) |
 | 2 | Fixed | [Two choices of one request were the same stream](equal-prompts-share-one-stream.md) |
@@ -257,6 +268,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [With GLM, a follow-up doubled the space at which a message was continued](follow-up-doubles-space-of-a-continued-message.md) |
 | 2 | Fixed | [During the upgrade, a follow-up got 503 if its parent's group still ran 0.12.0](follow-up-gets-503-while-its-parents-group-is-old.md) |
 | 2 | Fixed | [A follow-up included a cancelled answer's held text](follow-up-includes-held-text-of-a-reasoning-model.md) |
+| 2 | Fixed | [A follow-up lacks the turns that an earlier request truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
 | 2 | Fixed | [A follow-up put the answer inside the user's message](follow-up-puts-the-answer-in-the-users-message.md) |
 | 2 | Fixed | [A forgotten group rejoined after 5 s, and blocked the others](forgotten-group-rejoins-after-5-s-and-blocks-the-others.md) |
 | 2 | Fixed | [A gateway that woke from a freeze gave its readers the rest of an erased stream](frozen-gateway-delivers-erased-stream.md) |
@@ -273,7 +285,11 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A gateway took a keyed request from one coordinator to the next for over a minute](gateway-takes-a-keyed-request-round-for-minutes.md) |
 | 2 | Fixed | [A coordinator with slow links to one part's holders failed a gateway's requests](gateway-waits-on-coordinator-that-is-slow-to-one-part.md) |
 | 2 | Fixed | [A gateway that reached only one coordinator could not give a slow client a large answer](gateway-with-one-link-cuts-slow-readers.md) |
+| 2 | Fixed | [During an upgrade, a GLM stream that was resumed at 0.12.0 gave a broken call](glm-call-breaks-when-resumed-at-an-old-node.md) |
+| 2 | Fixed | [A GLM call gave an argument the next one's value](glm-call-gives-an-argument-the-next-ones-value.md) |
+| 2 | Fixed | [A GLM call with another tag missing was whole and wrong](glm-call-with-another-tag-missing-is-whole-and-wrong.md) |
 | 2 | Fixed | [Going back to 0.11.0 silently dropped removed groups from the usage](going-back-hides-removed-groups-usage.md) |
+| 2 | Fixed | [A new group with a used number gave keyed requests 503 until it ran](group-add-with-a-used-number-refuses-keyed-requests.md) |
 | 2 | Fixed | [`group remove` went ahead while a coordinator still sent requests to the old model](group-remove-ignores-a-coordinator-that-missed-the-switch.md) |
 | 2 | Fixed | [In a change of cut, `group remove` never ended if the model's path was spelt otherwise](group-remove-never-ends-if-the-path-is-spelt-otherwise.md) |
 | 2 | Fixed | [Flex streams grew until they filled the cache, and people got 429](growing-flex-streams-fill-the-cache-and-people-get-429.md) |
@@ -290,8 +306,10 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](key-revoke-hangs-beside-running-node.md) |
 | 2 | Fixed | [`moehub key set` took away the admin and monitor roles](key-set-strips-admin-and-monitor.md) |
 | 2 | Fixed | [Two bodies with one key that differed in an integer past 64 bits shared a stream](key-with-another-long-integer-gets-first-schemas-answer.md) |
+| 2 | Fixed | [A keyed list could not be finished while `group remove` waited for it](keyed-list-cannot-finish-while-remove-waits-for-it.md) |
 | 2 | Fixed | [A keyed retry of a running list gets 404 once its shortest choice has expired](keyed-list-retry-gets-404-once-its-shortest-choice-expires.md) |
 | 2 | Fixed | [A keyed retry at two empty coordinators undid a cancel, and read an erased stream](keyed-retry-at-two-empty-coordinators-undoes-cancel.md) |
+| 2 | Fixed | [A keyed retry got 404 while keys moved to another group](keyed-retry-gets-404-while-keys-move.md) |
 | 2 | Fixed | [A keyed stream was charged twice when a member with a later date returned](keyed-stream-is-charged-twice.md) |
 | 2 | Fixed | [A key's second stream vouched for its erased first one](keys-second-stream-vouches-for-its-first.md) |
 | 2 | Fixed | [A revoked key worked wherever the keys file had not been sent](known-10-keys-files-differ-unseen.md) |
@@ -341,11 +359,13 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A worker that had been dismissed as a spare was never given parts](promoted-spare-is-never-given-parts.md) |
 | 2 | Fixed | [Two choices of a streamed list took the room of one that had ended, and the list stalled](queued-choice-and-turn-take-the-same-room.md) |
 | 2 | Fixed | [A streamed list that was larger than the caches held up small requests for up to 9 s, again and again](queued-choice-holds-up-small-requests.md) |
+| 2 | Fixed | [A queued follow-up outlived `moehub erase` if two groups' clocks differed](queued-follow-up-outlives-erase-with-skewed-group.md) |
 | 2 | Fixed | [Rolling a higher `planned_streams` wedged the placement](raising-planned-streams-wedges-placement.md) |
 | 2 | Fixed | [Raising the workers' `memory` in the cluster file stopped all service](raising-worker-memory-stops-all-service.md) |
 | 2 | Fixed | [`reasoning_effort` and a message's `reasoning` were accepted and ignored](reasoning-fields-were-ignored.md) |
 | 2 | Fixed | [An unfinished record that was dated past its own expiry never went, and blocked catching up](record-dated-past-its-expiry-never-goes.md) |
 | 2 | Fixed | [A reference to an answer outlives the erasure that takes that answer](reference-to-an-answer-outlives-its-erasure.md) |
+| 2 | Fixed | [References push a conversation's turns out of its sources](references-push-a-conversations-turns-out-of-its-sources.md) |
 | 2 | Fixed | [Keyed background requests that were refused kept their key's slots, and locked its user out](refused-background-requests-keep-slots.md) |
 | 2 | Fixed | [`group remove --and-saved-streams` went by today's `retention_s`](remove-goes-by-todays-retention.md) |
 | 2 | Fixed | [Removing a model's last group did not wait for streams that a sibling group computed](remove-of-a-models-second-group-does-not-wait.md) |
@@ -394,6 +414,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A spare with another cut was accepted, and stalled a healthy group](spare-with-another-cut-stalls-the-group.md) |
 | 2 | Fixed | [A frozen coordinator carried out an old `drain` when it woke](stale-drain-carried-out-late.md) |
 | 2 | Fixed | [`key revoke` on an old copy of the keys file succeeded, and the user's key went on working](stale-keys-file-confirms-a-change-to-a-replaced-key.md) |
+| 2 | Fixed | [A left-over list of nodes to stop stopped the group in service](stale-nodes-to-stop-list-stops-the-new-group.md) |
 | 2 | Fixed | [SIGTERM cut off an answer with several choices](stop-cuts-answer-with-several-choices.md) |
 | 2 | Fixed | [A streamed request with more choices than cache room got silence until whole answers had been computed](streamed-choices-silent-until-cache-room.md) |
 | 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](streamed-list-hangs-for-ever-after-outage.md) |
@@ -409,6 +430,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A chat template's `sep_token` or `eot_token` was printed as nothing](template-loses-named-special-tokens.md) |
 | 2 | Fixed | [With GLM, a message's text parts gained line breaks](text-parts-gain-line-breaks.md) |
 | 2 | Fixed | [Truncation dropped the developer's message after the user's last turn](truncation-drops-the-current-turns-developer-message.md) |
+| 2 | Fixed | [Truncation dropped the developer's message before the question](truncation-drops-the-developer-message-before-the-question.md) |
 | 2 | Fixed | [`truncation: auto` failed if a developer's message followed each result](truncation-fails-when-a-reminder-follows-each-result.md) |
 | 2 | Fixed | [Two coordinators that had been serving refused every key after `key add` and a restart](two-of-three-refuse-all-keys-after-key-add-and-restart.md) |
 | 2 | Fixed | [During an upgrade, a keyed retry at a node of the other release got 503](two-releases-refuse-each-others-keys.md) |
@@ -428,29 +450,38 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
-| 3 | Open | [A batch refuses a body that is nested as deeply as the API allows](batch-refuses-a-body-at-the-limit-of-depth.md) |
+| 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
+| 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
+| 3 | Open | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
+| 3 | Open | [Keyed lists that were finished during an upgrade hold up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
 | 3 | Open | [After 0.12.0 removed a group, the first upgraded coordinator refuses keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
-| 3 | Open | [A follow-up gets 503 for a silent group that it does not read](follow-up-gets-503-for-a-silent-group-that-it-does-not-read.md) |
+| 3 | Open | [After `moehub erase`, a follow-up of responses in two groups gets 503 if their clocks differ](follow-up-of-two-groups-gets-503-after-erase-with-skew.md) |
+| 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
+| 3 | Open | [A number beyond its bounds gains an exponent](number-beyond-its-bounds-gains-an-exponent.md) |
 | 3 | Open | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
-| 3 | Open | [A restored group whose file lacks a running group refuses everybody, and blames its disks](restored-group-never-asks-a-group-that-its-file-lacks.md) |
+| 3 | Open | [A refused `DELETE` bars follow-ups for 6 s](refused-delete-bars-follow-ups-for-6-s.md) |
+| 3 | Open | [A restore that 0.13.0 finishes leaves a folder that does not start](restore-finished-by-0-13-leaves-backups-that-are-refused.md) |
+| 3 | Open | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
-| 3 | Open | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
+| 3 | Open | [`moehub status` says "serving" while a new cluster refuses every key](status-says-serving-while-new-cluster-refuses-every-key.md) |
+| 3 | Partly fixed | [A complete call is broken by a trailing comma](complete-call-is-broken-by-a-trailing-comma.md) |
+| 3 | Partly fixed | [A keyed list that was retried with another `cache_salt` ran twice](keyed-list-with-another-salt-runs-twice.md) |
 | 3 | Partly fixed | [A keyed request that a draining coordinator refused waited 28 s at the next one](keyed-retry-after-a-drain-waits-28-s.md) |
 | 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
 | 3 | Partly fixed | [A key's limits do not hold across a split or a restart of all its counters](limits-are-counted-in-memory.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
 | 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
-| 3 | Partly fixed | [`multipleOf: 1000`, or two URLs, was too large](small-schemas-are-refused-as-too-large.md) |
+| 3 | Partly fixed | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
 | 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
-| 3 | Partly fixed | [A URL with a `pattern` and a `maxLength` is too large](url-with-pattern-and-length-is-now-too-large.md) |
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A batch wrote a 409 for a request whose schema's properties were reordered](batch-gives-409-for-an-edited-request.md) |
 | 3 | Fixed | [A cancelled batch request could not be sent again](batch-line-sent-again-gets-the-old-cancel.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
+| 3 | Fixed | [A batch refuses a body that is nested as deeply as the API allows](batch-refuses-a-body-at-the-limit-of-depth.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bench-reports-false-violations.md) |
 | 3 | Fixed | [A conversation's cached next turn got 429 behind long prompts](cached-follow-up-gets-429-behind-long-prompts.md) |
 | 3 | Fixed | [A call to large experts that was lost behind a hub was repeated only after 5 s](call-lost-behind-a-hub.md) |
@@ -472,6 +503,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A declaration without a ticket took effect however long it had waited](declaration-without-ticket-has-no-time-limit.md) |
 | 3 | Fixed | [A `DELETE` that had erased its stream answered `unavailable`](delete-that-erased-says-unavailable.md) |
 | 3 | Fixed | [Every `DELETE` got 503 for 7 s after a group was removed](delete-waits-for-a-removed-group.md) |
+| 3 | Fixed | [An attempt from before a 404 gave its key's later retry a 503](denied-attempt-blocks-its-keys-fresh-retry.md) |
 | 3 | Fixed | [After a change of model, `drain` and `wait` denied that the spares existed](drain-and-wait-deny-spares-after-a-change-of-model.md) |
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](drain-ignores-cut-between-other-coordinators.md) |
@@ -491,6 +523,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [When flex streams paused for people, a gateway failed the flex requests that waited](flex-pause-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |
 | 3 | Fixed | [Flex requests waited on in a group that computed nothing](flex-waits-on-in-a-stalled-group.md) |
+| 3 | Fixed | [A follow-up got 503 for a silent group that it did not read](follow-up-gets-503-for-a-silent-group-that-it-does-not-read.md) |
 | 3 | Fixed | [A short follow-up of a truncated response got 400](follow-up-of-a-truncated-response-gets-400.md) |
 | 3 | Fixed | [Gossip that was on its way undid `group forget`](forget-is-undone-by-late-gossip.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
@@ -556,6 +589,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The steps for changing the model called `machine` by ssh](model-change-calls-racks-by-ssh.md) |
 | 3 | Fixed | [`multipleOf: 999` with a bound was refused as too large](multiple-under-1000-with-a-bound-is-too-large.md) |
 | 3 | Fixed | [Making a plain added token an end token makes finished streams `wrong_model`](new-end-token-makes-same-tokenizer-wrong-model.md) |
+| 3 | Fixed | [After `moehub erase`, a group whose clocks were ahead refused follow-ups of new responses](new-follow-ups-get-503-after-erase-with-skewed-group.md) |
 | 3 | Fixed | [New keys got 409 for longer than the manual said, after an upgrade and a change of model](new-keys-get-409-after-the-advised-wait.md) |
 | 3 | Fixed | [`plan --write` with a new layout overwrote the operator's `hub_lanes`](new-layout-overwrites-hub-lanes.md) |
 | 3 | Fixed | [A null in `chat_template_kwargs` turned GLM's reasoning off](null-template-variable-turns-glms-reasoning-off.md) |
@@ -588,6 +622,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](preflight-passes-missing-weights-and-wrong-certificate.md) |
 | 3 | Fixed | [A prompt that filled the context could not be scored](prompt-that-fills-the-context-cannot-be-scored.md) |
 | 3 | Fixed | [The count of computed prompt positions missed whole pieces](prompt-tokens-metric-misses-pieces.md) |
+| 3 | Fixed | [A prompt waited 5 s for the shared start of a request that never began](prompt-waits-for-a-request-that-never-starts.md) |
 | 3 | Fixed | [A prompt that shared its start with another got `stalled` in a queue that moved](prompts-that-share-a-start-get-stalled-in-a-moving-queue.md) |
 | 3 | Fixed | [Replays that queued at one runner paused for seconds, and could end in `stalled`](queued-replays-stall.md) |
 | 3 | Fixed | [A read while the clocks disagreed blocked a stream's retry and `DELETE`](read-at-unknown-time-blocks-retry-and-delete.md) |
@@ -605,12 +640,15 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](response-drops-name-after-instructions.md) |
 | 3 | Fixed | [A response refused a message's `name` that its template never read](response-refuses-name-that-template-never-reads.md) |
 | 3 | Fixed | [In a full group, a ragged return of workers left both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
+| 3 | Fixed | [A worker that had restarted twice was waited for as if its host were busy](restarts-pass-for-a-busy-host.md) |
 | 3 | Fixed | [A restore as root locked the service out of its store](restore-as-root-locks-the-service-out-of-its-store.md) |
 | 3 | Fixed | [A store without its log and `WITNESS` passed for whole](restore-check-calls-a-backup-without-its-log-whole.md) |
 | 3 | Fixed | [`moehub restore` took another group's backup as this coordinator's](restore-check-passes-another-groups-backup.md) |
+| 3 | Fixed | [A restore closed a group that had been opened after its backup](restore-closes-a-group-that-is-in-service.md) |
 | 3 | Fixed | [A restore undid a `DELETE` of a stream that had expired](restore-undoes-delete-of-expired-stream.md) |
 | 3 | Fixed | [With one host dead, the manual's restore stopped the live coordinators and then gave up](restore-with-a-dead-host-stops-the-others.md) |
 | 3 | Fixed | [After `moehub erase` and a restore, the key of an erased stream ran again](restored-erase-command-lets-keyed-retry-run-again.md) |
+| 3 | Fixed | [A restored group whose file lacks a running group refuses everybody, and blames its disks](restored-group-never-asks-a-group-that-its-file-lacks.md) |
 | 3 | Fixed | [After a 404, a keyed retry beside a slow clock got `outcome_unknown` for 6 s](retry-after-404-refused-with-slow-clock.md) |
 | 3 | Fixed | [After a switch, a keyed retry waits for the slot that its own stream holds](retry-after-a-switch-waits-for-its-own-streams-slot.md) |
 | 3 | Fixed | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
@@ -621,10 +659,12 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A scored prompt outran the output head](scored-prompt-outruns-the-head.md) |
 | 3 | Fixed | [Scored prompts got `stalled` while they queued for a split head](scored-prompts-stall-behind-a-split-head.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](sdk-repeats-background-chat-after-503.md) |
+| 3 | Fixed | [The simulator missed two planted bugs](simulator-misses-two-planted-bugs.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
 | 3 | Fixed | [A slow peer turned 404 into 503](slow-peer-turns-404-into-503.md) |
 | 3 | Fixed | [A reader that was behind could get erased text for two seconds](slow-reader-outlasts-an-erasure.md) |
+| 3 | Fixed | [`multipleOf: 1000`, or two URLs, was too large](small-schemas-are-refused-as-too-large.md) |
 | 3 | Fixed | [An idle group with few planned streams and no queue refused flex requests for good](spare-flex-place-rounded-away.md) |
 | 3 | Fixed | [A spare in a holder's rack was never given back](spare-in-a-holders-rack-is-never-given-back.md) |
 | 3 | Fixed | [A group with fewer machines than `min_copies` never gave a spare back](spare-never-given-back-with-fewer-racks-than-copies.md) |
@@ -642,6 +682,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [`truncation: auto` dropped nothing in an agent's loop](truncation-auto-fails-in-an-agent-loop.md) |
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](two-ups-keep-the-same-port.md) |
+| 3 | Fixed | [A gateway's 503 blamed the keys file of a coordinator that had only restarted](unconfirmed-keys-are-blamed-on-the-keys-file.md) |
 | 3 | Fixed | [A result without a name took the call of a later result that had one](unnamed-result-takes-a-named-results-call.md) |
 | 3 | Fixed | [A coordinator that could not read its keys file raised no alert for it, and counted as in service](unreadable-keys-file-raises-no-alert.md) |
 | 3 | Fixed | [A `store: false` batch got 404 on its eleventh run with one output](unstored-batch-gets-404-on-its-eleventh-run.md) |
@@ -654,6 +695,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [`moehub up --set model=OTHER` changed a folder's model, and never became ready](up-set-model-bypasses-refusal.md) |
 | 3 | Fixed | [The upgrade's first step linked to a backup that 0.7.0 cannot take](upgrade-backup-step-cannot-be-followed.md) |
 | 3 | Fixed | [An urgent prompt starved behind a less urgent one with the same start](urgent-prompt-waits-for-a-later-prioritys-shared-start.md) |
+| 3 | Fixed | [A URL with a `pattern` and a `maxLength` is too large](url-with-pattern-and-length-is-now-too-large.md) |
 | 3 | Fixed | [Usage counts could be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
 | 3 | Fixed | [A stream that waited in line was told `: computing` all through an outage](wait-for-room-hides-an-outage.md) |
 | 3 | Fixed | [A flex list that waited in line stayed with the old model](waiting-flex-list-stays-with-the-old-model.md) |

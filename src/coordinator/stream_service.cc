@@ -27,7 +27,7 @@ Admission admission_for(const StreamOptions& options) {
 }
 
 auto answer_once_saved(Transport& transport, Address to, auto answer) {
-  return [&transport, to, answer](bool saved) {
+  return [&transport, to, answer = std::move(answer)](bool saved) {
     if (saved) return transport.send(to, answer);
     transport.send(
         to, Refused{answer.reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});

@@ -45,7 +45,7 @@ struct LateFollowUps : testing::Test {
                   .idempotent = sources.empty(),
                   .sent_wall = member.service.replica().wall(),
                   .age = age,
-                  .sources_read = read};
+                  .sources_read = std::move(read)};
     if (!sources.empty()) submit.request.created_wall = SimNetwork::kWallAtStart;
     submit.request.sources = std::move(sources);
     const size_t before = member.mail.count<Opened>();

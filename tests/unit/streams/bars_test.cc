@@ -1,5 +1,7 @@
 #include "streams/erasure/bars.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "streams/erasure/copy_marks.h"
 #include "streams/erasure/verdicts.h"
 #include "streams/ledger/ledger_exchange.h"
@@ -79,6 +81,30 @@ TEST_F(BarsWithAPeerAway, ASnapshotHidesNoAcknowledgedFollowUp) {
   c_.start();
   wait();
   EXPECT_EQ(open(a_), std::nullopt);
+}
+
+// Expected to fail; see journal/bugs/hidden-delete-takes-a-later-follow-up.md.
+TEST_F(BarsWithAPeerAway, AnErasureThatASnapshotHidShouldTakeNoAcknowledgedFollowUp) {
+  create(a_, kSource);
+  wait();
+  a_.crash();
+  const auto snapshot = b_.disk.contents;
+  bool is_saved = false;
+  c_->erase_follow_ups(0, {kSource}, [&](EraseOutcome outcome) { is_saved = outcome.saved; });
+  ASSERT_TRUE(network_.run_until([&] { return is_saved; }));
+  c_.crash();
+  restart(b_, snapshot);
+  a_.start();
+  wait(5 * kSecond);
+  Request request = make_request(a_->wall(), kMaxTokens);
+  request.sources = {kSource};
+  a_->create(kId, request, false);
+  wait(5 * kSecond);
+  const bool was_acknowledged = a_->view(kId).has_value();
+  c_.start();
+  wait();
+  const bool is_lost = was_acknowledged && open(a_).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
 }
 
 TEST_F(BarsWithAPeerAway, AnOlderStreamNeedsNoMoreThanACurrentMajority) {

@@ -1,0 +1,11 @@
+# A refused `DELETE` bars follow-ups for 6 s
+
+Rank 3, open.
+
+**Found by** a tester of the fixes, a model, on real processes. After a restart with a peer away, a plain `DELETE` got 503, and so did the next follow-up.
+
+**Cause,** by the tester's reading. `Deletion::ask` lifts no bar when its search fails. [A fix](delete-erases-a-follow-up-that-a-snapshot-hid.md) made that search fail while follow-ups can still be saved.
+
+No fix has been tried yet.
+
+**Test.** `test_a_refused_delete_bars_no_follow_up` is expected to fail.
