@@ -1,5 +1,6 @@
 """`moehub up` and the life of a node's process."""
 
+import contextlib
 import json
 import os
 import re
@@ -8,6 +9,7 @@ import signal
 import socket
 import stat
 import time
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -86,13 +88,55 @@ def test_a_running_cluster_or_node_cannot_be_started_twice(shared_cluster):
     assert_answers(shared_cluster)
 
 
+def wake_ups_by_thread(node):
+    counts = Counter()
+    for thread in Path(f"/proc/{node.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            status = (thread / "status").read_text()
+            counts[thread.name] = int(re.search(r"\bvoluntary_ctxt_switches:\s*(\d+)", status)[1])
+    return counts
+
+
+def cpu_seconds_per_wake_up():
+    """What this host charges, over the next 3 s, for waking and passing one byte."""
+    rounds = 300
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as sender,
+        server.accept()[0] as receiver,
+    ):
+        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        before = time.thread_time()
+        for _ in range(rounds):
+            time.sleep(3 / rounds)
+            sender.sendall(b".")
+            receiver.recv(1)
+        return (time.thread_time() - before) / rounds
+
+
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer multiplies CPU time")
 def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
+    """Most of a heartbeat's cost is the host's, so wake-ups are counted, and only the rest is timed."""
+    most_wake_ups_per_s = {"coordinator": 250, "worker": 60}
+
+    def is_idle():
+        began = time.monotonic()
+        before = {node: (wake_ups_by_thread(node), node.cpu_seconds()) for node in shared_cluster.nodes}
+        charge = cpu_seconds_per_wake_up()
+        busy = []
+        for node, (counts, cpu_seconds) in before.items():
+            wake_ups = (wake_ups_by_thread(node) - counts).total()
+            work = node.cpu_seconds() - cpu_seconds - wake_ups * charge
+            seconds = time.monotonic() - began
+            print(
+                f"{node}: {wake_ups / seconds:.0f} wake-ups/s of {charge * 1e6:.0f} us, {work / seconds:+.1%}"
+            )
+            if wake_ups > most_wake_ups_per_s[node.role] * seconds or work > 0.01 * seconds:
+                busy.append(node)
+        return not busy
+
     assert_answers(shared_cluster)
-    before = [node.cpu_seconds() for node in shared_cluster.nodes]
-    time.sleep(3)
-    for node, earlier in zip(shared_cluster.nodes, before, strict=True):
-        assert node.cpu_seconds() - earlier < 0.03 * 3, node
+    wait_until(is_idle, "the cluster to idle")
 
 
 def test_an_existing_folder_comes_back_with_its_streams_and_key(start_cluster):

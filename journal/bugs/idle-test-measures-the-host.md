@@ -1,0 +1,25 @@
+# The test of an idle cluster measured the host
+
+Rank 3, fixed.
+
+**Found by** CI, which refused 0.13.1: an idle coordinator used 104 ms of processor time in 3 s, against a limit of 90.
+
+**Cause.** The first guess, that recent fixes had added idle work, was wrong. These are one coordinator's milliseconds in 3 s on a virtual machine,
+with its control lane's wake-ups in brackets:
+
+| | 0.12.0 | 0.13.0 | 0.13.1 |
+|---|---|---|---|
+| Fresh | 63 (491) | 63 (408) | 62 (387) |
+| Just after three answers, as in the test | 80 (499) | 91 (512) | 85 (426) |
+| The next 3 s | 65 (456) | 75 (439) | 74 (422) |
+| With 4,000 streams, the control lane alone | 77 (484) | 68 (440) | 75 (475) |
+
+Heartbeats and timers wake a coordinator about 150 times a second. Each wake-up took 150 us there, with a flat profile, and so did that of a program that only passes
+itself one byte. So the host's price for waking used up most of the limit. The test's single window also began straight after its answers, while hubs were still active and the
+store still flushed and compacted. Since 0.13.0 that flush comes within the window, and adds 2 to 4 ms.
+
+**Fix.** The system is unchanged. The test counts wake-ups: at most 250 a second for a coordinator and 60 for a worker. In the same window it measures what a wake-up
+costs on the host, and allows each node 1% of a core beyond that. It waits for a window in which every node is idle.
+
+**Test.** `test_an_idle_cluster_uses_almost_no_cpu`. It fails if a coordinator or a worker is given a thread that spins, wakes every 5 ms or works for 20 ms a second,
+and passes without one, with eight clusters on three cores.
