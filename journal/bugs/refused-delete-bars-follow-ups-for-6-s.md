@@ -1,11 +1,13 @@
 # A refused `DELETE` bars follow-ups for 6 s
 
-Rank 3, open.
+Rank 3, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes. After a restart with a peer away, a plain `DELETE` got 503, and so did the next follow-up.
 
 **Cause,** by the tester's reading. `Deletion::ask` lifts no bar when its search fails. [A fix](delete-erases-a-follow-up-that-a-snapshot-hid.md) made that search fail while follow-ups can still be saved.
 
-No fix has been tried yet.
+**Fix.** A `DELETE` that fails after raising its bars, and before ordering the erasure, lifts them before it answers.
 
-**Test.** `test_a_refused_delete_bars_no_follow_up` is expected to fail.
+**Cost.** That 503 comes one round later, which is one more timeout if a group has just gone silent.
+
+**Test.** `test_a_refused_delete_bars_no_follow_up`.

@@ -58,7 +58,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   // Every copy descends from the stream's own group, and each group marks what others copy from it.
   void excuse_the_silent(Next next) {
     if (!silence_) return (this->*next)();
-    const auto give_up = [this, why = *silence_] { done_(tl::unexpected(failure(why))); };
+    const auto give_up = [this, why = *silence_] { fail(why); };
     if (std::ranges::count(groups_, order_.id.group()) == 0) return give_up();
     ask(orders_for(Step::kExcuse, {}), [this, next, give_up](const EraseAnswer& sum) {
       if (sum.excusing < groups_.size()) return give_up();
@@ -181,8 +181,17 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
 
   void ask(const std::vector<Erase>& orders, std::function<void(const EraseAnswer&)> then) {
     send_all(orders, send_, [this, then = std::move(then), self = shared_from_this()](const auto& answer) {
-      answer ? then(*answer) : done_(tl::unexpected(failure(answer.error())));
+      answer ? then(*answer) : fail(answer.error());
     });
+  }
+
+  // Once the erasure has been ordered, only its verdict may lift the bars.
+  void fail(const ApiError& error) {
+    const auto report = [self = shared_from_this(), why = failure(error)] {
+      self->done_(tl::unexpected(why));
+    };
+    if (!has_barred_ || has_begun_erasing_) return report();
+    send_all(orders_for(Step::kLiftBar, {}), send_, [report](const auto&) { report(); });
   }
 
   ApiError failure(ApiError error) const {

@@ -4,7 +4,6 @@ import pytest
 from harness import wait_until
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its bar stays for 6 s")
 def test_a_refused_delete_bars_no_follow_up(start_cluster):
     cluster = start_cluster()
     cluster.wait_calm()
