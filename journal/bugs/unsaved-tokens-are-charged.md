@@ -29,7 +29,7 @@ Reading for this also showed a count that could be too low: a member can deliver
 A member that was away was still taken to have held what was on its way to it, or anything if the driver had since restarted. Now, where its note could change a charge, a reading gives 503 and the charge is not folded.
 So the count is exact once it is back.
 
-**What remains.** The note never comes if that member's disk is lost or declared lost, or if it restarts twice while a peer is away. The stream then costs the most that can have been delivered.
+**What remains.** The note never comes if that member's disk is lost or declared lost. The stream then costs the most that can have been delivered.
 [No rule over the disks that are left](../exact-usage.md#streams-with-no-ending) can do better. Saving the count on a majority before each delivery could, at a second commit and round trip for every token. That has not been built.
 
 **Cost.** Up to 16 more counts in such a row, and one pass over the records when a peer goes. One such stream makes its whole group's usage give 503 until the member returns or is declared lost.
@@ -38,4 +38,8 @@ If its note was lost, that recurs at each absence until the charge is folded.
 **Tests.** `RandomUnendedUsage.IsWhatAMajoritySaved` and the scripts beside it, `Usages.TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding` and
 `TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk`. `AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered` guards the other side.
 `TokensThatWereOnTheirWayToAMemberThatWentAwaitItsWord` shows the 503, and `TokensThatWereOnTheirWayToALostDiskShouldNotCount` is expected to fail.
-So is `UsageAfterRestart.UnsavedTokensShouldNotCountAfterASecondOne`. A restarted member now keeps its note in memory until it has heard every peer, since its disk may be a snapshot, and so a second restart loses the note.
+
+**A second restart.** A restarted member kept its note in memory until it had heard every peer, since its disk may be a snapshot. So a second restart lost the note.
+Now it saves a draft in the charge's row, in up to 21 more counts. The draft becomes its note once it has heard every peer, and is withdrawn if its disk proves to have lost writes.
+By reading, a snapshot's draft could still count, and charge too little, if the member restarts once more between its recovery and that withdrawal, which it tries every 250 ms.
+The tests are `UsageAfterRestart.UnsavedTokensDoNotCountAfterASecondOne` and `UsageAfterSnapshot.ItsDraftDoesNotCountAfterAnotherRestart`.

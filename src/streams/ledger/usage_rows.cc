@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/answer_layout.h"
+#include "streams/ledger/draft_notes.h"
 
 namespace moehub {
 namespace {
@@ -31,8 +32,30 @@ enum Field : uint8_t {
   kNeedsVerdict = kFirstTold + kMaxMembers,
   kEndedEmpty,
   kFirstVote,
-  kFields = kFirstVote + 2 * kMaxMembers,
+  kDraftMembers = kFirstVote + 2 * kMaxMembers,
+  kFirstDraft,
+  kFields = kFirstDraft + 4 * kMaxMembers,
 };
+
+// In the place of a draft's tokens.
+constexpr uint64_t kWithdrawn = UINT64_MAX;
+
+size_t place_of_draft(Seat seat) { return kFirstDraft + size_t{4} * seat; }
+
+// Each count of a note, and where its draft keeps it.
+std::array<std::pair<size_t, size_t>, 5> places_of_note(Seat seat) {
+  const size_t draft = place_of_draft(seat);
+  return {{{kFirstSeat + seat, draft},
+           {kFirstTold + seat, draft + 1},
+           {kFirstVote + 2 * seat, draft + 2},
+           {kFirstVote + 2 * seat + 1, draft + 3},
+           {kMembers, kDraftMembers}}};
+}
+
+bool has_draft(const LedgerRow& row, Seat seat) {
+  const uint64_t tokens = count_at(row, place_of_draft(seat));
+  return tokens != 0 && tokens != kWithdrawn;
+}
 
 // Counts merge by maximum, so that an absent one is the least.
 uint64_t count_of(std::optional<uint64_t> number) { return number ? *number + 1 : 0; }
@@ -253,6 +276,25 @@ LedgerRow row_of(const Charge& charge) {
                 .counts = {counts.begin(), last.base()}};
   row.key.serial = charge.fold_wall;
   row.key.id = charge.id;
+  return row;
+}
+
+LedgerRow with_note_as_draft(LedgerRow row, Seat seat) {
+  row.counts.resize(std::max(row.counts.size(), place_of_draft(seat + 1)));
+  for (const auto& [note, draft] : places_of_note(seat))
+    row.counts[draft] = std::exchange(row.counts[note], 0);
+  return row;
+}
+
+std::optional<LedgerRow> with_draft_as_note(LedgerRow row, Seat seat) {
+  if (!has_draft(row, seat)) return std::nullopt;
+  for (const auto& [note, draft] : places_of_note(seat)) row.counts[note] = count_at(row, draft);
+  return row;
+}
+
+std::optional<LedgerRow> with_draft_withdrawn(LedgerRow row, Seat seat) {
+  if (!has_draft(row, seat)) return std::nullopt;
+  row.counts[place_of_draft(seat)] = kWithdrawn;
   return row;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/answer_layout.h"
 #include "base/probe.h"
+#include "streams/ledger/draft_notes.h"
 #include "streams/replication/group.h"
 
 namespace moehub {
@@ -135,12 +136,22 @@ void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
   const bool is_trusted = group.trust_for(record.origin) == Trust::kFull;
   ledger_.merge(row_of(is_trusted && !record.diverged ? noted : *charge));
   owed_notes_.remove(noted);
-  if (!is_trusted && !record.diverged) owed_notes_.add(noted);
+  if (is_trusted || record.diverged) return;
+  if (group.disk() == DiskState::kIntact) ledger_.merge(with_note_as_draft(row_of(noted), group.self()));
+  owed_notes_.add(noted);
 }
 
 void UsageTally::write_owed_notes(const ReplicaGroup& group, const OwedNotes::FateOf& fate_of,
                                   Micros margin) {
   for (const Charge& noted : owed_notes_.take_due(group, fate_of, margin)) ledger_.merge(row_of(noted));
+  const bool has_lost_writes = group.disk() != DiskState::kIntact || group.has_recovered();
+  if (!has_lost_writes && !group.current()) return;
+  for (const LedgerRow& row : rows_awaiting_notes(only(group.self()))) {
+    const std::optional<LedgerRow> settled =
+        has_lost_writes ? with_draft_withdrawn(row, group.self()) : with_draft_as_note(row, group.self());
+    if (settled && (has_lost_writes || fate_of(charge_in(row)) == OwedNotes::Fate::kKeptOut))
+      ledger_.merge(*settled);
+  }
 }
 
 std::vector<LedgerRow> UsageTally::rows_awaiting_notes(MemberSet members) const {

@@ -134,11 +134,9 @@ class UsageAfterRestart : public UnendedUsage {
 
 TEST_F(UsageAfterRestart, UnsavedTokensDoNotCount) { EXPECT_EQ(tokens_once_all_are_back(), 10); }
 
-// A known issue: b keeps its note in memory until it has heard every peer.
-TEST_F(UsageAfterRestart, UnsavedTokensShouldNotCountAfterASecondOne) {
+TEST_F(UsageAfterRestart, UnsavedTokensDoNotCountAfterASecondOne) {
   restart_b();
-  const uint64_t tokens = tokens_once_all_are_back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
+  EXPECT_EQ(tokens_once_all_are_back(), 10);
 }
 
 class UsageAfterSnapshot : public UnendedUsage {
@@ -178,6 +176,16 @@ TEST_F(UsageAfterSnapshot, AStreamThatIsErasedMeanwhileCountsInFull) {
   erase(c_);
   a_.start();
   wait();
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
+TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountAfterAnotherRestart) {
+  deliver_and_forget(/*a_can_notice=*/true);
+  erase(c_);
+  a_.start();
+  wait(3 * kSecond);
+  restart(b_);
+  wait(3 * kSecond);
   EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
