@@ -10,7 +10,7 @@ Rank 2, fixed.
 
 **Fix.** A number with one digit before its point takes exactly the exponents that keep it within its bounds and a double's range. `E` is allowed, and 20 whole digits.
 
-**Cost.** A number that need not be whole has three times the edges. A request's room is doubled and its work raised by half, but about 800 such numbers
-fit where 1,200 did. A model that begins a number beyond its bounds may now be led to an exponent that brings it within them.
+**Cost.** A number that need not be whole has three times the edges. A request's room is [tripled](exact-grammars-outgrow-their-room.md).
+A model that begins a number beyond its bounds may now be led to an exponent that brings it within them.
 
 **Tests.** `Exponents.AreExactlyThoseWithinTheBounds`, and `test_a_value_can_be_written_if_and_only_if_it_is_valid` in `tests/trained/test_valid_values.py`.

@@ -11,4 +11,14 @@ Rank 3, open.
 **Tried, and undone.** Forbidding a first digit above a bound of one whole digit. That gave `0.85` again, but changed all 8 valid values tried between 0 and 1:
 `3e-4` became `0.003`, and `7e-12` became `1.25e-12`. To change a valid value is worse than to change an invalid one in another way.
 
+**Why the exponents stay.** The older bug was worse. Trained Granite, at temperature 0, with a `minimum` of 0 and a `maximum` of 1 or 5:
+
+| The prompt has | 0.13.0 | Now |
+|---|---|---|
+| A valid value with an exponent | 7 of 8 wrong: `3e-4` became `3.0` | All 8 right |
+| A percentage, or no number | All 3 sensible | The same 3 |
+| A value beyond the bounds | All 5 changed: 9 of 10 became `1` of 5, and 7 became `3` | All 5 changed, with an exponent |
+
+No mask serves both, since `8.5` and `8.5e-06` begin with the same tokens, which are delivered before the two differ.
+
 **Tests.** `test_a_number_beyond_its_bounds_gains_no_exponent` in `tests/trained/test_valid_values.py` is expected to fail.

@@ -70,7 +70,36 @@ def test_a_small_schema_fits(tmp_path, schema):
         assert cluster.coordinators[0].post("/v1/completions", body).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exact-grammars-outgrow-their-room")
+LONG_HOST = r"^https?://(www\.)?[-\w@:%.+~#=]{1,256}\.[a-zA-Z0-9()]{1,6}[-\w()@:%+.~#?&/=]*$"
+OUR_HOST = {"type": "string", "format": "hostname", "pattern": r"\.example\.com$"}
+
+
+@pytest.mark.parametrize(
+    ("schema", "choices"),
+    [
+        ({"type": "array", "items": {"type": "number"}, "maxItems": 850}, 1),
+        ({"type": "array", "items": {"type": "number"}, "maxItems": 500}, 6),
+        ({"type": "array", "prefixItems": [OUR_HOST | {"minLength": n} for n in range(4)]}, 1),
+        pytest.param(
+            {
+                "type": "array",
+                "prefixItems": [URL | {"pattern": LONG_HOST, "maxLength": n} for n in (40, 41)],
+            },
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="exact-grammars-outgrow-their-room"
+            ),
+        ),
+    ],
+    ids=["numbers", "choices", "host-names", "short-urls"],
+)
+def test_a_large_schema_that_was_once_taken_still_fits(tmp_path, schema, choices):
+    body = {"prompt": "a", "max_tokens": 1, "response_format": {"type": "json_schema", "schema": schema}}
+    with Cluster(tmp_path, workers=2, coordinators=1) as cluster:
+        answer = cluster.coordinators[0].post("/v1/completions", body | {"n": choices})
+        assert answer.status == 200, answer.text()
+
+
 def test_a_glm_argument_may_be_a_host_name_or_a_long_text(tmp_path):
     options = [
         {"type": "string", "maxLength": 256},

@@ -132,6 +132,9 @@ bool id_needs_digest(const Order& order, const json& body, const Recalled& recal
          (!recalled.empty() && std::ranges::any_of(mentions_in(body).value(), is_item));
 }
 
+// Each choice saves its own copy.
+constexpr size_t kMaxGrammarBytesOfAllChoices = 3 * kMaxRequestBytes;
+
 struct Posted {
   Shape shape;
   std::string_view key;  // the Idempotency-Key, or empty
@@ -169,7 +172,7 @@ ApiResult<Order> order_of(json body, const Posted& posted, const Served& served)
     }
     if (const auto& extras = parsed->generation.extras)
       grammar_bytes += choices->per_prompt * extras->grammar.size();
-    if (grammar_bytes > kMaxRequestBytes)
+    if (grammar_bytes > kMaxGrammarBytesOfAllChoices)
       return refuse(400, "invalid_value", "`n` and the prompts make too many choices for so large a schema",
                     "n");
     Submission first{.request = {std::move(parsed->generation), owner, model.folder.fingerprint},

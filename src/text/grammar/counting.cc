@@ -75,10 +75,12 @@ class LengthCounter {
     return is_in_string(state) ? count_before + (tallies_[state].place == Place::kAfterCharacter ? 1 : 0) : 0;
   }
 
-  // Blocks end only at one state of each loop, so that few states open the next. States that no loop leads to
-  // are peeled off, and then the most entered of the rest, in turn.
+  // Blocks end only at one state of each loop, so that few states open the next. States that no loop leads
+  // to, or that lead to none, are peeled off, and then the most entered of the rest, in turn.
   void find_loops() {
     std::vector<uint32_t> entries(grammar_.states());
+    std::vector<uint32_t> exits(grammar_.states());
+    std::vector<std::vector<uint32_t>> sources(grammar_.states());
     std::vector<uint32_t> states;
     heads_a_loop_.resize(grammar_.states());
     const auto for_each_target = [this](uint32_t state, const auto& visit) {
@@ -91,23 +93,30 @@ class LengthCounter {
       states.push_back(state);
       for_each_target(state, [&](uint32_t target) {
         ++entries[target];
+        ++exits[state];
+        sources[target].push_back(state);
         if (target == state) heads_a_loop_[state] = true;
       });
     }
     std::ranges::stable_sort(states, std::greater(), [&](uint32_t state) {
-      return std::tuple<bool, bool, uint32_t>(entries[state] == 0, heads_a_loop_[state], entries[state]);
+      return std::tuple<bool, bool, uint32_t>(entries[state] == 0 || exits[state] == 0, heads_a_loop_[state],
+                                              entries[state]);
     });
     std::vector<bool> is_peeled(grammar_.states());
     for (const uint32_t first : states) {
       if (is_peeled[first]) continue;
-      heads_a_loop_[first] = entries[first] > 0;
+      heads_a_loop_[first] = entries[first] > 0 && exits[first] > 0;
       for (std::vector waiting{first}; !waiting.empty();) {
         const uint32_t state = waiting.back();
         waiting.pop_back();
+        if (is_peeled[state]) continue;
         is_peeled[state] = true;
         for_each_target(state, [&](uint32_t target) {
-          if (--entries[target] == 0 && !is_peeled[target]) waiting.push_back(target);
+          if (--entries[target] == 0) waiting.push_back(target);
         });
+        for (const uint32_t source : sources[state]) {
+          if (--exits[source] == 0) waiting.push_back(source);
+        }
       }
     }
   }

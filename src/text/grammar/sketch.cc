@@ -77,10 +77,19 @@ class Subsets {
       if (!node.edges.empty()) states.push_back(state);
       waiting.insert(waiting.end(), node.skips.begin(), node.skips.end());
     }
+    drop_overlong_strings(states);
     std::ranges::sort(states);
     const auto [found, is_new] = ids_.try_emplace({level, states}, subsets_.size());
     if (is_new) subsets_.push_back({level, std::move(states)});
     return found->second;
+  }
+
+  // Or a short counted string's states would be repeated for each place of a long string beside it.
+  void drop_overlong_strings(States& states) const {
+    int32_t characters = 0;
+    for (const State state : states) characters = std::max(characters, sketch_.node(state).characters);
+    if (characters > 0)
+      std::erase_if(states, [&](State state) { return sketch_.node(state).tally.latest < characters; });
   }
 
   void add_tally(const Subset& subset, UncountedGrammar& built) {

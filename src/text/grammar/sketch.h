@@ -32,8 +32,8 @@ class Sketch {
   static constexpr State kEnd = 1;
 
   // These two bound the time that a request can take, and the first also what it saves.
-  static constexpr size_t kMaxEdges = 1 << 19;
-  static constexpr size_t kMaxWork = 3 << 22;
+  static constexpr size_t kMaxEdges = 3 << 18;
+  static constexpr size_t kMaxWork = 1 << 24;
 
   struct Edge {
     Interval symbols;
@@ -54,6 +54,7 @@ class Sketch {
     std::vector<Edge> edges;
     std::vector<State> skips;
     Tally tally;
+    int32_t characters = 0;  // the fewest before it, in a string that is not counted in blocks
   };
 
   State add_state();
@@ -74,6 +75,7 @@ class Sketch {
   // The latest states are a string's, from the first of those between its characters. They skip to one other
   // state, which will have no skips. Returns whether any string is within the limit.
   bool limit_length(std::span<const std::pair<State, Tally::Place>> between, int32_t limit, int32_t block);
+  void set_characters(State state, int32_t characters) { nodes_[state].characters = characters; }
 
   void spend(size_t work);
   // For each state, whether its closing bracket or kEnd can be reached.

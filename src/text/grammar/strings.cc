@@ -169,6 +169,7 @@ void add_string(Sketch& sketch, State from, const Pattern& pattern, Count length
     const auto [id, count, matched] = place;
     const Pattern::Node& node = pattern.nodes[id];
     if (id == Pattern::kEnd && count >= length.least) sketch.skip(state, to);
+    if (!in_blocks) sketch.set_characters(state, static_cast<int32_t>(count));
     boundaries.emplace_back(state, count == 0 ? Place::kFirst : Place::kAfterCharacter);
     for (const uint32_t linked : node.next) {
       const uint32_t next = past_plain_links(sketch, pattern, linked);

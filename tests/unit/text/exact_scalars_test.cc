@@ -88,6 +88,22 @@ TEST(CountedStrings, HaveTheirFormatPatternAndLengthWhereverTheyStand) {
   }
 }
 
+TEST(CountedStrings, FitAndKeepTheirLimitsBesideALongerText) {
+  std::mt19937 dice(5);
+  for (const Formatted& rules : {Formatted{"hostname", "", 64, "a*b", "b.c"}, kFormatted[4], kFormatted[6]}) {
+    json schema;
+    for (const json& option : {rules.schema(), json{{"maxLength", 1000}}})
+      schema["anyOf"].push_back({{"prefixItems", {option, {{"const", schema["anyOf"].size()}}}}});
+    const Grammar grammar = grammar_of(schema.dump());
+    for (int round = 0; round < 100; ++round) {
+      const std::string text = rules.draw(dice);
+      ASSERT_EQ(accepts(grammar, json::array({text, 0}).dump()), rules.allows(text)) << text;
+      ASSERT_TRUE(accepts(grammar, json::array({text, 1}).dump())) << text;
+      expect_no_dead_end(grammar, json::array({text, 0}).dump());
+    }
+  }
+}
+
 TEST(CountedStrings, ThatOverlapKeepTheirOwnLimits) {
   std::mt19937 dice(2);
   for (const auto& [i, j] : {std::pair{0, 1}, {1, 5}, {2, 6}, {3, 4}, {7, 9}, {8, 0}}) {
