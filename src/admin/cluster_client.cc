@@ -218,7 +218,10 @@ Result<std::vector<json>> ClusterClient::ask_every_coordinator(const std::string
     for (const json& group : status.at("groups")) {
       for (const json& url : group.at("coordinators")) {
         replies.push_back(std::async(std::launch::async, [this, &path, url]() -> json {
-          const Result<json> reply = fetch(url, path);
+          // A coordinator waits 3 s for word of the keys before it says that it has none.
+          const Result<json> reply =
+              fetch(url, path, ClientMethod::kGet, kCommandTimeout)
+                  .map_error(std::bind_front(in_the_servers_words, url.get<std::string>()));
           return reply ? *reply : json{{"error", reply.error().message}};
         }));
       }

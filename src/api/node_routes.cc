@@ -13,6 +13,14 @@ MetricSample keys_sample(bool stale) {
   return {"moehub_keys_stale", "1 while the keys file cannot be read.", stale ? 1.0 : 0.0};
 }
 
+// The membership, which writes the status, knows nothing of keys.
+std::string as_not_serving(const std::string& text, const std::string& reason) {
+  nlohmann::ordered_json status = nlohmann::ordered_json::parse(text, nullptr, false);
+  if (!status.contains("health") || status["health"]["serving"] != true) return text;
+  status["health"].update({{"serving", false}, {"reason", reason}});
+  return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 constexpr Micros kLongestWaitOfADeclaration = 5 * kSecond;
 
 nlohmann::json model_object(const Catalogue::Name& name, const Front& front) {
@@ -71,9 +79,13 @@ void ApiServer::send_status_query() {
 }
 
 ApiResult<> ApiServer::get_status(Call& call) {
-  query_status([this, exchange = call.exchange, caller = call.caller](const std::string& status) {
+  const bool refuses_keys =
+      call.has_secret && !front_->keyring->keyless() && !knows_keys(clock_.now(), Outage::kWaits);
+  query_status([this, exchange = call.exchange, caller = call.caller,
+                problem = refuses_keys ? why_keys_are_unknown() : ""](const std::string& status) {
     if (status.empty()) return front_->send_error(*exchange, {503, "unavailable", "no coordinator answers"});
-    readers_.respond({.exchange = exchange, .caller = caller}, {.body = status});
+    readers_.respond({.exchange = exchange, .caller = caller},
+                     {.body = problem.empty() ? status : as_not_serving(status, problem)});
   });
   return {};
 }

@@ -89,8 +89,7 @@ def test_a_restored_group_names_the_group_that_its_file_lacks(start_cluster):
     assert answer.status == 200 or "group 1" in answer.text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the status leaves out keys in doubt")
-def test_a_new_cluster_that_refuses_every_key_is_not_said_to_serve(start_cluster):
+def start_new_cluster_without_its_third(start_cluster):
     cluster = start_cluster("--keys", workers=2)
     two = cluster.coordinators[:2]
     for node in cluster.nodes:
@@ -99,6 +98,21 @@ def test_a_new_cluster_that_refuses_every_key_is_not_said_to_serve(start_cluster
     for node in two + cluster.workers:
         node.restart()
     assert [first_status_at(node, cluster.api_key) for node in two] == [503, 503]
+    return cluster
+
+
+def test_usage_names_the_cause_while_every_key_is_refused(start_cluster):
+    cluster = start_new_cluster_without_its_third(start_cluster)
+
+    def names_the_cause():
+        done = moehub("usage", "--dir", cluster.dir, check=False)
+        return done.returncode != 0 and "which keys have been revoked" in done.stdout + done.stderr
+
+    wait_until(names_the_cause, "the cause to be named")
+
+
+def test_a_new_cluster_that_refuses_every_key_is_not_said_to_serve(start_cluster):
+    cluster = start_new_cluster_without_its_third(start_cluster)
 
     def status():
         return moehub("status", "--dir", cluster.dir, check=False).stdout
