@@ -1,10 +1,12 @@
 #include "coordinator/closure.h"
 
 #include <map>
+#include <memory>
 
 #include "coordinator/census_keeper.h"
 #include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_exchange.h"
+#include "streams/ledger/loss_row.h"
 #include "streams/ledger/usage_rows.h"
 
 namespace moehub {
@@ -21,6 +23,11 @@ LedgerRow row_of(const ClosureOrder& order) {
   return {{RowKind::kClosure}, order.version, {static_cast<uint8_t>(order.state)}};
 }
 
+bool has_left_the_census(const LedgerCopy& ledger, GroupId home) {
+  const auto fact = ledger.find(key_of(CensusRowName{CensusRowName::kFact, home}));
+  return holds_forgotten_streams(ledger) || (fact && fact->version % 2 == 0);
+}
+
 }  // namespace
 
 ClosureOrder Closure::order() const {
@@ -35,13 +42,17 @@ bool Closure::is_known() const { return replica_.ledger().heard_as_of() > clock_
 
 // Once the group has left the census, erasures pass over them.
 bool Closure::erases_lost_streams(GroupId home) {
-  const auto fact = replica_.ledger().rows().find(key_of(CensusRowName{CensusRowName::kFact, home}));
-  const bool has_left = is_forgotten() || (fact && fact->version % 2 == 0);
-  if (order().state != ClosureState::kStopped || !has_left) return false;
+  if (order().state != ClosureState::kStopped || !has_left_the_census(replica_.ledger().rows(), home))
+    return false;
   if (erasing_ > 0) return true;
+  // The fastest member's clock dates an erasure.
+  const auto latest_wall = std::make_shared<Micros>(0);
   for (const auto& [owner, id] : replica_.some_streams(kErasedAtOnce)) {
     ++erasing_;
-    replica_.erase(owner, id, [this](EraseOutcome) { --erasing_; });
+    replica_.erase(owner, id, [this, latest_wall](const EraseOutcome& outcome) {
+      *latest_wall = std::max({*latest_wall, replica_.wall(), outcome.cut_off_wall + kMillisecond});
+      if (--erasing_ == 0) replica_.ledger().save({row_of_loss(*latest_wall)}, [](bool) {});
+    });
   }
   return erasing_ > 0 || is_forgotten();
 }
@@ -66,7 +77,12 @@ void Closure::save(const ClosureOrder& wanted, GroupId home, const std::function
           .binds_all = clock_.now() - saved_at_ >= kLease + kLongestOpening,
           .kept_models = replica_.kept_models()});
   };
-  latest == saved_&& latest == order() ? answer(true) : replica_.ledger().save({row_of(latest)}, answer);
+  if (latest == saved_ && latest == order()) return answer(true);
+  std::vector rows{row_of(latest)};
+  if (latest.state == ClosureState::kOpen && order().state == ClosureState::kStopped &&
+      has_left_the_census(replica_.ledger().rows(), home))
+    rows.push_back(row_of_loss(replica_.wall()));
+  replica_.ledger().save(rows, answer);
 }
 
 uint64_t count_uncharged_choices(Replica& replica) {

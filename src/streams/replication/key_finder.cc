@@ -4,11 +4,19 @@
 
 #include "base/probe.h"
 #include "protocol/groups.h"
+#include "streams/ledger/loss_row.h"
 
 namespace moehub {
 namespace {
 
 constexpr Micros kAskForKeyAgain = 40 * kMillisecond;
+
+bool was_lost_in_a_removal(RecordTable& table, const StreamId& id) {
+  const std::optional<Erasure> erasure = table.erasure_of(id);
+  if (!erasure) return false;
+  const std::optional<LedgerRow> loss = table.ledger().find(row_of_loss().key);
+  return loss && erasure->made_at() <= static_cast<Micros>(loss->version);
+}
 
 }  // namespace
 
@@ -168,6 +176,8 @@ void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
     answer.has_rival = true;
   }
   if (!answer.id) answer.joined = joined_before(query);
+  // Its key was free while this group was away, so a stream in another group comes first.
+  if (answer.id && was_lost_in_a_removal(table_, *answer.id)) answer.joined = std::exchange(answer.id, {});
   std::optional<uint64_t> commit = 0;
   if (!answer.id && !query.withdraws) {
     const Micros until_wall = later_by(group_.last_expiry_wall(), claims_.claim_life());

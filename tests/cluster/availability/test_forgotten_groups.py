@@ -187,17 +187,51 @@ def test_its_streams_stay_hidden_before_it_hears_of_that(start_cluster):
     assert returning.get(f"/v1/responses/{saved}").status != 200
 
 
+def lose_streams_of(keys, start_cluster, coordinators):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=coordinators, set="key_groups=1"))
+    assert {send_keyed(files.first_group[0], key).status for key in keys} == {200}
+    moehub("group", "switch", "--from", 0, "--to", 1, "--config", files.shared)
+    for node in files.others:
+        pushed = files.give(node, files.shared.read_text())
+    moehub("group", "remove", 0, "--and-saved-streams", "--lose-streams", "--config", pushed)
+    for node in files.others:
+        files.give(node, pushed.read_text())
+    wait_until(lambda: all(len(node.status()["groups"]) == 1 for node in files.others), "the removal")
+    return files
+
+
+def switch_back(files):
+    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared, "--wait", 30)
+    for node in files.others:
+        files.give(node, files.shared.read_text())
+    wait_until(lambda: all(len(node.status()["groups"]) == 2 for node in files.others), "the switch")
+
+
+def id_once_served(node, key):
+    ids = []
+
+    def is_served():
+        answer = send_keyed(node, key)
+        if answer.status == 200:
+            ids.append(answer.json()["id"])
+        return answer.status != 503
+
+    wait_until(is_served, "keyed requests to be served")
+    assert ids, f"{node.name} refuses {key}"
+    return ids[0]
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_a_key_that_ran_again_after_lose_streams_is_joined_after_a_switch_back(start_cluster, coordinators):
+    files = lose_streams_of("abc", start_cluster, coordinators)
+    ids = [id_once_served(files.others[0], key) for key in "abc"]
+    switch_back(files)
+    for node in files.cluster.coordinators:
+        assert [id_once_served(node, key) for key in "abc"] == ids
+
+
 @pytest.mark.xfail(reason="journal/bugs/switch-back-makes-a-live-retry-404.md")
 def test_a_switch_back_after_lose_streams_leaves_their_keys_free(start_cluster):
-    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
-    (returning,), (staying,) = files.first_group, files.others
-    assert send_keyed(returning, "k").status == 200
-    moehub("group", "switch", "--from", 0, "--to", 1, "--config", files.shared)
-    pushed = files.give(staying, files.shared.read_text())
-    moehub("group", "remove", 0, "--and-saved-streams", "--lose-streams", "--config", pushed)
-    wait_until(lambda: len(staying.status()["groups"]) == 1, "the removal to be read")
-
-    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared, "--wait", 30)
-    files.give(staying, files.shared.read_text())
-    wait_until(lambda: send_keyed(returning, "k").status != 503, "keyed requests to be served")
-    assert send_keyed(returning, "k").status == 200
+    files = lose_streams_of("k", start_cluster, coordinators=1)
+    switch_back(files)
+    assert id_once_served(files.first_group[0], "k")
