@@ -199,3 +199,16 @@ All 59 trials and six runs of `moehub chaos` passed on 0.12.0's final source. Th
 |---|---|---|
 | `usage` | A reading had 465 of 469 delivered tokens, and the next had them all. The last four were on A and B. Both were killed, A's store was damaged, and A ran with the lagging C. C, which ran 0.11.0, held the reading until just after B returned | Open, with no test. A guess from reading `Usage::read`: it waits for the repair of a longer copy only while some member is not trusted. Here all three had just become current, and perhaps only B had the tokens yet |
 | `undisturbed` | `moehub drain` refused a coordinator | The refusal was right: the link between the other two, which passes through two proxies, was broken for 0.8 s. Why it broke was not traced |
+
+## Results of 0.12.0
+
+These ran with 0.12.0, on 22 busy AMD Zen 5 cores. The independent check took its reference from 0.11.0, and rolled from it.
+
+| Check | Result |
+|---|---|
+| `tests.independent --seconds 25`, 398 faults and changes in one run of each of the 59 trials | No rule was broken in 23,459 streams |
+| 132 runs of those trials, on the builds just before | Three failed. In `upgrade-back`, [a reading of usage lacked four tokens](#the-last-check) and a drain was refused. Two `guests` trials broke only time limits, on an overloaded machine |
+| 106,000 seeds of the simulator, 48,000 with `--long-faults` | Two failed, by bugs that 0.13.0 fixes |
+| The cluster tests under ASan and UBSan, with 0.11.0's sources | No report; the vector kernels are checked only for the heap. One test of 687 computed more of a shared prompt than it allows |
+| Nine tenths of them under TSan | No race. Two reports of a double lock within RocksDB are untraced, and three runs of `moehub chaos` failed, with no wrong token |
+| Each fuzzer for four minutes, before the last fixes | No finding |

@@ -201,7 +201,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
 | 2 | Open | [A format beside tools turns the answer into endless calls](format-beside-tools-turns-the-answer-into-endless-calls.md) |
-| 2 | Open | [After a switch back to a group that lost its streams, their keys get 404](switch-back-makes-a-live-retry-404.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
 | 2 | Partly fixed | [A call with a brace too many was whole without its arguments](call-closed-early-is-whole-without-its-arguments.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
@@ -212,6 +211,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Partly fixed | [One turn at 0.13.0 pins a developer's message for good](one-turn-at-0-13-pins-a-developer-message-for-good.md) |
 | 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
 | 2 | Partly fixed | [The simulator found rare silences in clusters with little cache memory](rare-silences-with-full-caches.md) |
+| 2 | Partly fixed | [After a switch back to a group that lost its streams, their keys get 404](switch-back-makes-a-live-retry-404.md) |
 | 2 | Partly fixed | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
 | 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
 | 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
@@ -452,22 +452,23 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
-| 3 | Open | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
 | 3 | Open | [Keyed lists that were finished during an upgrade hold up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
 | 3 | Open | [After 0.12.0 removed a group, the first upgraded coordinator refuses keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
 | 3 | Open | [After `moehub erase`, a follow-up of responses in two groups gets 503 if their clocks differ](follow-up-of-two-groups-gets-503-after-erase-with-skew.md) |
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
+| 3 | Open | [A keyed list's retry does not name its saved choices](keyed-list-retry-hides-saved-choices.md) |
+| 3 | Open | [Keyed requests got 503 in a roll from 0.13.0](keyed-requests-get-503-in-a-roll.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [A number beyond its bounds gains an exponent](number-beyond-its-bounds-gains-an-exponent.md) |
 | 3 | Open | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
-| 3 | Open | [A refused `DELETE` bars follow-ups for 6 s](refused-delete-bars-follow-ups-for-6-s.md) |
 | 3 | Open | [A restore that 0.13.0 finishes leaves a folder that does not start](restore-finished-by-0-13-leaves-backups-that-are-refused.md) |
 | 3 | Open | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
-| 3 | Open | [`moehub status` says "serving" while a new cluster refuses every key](status-says-serving-while-new-cluster-refuses-every-key.md) |
+| 3 | Open | [On a starved host a key gets more streams than its limit](starved-host-exceeds-max-streams.md) |
 | 3 | Partly fixed | [A complete call is broken by a trailing comma](complete-call-is-broken-by-a-trailing-comma.md) |
+| 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
 | 3 | Partly fixed | [A keyed list that was retried with another `cache_salt` ran twice](keyed-list-with-another-salt-runs-twice.md) |
 | 3 | Partly fixed | [A keyed request that a draining coordinator refused waited 28 s at the next one](keyed-retry-after-a-drain-waits-28-s.md) |
 | 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
@@ -553,6 +554,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A request that a gateway held got 503 although another group had found room](held-request-uses-up-its-moves.md) |
 | 3 | Fixed | [A log that was held up dropped the erasures that a restore needs](held-up-log-drops-erasures.md) |
 | 3 | Fixed | [An idle cluster refused a long streamed list on every try](idle-cluster-never-serves-a-long-list.md) |
+| 3 | Fixed | [The test of an idle cluster measured the host](idle-test-measures-the-host.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [`moehub init` took an inventory's heading for a host](init-takes-a-heading-for-a-host.md) |
 | 3 | Fixed | [`/input_items` left out a message's calls and reasoning](input-items-leave-out-a-messages-calls-and-reasoning.md) |
@@ -624,6 +626,8 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The count of computed prompt positions missed whole pieces](prompt-tokens-metric-misses-pieces.md) |
 | 3 | Fixed | [A prompt waited 5 s for the shared start of a request that never began](prompt-waits-for-a-request-that-never-starts.md) |
 | 3 | Fixed | [A prompt that shared its start with another got `stalled` in a queue that moved](prompts-that-share-a-start-get-stalled-in-a-moving-queue.md) |
+| 3 | Fixed | [The manual's `push` reached no IPv6 host](push-reaches-no-ipv6-host.md) |
+| 3 | Fixed | [The manual's `push` skipped linked files, and counted the host as updated](push-skips-linked-files-and-succeeds.md) |
 | 3 | Fixed | [Replays that queued at one runner paused for seconds, and could end in `stalled`](queued-replays-stall.md) |
 | 3 | Fixed | [A read while the clocks disagreed blocked a stream's retry and `DELETE`](read-at-unknown-time-blocks-retry-and-delete.md) |
 | 3 | Fixed | [A read beside a keyed request makes both get 503](read-beside-keyed-post-gives-both-503.md) |
@@ -631,6 +635,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Reads of unknown ids used up the room that `DELETE` needs](reads-of-unknown-ids-block-deletes.md) |
 | 3 | Fixed | [The simulator's recovery drill took a barred follow-up for a lost one](recovery-drill-leaves-a-deletes-bar-standing.md) |
 | 3 | Fixed | [A refused call to large experts was repeated only after 5 s](refused-call-waits-five-seconds.md) |
+| 3 | Fixed | [A refused `DELETE` bars follow-ups for 6 s](refused-delete-bars-follow-ups-for-6-s.md) |
 | 3 | Fixed | [Resumes that got a 400 kept more streams computing than `--max-streams` allows](refused-resumes-compute-past-max-streams.md) |
 | 3 | Fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](refused-streamed-list-is-charged.md) |
 | 3 | Fixed | [A gateway could make a relay remember any number of addresses](relay-remembers-every-address.md) |
@@ -674,6 +679,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [After a stall, a background stream no longer counted against `--max-streams`](stall-frees-background-streams-slot.md) |
 | 3 | Fixed | [A coordinator that had just started gave a gateway's limited key 503](starting-counter-refuses-a-gateways-key.md) |
 | 3 | Fixed | [The status did not notice cluster files that differed in their nodes](status-misses-cluster-files-with-other-nodes.md) |
+| 3 | Fixed | [`moehub status` says "serving" while a new cluster refuses every key](status-says-serving-while-new-cluster-refuses-every-key.md) |
 | 3 | Fixed | [A runner that began to lag a little paused its streams for seconds](step-stays-at-a-runner-that-lags-a-little.md) |
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
 | 3 | Fixed | [A stream paused for seconds at a lagging runner that alone had its last rows](stream-stays-at-a-laggard-for-its-rows.md) |

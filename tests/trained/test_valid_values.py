@@ -77,7 +77,7 @@ OUR_HOST = {"type": "string", "format": "hostname", "pattern": r"\.example\.com$
 @pytest.mark.parametrize(
     ("schema", "choices"),
     [
-        ({"type": "array", "items": {"type": "number"}, "maxItems": 850}, 1),
+        ({"type": "array", "items": {"type": "number"}, "maxItems": 800}, 1),
         ({"type": "array", "items": {"type": "number"}, "maxItems": 500}, 6),
         ({"type": "array", "prefixItems": [OUR_HOST | {"minLength": n} for n in range(4)]}, 1),
         pytest.param(
