@@ -17,6 +17,8 @@ constexpr const char* kUnknownStream = "this stream is expired or unknown";
 constexpr const char* kOtherModel = "this unfinished stream was begun with another model";
 // After a restart, it is the peers' reports that tell how many of a record's tokens are saved.
 constexpr Micros kWaitForSavedTokens = kSecond;
+// The coordinators come out of an outage one by one, and one that has been frozen first says what it knew.
+constexpr Micros kTimeToRejoin = kSecond;
 constexpr Micros kLeastGapBetweenQuestions = 100 * kMillisecond;
 constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
 
@@ -41,7 +43,8 @@ StreamReaders::StreamReaders(const StreamOptions& options, const Condition& cond
       admissions_(admissions),
       driving_(driving),
       streams_(streams),
-      could_drive_at_(clock.now()) {}
+      could_drive_at_(clock.now()),
+      no_peer_did_better_at_(clock.now()) {}
 
 Reader& StreamReaders::add(Reader reader) {
   detach(reader.key);
@@ -308,6 +311,15 @@ void StreamReaders::send_away(Stream& stream) {
   }
 }
 
+void StreamReaders::note_condition() {
+  if (condition_.can_drive) could_drive_at_ = clock_.now();
+  if (!does_a_peer_do_better()) no_peer_did_better_at_ = clock_.now();
+}
+
+bool StreamReaders::does_a_peer_do_better() const {
+  return !condition_.can_drive && (condition_.cut_off || driving_.fit_peer({}) != 0);
+}
+
 void StreamReaders::time_out(Stream& stream, bool drain_over) {
   // Backwards, because a reader that times out leaves the list.
   for (size_t index = stream.readers.size(); index-- > 0;) time_out(*stream.readers[index], drain_over);
@@ -327,9 +339,9 @@ void StreamReaders::time_out(Reader& reader, bool drain_over) {
     return refuse(reader, refusal_of_other_model(condition_), kOtherModel);
   }
   // While nobody else can do better, a pause serves a client that cannot resume better than an error does.
-  const bool better_elsewhere = !condition_.can_drive && waited >= kHoldTime &&
+  const bool better_elsewhere = does_a_peer_do_better() && waited >= kHoldTime &&
                                 clock_.now() - could_drive_at_ >= kHoldTime &&
-                                (condition_.cut_off || driving_.fit_peer(reader.stream) != 0);
+                                clock_.now() - no_peer_did_better_at_ >= kTimeToRejoin;
   if (drain_over || condition_.broken || better_elsewhere) {
     MOEHUB_PROBE("readers.sent_elsewhere");
     return refuse(reader, Refusal::kUnavailable, condition_.health.reason);

@@ -53,7 +53,8 @@ class StreamReaders {
   // Sends what has waited for room, as far as there is some.
   void serve_owed();
   Micros next_look_for_room() const;
-  void note_able_to_drive() { could_drive_at_ = clock_.now(); }
+  // Call before the condition is replaced, a few times a second.
+  void note_condition();
 
  private:
   void welcome(Stream& stream, Reader& reader);
@@ -65,6 +66,7 @@ class StreamReaders {
   void deliver(Reader& reader, const RecordView& record);
   void send_due(Reader& reader, const RecordView& record);
   void note_rows_computed(Reader& reader);
+  bool does_a_peer_do_better() const;
   void time_out(Reader& reader, bool drain_over);
   void leave_stream(Reader& reader, bool with_grace = true);
   void remove(Reader& reader, bool with_grace = true);
@@ -82,6 +84,7 @@ class StreamReaders {
   std::map<Address, TurnQueue<ReaderId>> owed_;  // by lane; some may have left since
   Delivered delivered_;                          // reused, so that its tokens need no allocation
   Micros could_drive_at_;
+  Micros no_peer_did_better_at_;
   uint64_t denials_ = 0;
 };
 

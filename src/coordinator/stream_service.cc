@@ -297,7 +297,7 @@ Micros StreamService::poll() {
 }
 
 void StreamService::set_condition(const Condition& condition) {
-  if (condition_.can_drive) readers_.note_able_to_drive();
+  readers_.note_condition();
   if (condition.draining != condition_.draining) draining_since_ = condition.draining ? clock_.now() : kNever;
   if (condition.health != condition_.health) next_tick_ = 0;
   condition_ = condition;

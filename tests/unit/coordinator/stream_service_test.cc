@@ -655,6 +655,38 @@ TEST_F(StreamServiceTest, HoldsARequestThroughAShortOutageOnly) {
   EXPECT_EQ(second.mail.all<Refused>().at(0).message, "no holder");
 }
 
+struct AfterAnOutage : StreamServiceTest, testing::WithParamInterface<int> {
+  void lose_the_workers() {
+    begin_stream();
+    for (Member* member : {&first, &second, &third}) {
+      member->hub.stuck = true;
+      member->missing_coverage = "no holder";
+    }
+    network.run_for(5 * kSecond + GetParam() * 70 * kMillisecond);
+  }
+  static void regain_the_workers(Member& member) {
+    member.hub.stuck = false;
+    member.missing_coverage.clear();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Phases, AfterAnOutage, testing::Range(0, 8));
+
+TEST_P(AfterAnOutage, APeerThatRecoversAMomentSoonerTakesNoReader) {
+  lose_the_workers();
+  regain_the_workers(second);
+  network.run_for(GetParam() * 100 * kMillisecond);
+  regain_the_workers(first);
+  expect_whole_answer(first);
+  EXPECT_THAT(first.refusals(), IsEmpty());
+}
+
+TEST_P(AfterAnOutage, ACoordinatorThatStaysBehindSendsItsReadersAway) {
+  lose_the_workers();
+  regain_the_workers(second);
+  network.run_for(2 * kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
 TEST_F(StreamServiceTest, SendsReadersToAPeerThatCanReachTheWorkers) {
   begin_stream();
   first.hub.stuck = true;
