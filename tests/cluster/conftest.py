@@ -1,27 +1,35 @@
 """Fixtures for tests against real processes. The helpers are in harness.py."""
 
 import contextlib
+import shutil
 
 import pytest
 from harness import Cluster
 
 
 @contextlib.contextmanager
-def cluster_starter(tmp_path_factory):
+def cluster_starter(tmp_path_factory, note_folder=lambda _: None):
     with contextlib.ExitStack() as stack:
 
         def start(*arguments, **options):
-            cluster = Cluster(tmp_path_factory.mktemp("cluster"), *arguments, **options)
-            return stack.enter_context(cluster)
+            folder = tmp_path_factory.mktemp("cluster")
+            note_folder(folder)
+            return stack.enter_context(Cluster(folder, *arguments, **options))
 
         yield start
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory):
+def start_cluster(request, tmp_path_factory):
     """start_cluster(workers=4, layout="spans", ...) starts a Cluster that ends with the test."""
-    with cluster_starter(tmp_path_factory) as start:
+    request.getfixturevalue("tmp_path")  # So that it outlives the nodes, which may read from it.
+    failures = request.session.testsfailed
+    folders = []
+    with cluster_starter(tmp_path_factory, folders.append) as start:
         yield start
+    if request.session.testsfailed == failures:
+        for folder in folders:
+            shutil.rmtree(folder, ignore_errors=True)
 
 
 @pytest.fixture
