@@ -131,6 +131,12 @@ Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answe
   if (!answer.id && ++search_.asked < search_.groups.size()) return Finding::kGoOn;
   search_.asked = 0;
   if (!answer.id && !table.is_whole_for(round_.progress_at)) return Finding::kGroupsUnknown;
+  // Its claims would hold up other bodies that are bound for that stream's group, so it withdraws them first.
+  if (!answer.id && !search_.withdraws && search_.joined && search_.joined->in_group(id_.group()) == id_ &&
+      search_.joined != id_) {
+    search_.has_rival = true;
+    return Finding::kMustWait;
+  }
   if (const std::optional<StreamId> found = answer.id ? answer.id : search_.joined) {
     id_ = *found;
     if (search_.clues.only_looks) return Finding::kNothingToJoin;

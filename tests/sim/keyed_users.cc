@@ -68,7 +68,9 @@ void KeyedUsers::submit(Key& key) {
     request.sources = {key.parent->stream.value_or(StreamId{})};
     request.created_wall = key.parent->created_wall;
   }
-  call(key, door, Submit{.id = id, .request = request, .idempotent = true, .key = {.digest = key.hash}});
+  // Half of the users change their cache_salt, which gives another digest and the same id.
+  const uint64_t digest = key.hash + (key.hash % 2 == 0 ? 0 : readers_ % 3);
+  call(key, door, Submit{.id = id, .request = request, .idempotent = true, .key = {.digest = digest}});
 }
 
 void KeyedUsers::read_every_attempt(Key& key) {

@@ -113,6 +113,12 @@ std::vector<StreamId> AttemptMarks::ids_with(uint64_t digest) const {
   return ids;
 }
 
+std::vector<uint64_t> AttemptMarks::digests_with(const StreamId& id) const {
+  std::vector<uint64_t> digests;
+  for (const LedgerRow& row : rows_with(id, by_id_, ledger_)) digests.push_back(attempt_in(row).mark.digest);
+  return digests;
+}
+
 KeyMark AttemptMarks::mark_of(const StreamId& id, OwnerId owner) const {
   for (const LedgerRow& row : rows_with(id, by_id_, ledger_)) {
     if (const Attempt attempt = attempt_in(row); attempt.owner == owner) return attempt.mark;

@@ -34,6 +34,7 @@ class AttemptMarks {
 
   // The latest first.
   std::vector<StreamId> ids_with(uint64_t digest) const;
+  std::vector<uint64_t> digests_with(const StreamId& id) const;
   // Its digest is 0 if no such attempt is known.
   KeyMark mark_of(const StreamId& id, OwnerId owner) const;
   // It has let marks go early, since too many of the owner's requests did not arrive.

@@ -11,13 +11,31 @@ KeyClaimBook::KeyClaimBook(const Clock& clock, const ReplicaOptions& options)
 bool KeyClaimBook::note(const KeyQuery& query) {
   forget_lapsed();
   const KeyClaim claim{query.digest, query.id.in_group(query.target()), query.claimant};
-  if (query.withdraws) claims_.erase(claim);
-  for (auto other = claims_.lower_bound({query.digest});
-       other != claims_.end() && other->first.digest == query.digest; ++other) {
-    if (other->first.id != claim.id) return false;
+  if (query.withdraws) {
+    claims_.erase(claim);
+    by_id_.erase({claim.id.in_group(0), claim});
   }
-  if (!query.withdraws) claims_[claim] = clock_.now() + claim_life_;
+  if (has_rival(claim)) return false;
+  if (!query.withdraws) keep(claim, clock_.now() + claim_life_);
   return true;
+}
+
+bool KeyClaimBook::has_rival(const KeyClaim& claim) const {
+  for (auto other = claims_.lower_bound({claim.digest});
+       other != claims_.end() && other->first.digest == claim.digest; ++other) {
+    if (other->first.id != claim.id) return true;
+  }
+  const StreamId id = claim.id.in_group(0);
+  for (auto other = by_id_.lower_bound({id, {}}); other != by_id_.end() && other->first == id; ++other) {
+    if (other->second.id != claim.id) return true;
+  }
+  return false;
+}
+
+void KeyClaimBook::keep(const KeyClaim& claim, Micros until) {
+  Micros& lapses_at = claims_[claim];
+  lapses_at = std::max(lapses_at, until);
+  by_id_.emplace(claim.id.in_group(0), claim);
 }
 
 bool KeyClaimBook::is_claimed(uint64_t digest, const StreamId& id) const {
@@ -35,7 +53,7 @@ KeyClaimsHeld KeyClaimBook::held() {
 
 void KeyClaimBook::adopt(const KeyClaimsHeld& held) {
   for (const auto& [claim, time_left] : held.claims) {
-    if (time_left > 0) claims_[claim] = std::max(claims_[claim], later_by(clock_.now(), time_left));
+    if (time_left > 0) keep(claim, later_by(clock_.now(), time_left));
   }
 }
 
@@ -43,7 +61,11 @@ void KeyClaimBook::forget_lapsed() {
   const Micros now = clock_.now();
   if (now < next_sweep_) return;
   next_sweep_ = now + kSecond;
-  std::erase_if(claims_, [now](const auto& claim) { return claim.second <= now; });
+  for (auto claim = claims_.begin(); claim != claims_.end();) {
+    const bool has_lapsed = claim->second <= now;
+    if (has_lapsed) by_id_.erase({claim->first.id.in_group(0), claim->first});
+    claim = has_lapsed ? claims_.erase(claim) : std::next(claim);
+  }
 }
 
 }  // namespace moehub

@@ -144,10 +144,15 @@ std::optional<StreamId> KeyFinder::joined_before(const KeyQuery& query) const {
 
 // Claims go when all who hold them restart. But the group in which an attempt is to be saved has its mark.
 bool KeyFinder::may_have_lost_a_rival(const KeyQuery& query) const {
-  return may_lack_claims() &&
-         std::ranges::any_of(table_.attempt_marks().ids_with(query.digest), [&](const StreamId& id) {
-           return id != query.id.in_group(query.target()) && !marks_with_claims_.contains({query.digest, id});
-         });
+  if (!may_lack_claims()) return false;
+  const auto is_lost = [&](uint64_t digest, const StreamId& id) {
+    return id != query.id.in_group(query.target()) && !marks_with_claims_.contains({digest, id});
+  };
+  const AttemptMarks& marks = table_.attempt_marks();
+  return std::ranges::any_of(marks.ids_with(query.digest),
+                             [&](const StreamId& id) { return is_lost(query.digest, id); }) ||
+         std::ranges::any_of(marks.digests_with(query.id),
+                             [&](uint64_t digest) { return is_lost(digest, query.id); });
 }
 
 // A member that starts answers only once it has caught up, and by then this has reached it.
@@ -170,8 +175,8 @@ void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
                    table_.index().keys().old_keys().may_have_other_model(
                        query.owner, query.unmarked.key_seconds, query.unmarked.model_fingerprint),
                    clock_.now() < epochs_differ_until_, !claims_.note(query) || may_have_lost_a_rival(query)};
-  // It is about to be denied, or else chosen.
-  if (answer.id && has_lapsed(*answer.id)) {
+  // It is about to be denied, or else chosen. Another body may have left one with this id.
+  if (answer.id ? has_lapsed(*answer.id) : query.target() != query.id.group() && has_lapsed(query.id)) {
     answer.id.reset();
     answer.has_rival = true;
   }

@@ -2,6 +2,7 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 
 import pytest
 from availability.test_edits import edit, without_node
@@ -68,7 +69,8 @@ def test_after_key_groups_is_raised_and_lowered(start_cluster):
     assert {stream_id[:4] for stream_id, _ in sent.values()} == {"0000", "0001"}
 
 
-def test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream(start_cluster):
+@pytest.mark.parametrize("salted", [False, True])
+def test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream(start_cluster, salted):
     cluster = start_cluster(groups=2, workers=8, rtt_ms=10, set="key_groups=1")
     shared, edited = cluster.dir / "cluster.toml", cluster.dir / "edited.toml"
     edited.write_text(with_key_groups(shared.read_text(), 2))
@@ -76,9 +78,13 @@ def test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream(start
         node.argv[node.argv.index(str(shared))] = str(edited)
         node.restart()
     cluster.wait_calm()
+
+    def attempt(node, key):
+        return send(node, key, cache_salt=node.name if salted else None).read()
+
     with ThreadPoolExecutor(len(cluster.coordinators)) as pool:
         for key in KEYS:
-            answers = list(pool.map(lambda node, key=key: send(node, key).read(), cluster.coordinators))
+            answers = list(pool.map(attempt, cluster.coordinators, repeat(key)))
             assert {answer.status for answer in answers} == {200}
             assert len({(answer.stream_id, *answer.tokens) for answer in answers}) == 1
 

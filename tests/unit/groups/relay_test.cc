@@ -326,6 +326,18 @@ TEST_F(RelayTest, ABodyJoinsTheStreamThatItJoinedBeforeUnlessAnyGroupHasItsOwn) 
   }
 }
 
+TEST_F(RelayTest, ABodyWithdrawsItsClaimsBeforeItJoinsAnothersStreamWithItsIdInAnotherGroup) {
+  constexpr StreamId kJoined = kAway.in_group(2);
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  submit_keyed();
+  answer(KeyedFound{});
+  answer_and_await({.joined = kJoined});
+  EXPECT_TRUE(asked_.back().query.withdraws);
+  answer(KeyedFound{});
+  answer(KeyedFound{.joined = kJoined});
+  expect_asked(Attach::kKind, kJoined);
+}
+
 TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasBeenRemoved) {
   share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
   for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));

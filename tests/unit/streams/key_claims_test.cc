@@ -80,6 +80,35 @@ TEST_F(KeyClaims, EachGroupThatTwoAttemptsAskKeepsTheSecondOut) {
   EXPECT_THAT(free_to_save_, testing::ElementsAre(2));
 }
 
+// Bodies that differ in their cache_salt have two digests, and ids that differ at most in their group.
+TEST_F(KeyClaims, BodiesThatParseAlikeAreRivalsOnlyIfTheyAreBoundForTwoGroups) {
+  uint64_t digest = 0;
+  for (const GroupId first : {0, 1}) {
+    for (const GroupId second : {0, 1}) {
+      const StreamId id{1, ++digest};
+      outcome_of({.id = id, .digest = digest, .groups = {first}, .claimant = 1});
+      const KeyQuery salted{.id = id, .digest = digest + 100, .groups = {second}, .claimant = 2};
+      EXPECT_EQ(outcome_of(salted).has_rival, first != second);
+      outcome_of({.id = id, .digest = digest, .groups = {first}, .claimant = 1, .withdraws = true});
+      EXPECT_FALSE(outcome_of(salted).has_rival);
+    }
+  }
+}
+
+TEST_F(KeyClaims, SuchARivalIsRememberedAcrossRestartsUntilItLapses) {
+  const KeyQuery salted{.id = kId, .digest = 8, .epoch = 3, .groups = {1, 0}, .withdraws = true};
+  outcome_of({.id = kId, .digest = 7, .epoch = 2, .groups = {0}});
+  for (const auto& member : members_) {
+    restart(*member);
+    wait();
+  }
+  EXPECT_TRUE(outcome_of(salted).has_rival);
+  restart_all();
+  EXPECT_TRUE(outcome_of(salted).has_rival);
+  wait(40 * kSecond);
+  EXPECT_FALSE(outcome_of(salted).has_rival);
+}
+
 TEST_F(KeyClaims, AClaimOutlivesTheRestartOfEachMemberInTurnAndStillLapses) {
   search(a_, 7, 2);
   wait();
