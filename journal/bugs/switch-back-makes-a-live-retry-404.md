@@ -9,7 +9,7 @@ Rank 2, partly fixed.
 **Fix.** A group that comes back saves the time in a ledger row. A search goes past its erasures from before that, and a stream in another group comes first. Searching past every erasure would let a retry outlive a real `DELETE`.
 
 **What is left.** A key that has not run again gets 404 until its erasure lapses, as after a `DELETE`. Its new stream would have the lost one's id. A shorter erasure would not do: by reading, each member that holds a copy prolongs it, in 0.13.0 too.
-Also by reading, erasing a lost stream once more after the switch back bars its key again, and so does a restore from before the switch. Undoing the first fix is worse: 0.13.0 shows the lost streams again, erased or not.
+A `DELETE` of a lost id after the switch back bars its key again, so the retries of its live stream get 404: a tester, a model, showed that on real processes. By reading, so does a restore from before the switch. Undoing the first fix is worse: 0.13.0 shows the lost streams again, erased or not.
 
 **To avoid it,** empty the group's folders before listing it again.
 

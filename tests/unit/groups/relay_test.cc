@@ -1,5 +1,6 @@
 #include "groups/relay.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "many_groups.h"
@@ -336,6 +337,16 @@ TEST_F(RelayTest, ABodyWithdrawsItsClaimsBeforeItJoinsAnothersStreamWithItsIdInA
   answer(KeyedFound{});
   answer(KeyedFound{.joined = kJoined});
   expect_asked(Attach::kKind, kJoined);
+}
+
+TEST_F(RelayTest, ARequestThatLeavesDuringItsSearchWithdrawsItsClaim) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  expect_asked(FindKeyed::kKind, kAway);
+  relay_.detach(trip_);
+  settle();
+  // This is open: journal/bugs/keyed-requests-get-503-in-a-roll.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(asked_.back().query.withdraws), "withdraws");
 }
 
 TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasBeenRemoved) {
