@@ -8,6 +8,6 @@ Rank 1, partly fixed.
 
 **Fix.** A follow-up that has begun narrows each of its sources' erasures that was made before it, whether it is in the folder, in the backup or at a peer. So a restored member looks at every record that it lacks.
 
-**Limit.** An erasure of 0.13.0 or earlier has no date to go by.
+**Limit.** An erasure of 0.13.0 or earlier has no date to go by. Its bytes are also those of a later `DELETE` that did cover the follow-up, so erasing is the safer.
 
-**Test.** `RetryOfADeletedStream.LeavesAFollowUpThatNeedsNoCopyOfIt`.
+**Tests.** `RetryOfADeletedStream.LeavesAFollowUpThatNeedsNoCopyOfIt`. `ShouldKeepItsFollowUpIfTheErasureHasNoDate` is expected to fail.

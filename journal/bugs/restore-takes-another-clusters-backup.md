@@ -17,4 +17,4 @@ A random id in the store would be lost with the disks, and one beside the cluste
 
 **What remains.** The operator's word can be wrong, and log lines of those releases are taken as they are. Nothing in either names a cluster, so no check can be made.
 
-**Tests.** `test_a_backup_that_names_no_cluster_is_taken_only_on_the_operators_word`, `test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out` and `test_backups_and_logs_outlast_changes_of_the_secret`.
+**Tests.** `test_a_backup_that_names_no_cluster_is_taken_only_on_the_operators_word`, `test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out` and `test_backups_and_logs_outlast_changes_of_the_secret`. `test_another_clusters_log_lines_of_0_12_erase_nothing` is expected to fail.

@@ -1,6 +1,7 @@
 """A restore is given another cluster's backup or log lines, or only a part of its own logs."""
 
 import os
+import re
 import shutil
 import socket
 
@@ -66,6 +67,16 @@ def test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out(ours,
     for option in ("--check", "--accept-undone-erasures"):
         assert "another secret" in ours.refusal(option, backup=theirs)
     assert "left out" in ours.restore("--logs", input=other.log() + ours.log()).stdout
+    assert ours.has_the_stream()
+
+
+@pytest.mark.xfail(reason="nothing in such a line names its cluster", raises=AssertionError, strict=True)
+def test_another_clusters_log_lines_of_0_12_erase_nothing(ours, start_cluster):
+    other = Lone(start_cluster(coordinators=1, workers=2))
+    other.erase_all()
+    lines = re.findall(r"(?m)^(.*erased stream=all.*) cluster=", other.log())
+    ours.lose_disk()
+    ours.restore("--logs", input="".join(f"{line}\n" for line in lines) + ours.log())
     assert ours.has_the_stream()
 
 

@@ -230,6 +230,13 @@ TEST_F(RetryOfADeletedStream, LeavesAFollowUpThatNeedsNoCopyOfIt) {
   }
 }
 
+// This is open: journal/bugs/restore-deletes-follow-ups-of-a-retry.md.
+TEST_F(RetryOfADeletedStream, ShouldKeepItsFollowUpIfTheErasureHasNoDate) {
+  for (Erasure& erasure : logged_.erasures) erasure.made_wall = kNever;
+  restart_all([&] { restore(a_, before_delete_, logged_); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(b_->holds(kFollowUp)), "holds");
+}
+
 TEST_F(RetryOfADeletedStream, StaysGoneIfItWasDeletedToo) {
   backup_ = a_.disk.contents;
   std::ranges::copy(delete_it().erasures, std::back_inserter(logged_.erasures));
