@@ -10,4 +10,4 @@ Rank 3, fixed.
 
 **Cost.** That 503 comes one round later, which is one more timeout if a group has just gone silent.
 
-**Test.** `test_a_refused_delete_bars_no_follow_up`.
+**Tests.** `Deleting.ThatFailsBeforeItOrdersTheErasureLeavesNoBar` and `test_a_refused_delete_bars_no_follow_up`. That has the restart in a second group, since in the same one [the follow-up must wait too](hidden-delete-takes-a-later-follow-up.md).

@@ -1,5 +1,7 @@
 #include "streams/erasure/follow_up_finder.h"
 
+#include <algorithm>
+
 namespace moehub {
 namespace {
 
@@ -17,6 +19,14 @@ bool may_have_forgotten_some(const StreamId& source, Micros created_wall, const 
 }
 
 }  // namespace
+
+bool may_follow_a_hidden_erasure(const Record& record, const ReplicaGroup& group, RecordTable& table) {
+  if (group.current() || !is_untouched(record.progress)) return false;
+  return std::ranges::any_of(record.origin.request.sources, [&](const StreamId& source) {
+    const std::optional<EndedEntry> held = table.entry_held(source);
+    return !held || may_have_forgotten_some(source, held->created_wall, group, table);
+  });
+}
 
 FollowUpFinder::FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
     : group_(group), table_(table), searches_(clock, kAskForFollowUpsAgain, timeout) {}

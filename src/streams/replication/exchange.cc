@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "streams/erasure/erasure_log.h"
+#include "streams/erasure/follow_up_finder.h"
 #include "streams/replication/quorum.h"
 
 namespace moehub {
@@ -59,6 +60,10 @@ bool needs_answers(const Record& record) {
   return wants_vote(record) || record.progress.complete != Finish::kNone ||
          record.watch == WatchState::kOpening ||
          (record.watch == WatchState::kOpened && record.progress.saved < record.length());
+}
+
+bool is_held_up(const Record& record, const ReplicaGroup& group, RecordTable& table) {
+  return table.bars().hold_up(record) || may_follow_a_hidden_erasure(record, group, table);
 }
 
 }  // namespace
@@ -273,7 +278,7 @@ void ReportExchange::take_answer(Record& record, Seat from, const DiskReport& re
 }
 
 void ReportExchange::on_durable(Record& record, const DiskReport& report) {
-  if (record.dropped || table_.bars().hold_up(record)) return;
+  if (record.dropped || is_held_up(record, group_, table_)) return;
   if (!report.ended) take_answer(record, group_.self(), report);
   if (report.trust == Trust::kNone && !report.ended) return;
   DiskReport sent = report;
@@ -289,7 +294,7 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
 }
 
 std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {
-  if (!Committer::is_clean(record) || table_.bars().hold_up(record)) return std::nullopt;
+  if (!Committer::is_clean(record) || is_held_up(record, group_, table_)) return std::nullopt;
   const DiskReport report = record.report(group_.trust_for(record.origin));
   take_answer(record, group_.self(), report);
   return report.trust == Trust::kNone ? std::nullopt : std::optional(report);

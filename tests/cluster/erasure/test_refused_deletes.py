@@ -1,19 +1,46 @@
-"""A DELETE that erases nothing leaves the conversation as it was."""
+"""A coordinator restarts while a peer is away, and cannot vouch for the follow-ups of older streams."""
 
-import pytest
+from availability.test_groups import await_groups
 from harness import wait_until
+
+from erasure.test_follow_ups import ask, delete, statuses, turn
+
+
+def restart_with_a_peer_away(coordinators, saved):
+    first, restarted, absent = coordinators
+    absent.kill()
+    restarted.kill()
+    restarted.restart()
+    wait_until(lambda: statuses([first, restarted], saved) == {200}, "a majority")
 
 
 def test_a_refused_delete_bars_no_follow_up(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(groups=2, workers=4)
+    node, others = cluster.coordinators[0], cluster.coordinators[3:]
+    for coordinator in cluster.coordinators:
+        await_groups(coordinator, ["serving"] * 2)
     cluster.wait_calm()
-    c0, c1, c2 = cluster.coordinators
-    body = {"input": "Hi", "max_output_tokens": 2}
-    first = c0.post("/v1/responses", body).json()["id"]
-    c2.kill()
-    c1.kill()
-    c1.restart()
-    wait_until(lambda: c0.get(f"/v1/responses/{first}").status == 200, "a majority")
-    if c0.request("DELETE", f"/v1/responses/{first}").status != 503:
-        pytest.fail("the DELETE was not refused")
-    assert c0.post("/v1/responses", body | {"previous_response_id": first}).status == 200
+    first, elsewhere = turn(node, "Hi"), turn(others[0], "Hi")
+    assert (first[:9], elsewhere[:9]) == ("resp_0000", "resp_0001")
+    restart_with_a_peer_away(others, elsewhere)
+    # A node of the first group would try each of the others, which outlasts the bar.
+    assert delete(others[0], first).status == 503
+    assert ask(node, "So?", first).status == 200
+
+
+def test_only_an_older_conversation_waits_for_the_peer(start_cluster):
+    cluster = start_cluster("--gateway", set="max_clock_skew_s=1")
+    cluster.wait_calm()
+    node, _, absent = cluster.coordinators
+    older = turn(node, "Hi")
+    restart_with_a_peer_away(cluster.coordinators, older)
+    assert ask(node, "So?", older).status == 503
+
+    def goes_on(entry, after=None):
+        first = ask(entry, "Hi", after)
+        return first.status == 200 and ask(entry, "So?", first.json()["id"]).status == 200
+
+    for entry in (node, cluster.gateway):
+        wait_until(lambda entry=entry: goes_on(entry), "a new conversation")
+    absent.restart()
+    wait_until(lambda: goes_on(node, older), "the older conversation")

@@ -74,6 +74,18 @@ TEST_F(Deleting, NamesEveryGenerationAndErasesNothing) {
   EXPECT_EQ(streams_.size(), 5);
 }
 
+TEST_F(Deleting, ThatFailsBeforeItOrdersTheErasureLeavesNoBar) {
+  std::set<GroupId> barred;
+  fails_ = [&](const Erase& order) {
+    if (order.step == Step::kLiftBar) barred.erase(order.id.group());
+    if (order.step != Step::kBarFollowUps) return false;
+    barred.insert(order.id.group());
+    return order.id.group() == 1;
+  };
+  EXPECT_FALSE(run(FollowUps::kRefuse));
+  EXPECT_THAT(barred, IsEmpty());
+}
+
 TEST_F(Deleting, ThatFailsAtAnyOrderFinishesWhenSentAgain) {
   for (int failing = 0;; ++failing) {
     streams_ = {{kFirst, {}}};

@@ -1,7 +1,5 @@
 #include "streams/erasure/bars.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "streams/erasure/copy_marks.h"
 #include "streams/erasure/verdicts.h"
 #include "streams/ledger/ledger_exchange.h"
@@ -83,8 +81,7 @@ TEST_F(BarsWithAPeerAway, ASnapshotHidesNoAcknowledgedFollowUp) {
   EXPECT_EQ(open(a_), std::nullopt);
 }
 
-// Expected to fail; see journal/bugs/hidden-delete-takes-a-later-follow-up.md.
-TEST_F(BarsWithAPeerAway, AnErasureThatASnapshotHidShouldTakeNoAcknowledgedFollowUp) {
+TEST_F(BarsWithAPeerAway, AnErasureThatASnapshotHidTakesNoAcknowledgedFollowUp) {
   create(a_, kSource);
   wait();
   a_.crash();
@@ -104,7 +101,17 @@ TEST_F(BarsWithAPeerAway, AnErasureThatASnapshotHidShouldTakeNoAcknowledgedFollo
   c_.start();
   wait();
   const bool is_lost = was_acknowledged && open(a_).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+  EXPECT_FALSE(is_lost);
+}
+
+TEST_F(BarsWithAPeerAway, AConversationThatBeganAfterTheRestartGoesOn) {
+  restart_b_without_c();
+  create(a_, kSource);
+  wait();
+  Request request = make_request(a_->wall(), kMaxTokens);
+  request.sources = {kSource};
+  a_->create(kId, request, false);
+  EXPECT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
 }
 
 TEST_F(BarsWithAPeerAway, AnOlderStreamNeedsNoMoreThanACurrentMajority) {
