@@ -13,5 +13,5 @@ Rank 3, partly fixed.
 **Left.** A response's item is `incomplete`, though its arguments are whole and valid. The comma is text, so the item must be closed at it, before what follows
 is known. Holding the comma back would shift the numbers of a stream that is resumed at 0.13.0. To call the item `completed` is the older and worse bug.
 
-**Tests.** `AnswerParts.AStrayWithNothingAfterItLeavesACallWhole`. `test_a_responses_arguments_are_json_just_if_its_call_is_whole` in
+**Tests.** `AnswerParts.AStrayWithNothingAfterItLeavesACallWhole` and `AnswerParts.OnlyAChatsCallIsMarkedAndOnlyOnceIfMembersFollow`. `test_a_responses_arguments_are_json_just_if_its_call_is_whole` in
 `tests/trained/test_answer_forms.py` is expected to fail.

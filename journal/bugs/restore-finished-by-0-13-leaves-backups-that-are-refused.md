@@ -8,6 +8,9 @@ Rank 3, open.
 
 **Cause.** 0.13.0 does not know the file `restore-unfinished`, and leaves nothing in the store that tells a finished restore from one that was cut short.
 
+**Why it is open.** The mark would have to be in a file that 0.13.0's restore replaces at its end, such as `cluster-marks`. That was read, not built, since it is not safe:
+a running 0.13.0 rewrites that file too, and its restore does so before it copies the tokenizers' notes and syncs. Either would let an unfinished restore pass.
+
 The error and the manual now say which file to delete. Nothing is lost.
 
 **Test.** `test_a_restore_that_an_earlier_release_finished_counts_as_finished` is expected to fail.

@@ -2,6 +2,7 @@
 // a token: a control token from 0xf8 on.
 
 #include <algorithm>
+#include <set>
 #include <string>
 
 #include <nlohmann/json.hpp>
@@ -14,7 +15,7 @@
 namespace moehub {
 namespace {
 
-void check_answer(uint8_t choice, std::string_view answer) {
+void check_answer(uint8_t choice, AnswerFormat::Slips slips, std::string_view answer) {
   AnswerFormat format{static_cast<CallSyntax>(choice % 5), (choice & 8) != 0,
                       static_cast<AnswerFormat::Start>(choice / 16 % 3), (choice & 128) != 0};
   for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>",
@@ -22,14 +23,20 @@ void check_answer(uint8_t choice, std::string_view answer) {
     format.markers.push_back({static_cast<Token>(0xf8 + format.markers.size()), name});
   format.text_parameters = {{"f", "a"}, {"f", "b", true}};
   format.keeps_strays = (choice & 64) == 0;
-  if (format.keeps_strays) format.slips = AnswerFormat::Slips::kMarked;
+  if (format.keeps_strays) format.slips = slips;
   format.typed_parameters = {{"f", "c", choice}};
   AnswerParts parts(format);
   std::vector<std::string> streamed;
+  std::set<size_t> marked;
   const auto take_growth = [&] {
     for (const auto& [part, is_new, text, tokens] : parts.take_growth()) {
-      const bool is_mark = !is_new && text == "," && parts.parts()[part].kind == AnswerPart::Kind::kCall;
-      MOEHUB_CHECK(part == streamed.size() - !is_new || (is_mark && part + 2 == streamed.size()));
+      if (part != streamed.size() - !is_new) {
+        const AnswerPart& call = parts.parts().at(part);
+        MOEHUB_CHECK(format.slips == AnswerFormat::Slips::kMarked);
+        MOEHUB_CHECK(!is_new && part + 2 == streamed.size() && text == "," && tokens.empty());
+        MOEHUB_CHECK(call.kind == AnswerPart::Kind::kCall && !call.is_whole_call);
+        MOEHUB_CHECK(marked.insert(part).second);
+      }
       MOEHUB_CHECK(valid_utf8(text) == text);
       (is_new ? streamed.emplace_back() : streamed[part]) += text;
     }
@@ -58,6 +65,9 @@ void check_answer(uint8_t choice, std::string_view answer) {
 }  // namespace moehub
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  if (size > 0) moehub::check_answer(data[0], {data + 1, size - 1});
+  if (size == 0) return 0;
+  using enum moehub::AnswerFormat::Slips;
+  for (const auto slips : {kUnseen, kSeen, kMarked})
+    moehub::check_answer(data[0], slips, {data + 1, size - 1});
   return 0;
 }

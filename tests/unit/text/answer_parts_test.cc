@@ -1,6 +1,7 @@
 #include "text/answer_parts.h"
 
 #include <random>
+#include <set>
 
 #include <gmock/gmock.h>
 
@@ -31,12 +32,17 @@ Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t
                      std::mt19937& dice) {
   AnswerParts parts(format);
   std::vector<std::string> streamed;
+  std::set<size_t> marked;
   const auto push = [&](Token token, const TextPiece& piece) {
     parts.push(token, piece);
     for (const auto& [part, is_new, text, tokens] : parts.take_growth()) {
-      const bool is_mark = format.slips == AnswerFormat::Slips::kMarked && !is_new && text == "," &&
-                           parts.parts()[part].kind == Kind::kCall;
-      EXPECT_TRUE(part == streamed.size() - !is_new || (is_mark && part + 2 == streamed.size()));
+      if (part != streamed.size() - !is_new) {
+        const AnswerPart& call = parts.parts().at(part);
+        EXPECT_EQ(format.slips, AnswerFormat::Slips::kMarked);
+        EXPECT_TRUE(!is_new && part + 2 == streamed.size() && text == "," && tokens.empty());
+        EXPECT_TRUE(call.kind == Kind::kCall && !call.is_whole_call);
+        EXPECT_TRUE(marked.insert(part).second);
+      }
       EXPECT_EQ(valid_utf8(text), text);
       (is_new ? streamed.emplace_back() : streamed.at(part)) += text;
     }
@@ -130,6 +136,21 @@ TEST(AnswerParts, AStrayWithNothingAfterItLeavesACallWhole) {
   for (const char* end : {",", "\"", ",\n</tool_call>", "\"\n</tool_call>", ",}</tool_call>", "\"]"}) {
     for (const CallSyntax syntax : {CallSyntax::kTagged, CallSyntax::kList})
       EXPECT_EQ(read(format_of(syntax), call + end).at(0), R"(call f {"a": 1})") << end;
+  }
+}
+
+TEST(AnswerParts, OnlyAChatsCallIsMarkedAndOnlyOnceIfMembersFollow) {
+  using Slips = AnswerFormat::Slips;
+  const std::string answer =
+      R"(<tool_call>{"name": "f", "arguments": {"a": 1}}, "b": 2}, "c": 3}}</tool_call>)";
+  for (const CallSyntax syntax : {CallSyntax::kTagged, CallSyntax::kList}) {
+    for (const auto& [slips, call] : {std::pair{Slips::kUnseen, R"(call f {"a": 1})"},
+                                      {Slips::kSeen, R"(cut f {"a": 1})"},
+                                      {Slips::kMarked, R"(cut f {"a": 1},)"}}) {
+      AnswerFormat format = format_of(syntax);
+      format.slips = slips;
+      EXPECT_EQ(read(format, answer).at(0), call);
+    }
   }
 }
 
