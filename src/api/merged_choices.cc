@@ -86,10 +86,26 @@ void append_role_apart(json& chunk, std::string& out) {
   choice["delta"].erase("role");
 }
 
+// One choice's id would lead a client to a part of its answer, so it gets them all, or is told to ask again.
+HttpResponse refusal_of_list(HttpResponse refusal, const ListCharge& charge) {
+  std::erase_if(refusal.headers, [](const auto& header) { return header.first == "X-Stream-Id"; });
+  if (!charge.ids.empty()) {
+    refusal.headers.emplace_back("X-Stream-Id", charge.ids);
+    return refusal;
+  }
+  json body = json::parse(refusal.body);
+  body["error"]["resumable"] = false;
+  if (!charge.ids_left_saved.empty()) body["error"]["stream_ids"] = charge.ids_left_saved;
+  if (json& code = body["error"]["code"]; code == "outcome_unknown" || code == "unavailable")
+    code = charge.may_be_saved ? "outcome_unknown" : "unavailable";
+  refusal.body = body.dump();
+  return refusal;
+}
+
 class Merger {
  public:
   Merger(std::shared_ptr<HttpExchange> client, size_t choices, size_t choices_per_prompt,
-         std::shared_ptr<const ListCharge> charge)
+         std::shared_ptr<ListCharge> charge)
       : client_(std::move(client)),
         choices_per_prompt_(choices_per_prompt),
         charge_(std::move(charge)),
@@ -168,21 +184,15 @@ class Merger {
     std::function<void()> on_change;
   };
 
-  // One choice's id would lead a client to a part of its answer, so it gets them all, or is told to ask
-  // again.
-  void refuse_all(HttpResponse refusal) {
-    std::erase_if(refusal.headers, [](const auto& header) { return header.first == "X-Stream-Id"; });
-    if (!charge_->ids.empty()) {
-      refusal.headers.emplace_back("X-Stream-Id", charge_->ids);
+  void refuse_all(const HttpResponse& refusal) {
+    const auto send = [client = client_, refusal, &charge = *charge_] {
+      client->respond(refusal_of_list(refusal, charge));
+    };
+    if (charge_->searches_left > 0) {
+      charge_->send_refusal = send;
     } else {
-      json body = json::parse(refusal.body);
-      body["error"]["resumable"] = false;
-      if (!charge_->ids_left_saved.empty()) body["error"]["stream_ids"] = charge_->ids_left_saved;
-      if (json& code = body["error"]["code"]; code == "outcome_unknown" || code == "unavailable")
-        code = charge_->may_be_saved ? "outcome_unknown" : "unavailable";
-      refusal.body = body.dump();
+      send();
     }
-    client_->respond(refusal);
     end();
   }
 
@@ -275,7 +285,7 @@ class Merger {
 
   const std::shared_ptr<HttpExchange> client_;
   const size_t choices_per_prompt_;
-  const std::shared_ptr<const ListCharge> charge_;
+  const std::shared_ptr<ListCharge> charge_;
   std::vector<Part> parts_;
   // The parts before this one have sent a chunk. Those of several prompts take no turns, since one prompt can
   // take far longer.
@@ -321,7 +331,7 @@ class ChoiceExchange final : public HttpExchange {
 
 std::vector<std::shared_ptr<HttpExchange>> merge_choices(std::shared_ptr<HttpExchange> client, size_t choices,
                                                          size_t choices_per_prompt,
-                                                         std::shared_ptr<const ListCharge> charge) {
+                                                         std::shared_ptr<ListCharge> charge) {
   HttpExchange& watched = *client;
   const auto merger =
       std::make_shared<Merger>(std::move(client), choices, choices_per_prompt, std::move(charge));

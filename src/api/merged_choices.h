@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <vector>
@@ -12,6 +13,8 @@ struct ListCharge {
   bool may_be_saved = false;
   std::string ids;                       // every choice's, with commas, once the charge is saved
   std::set<std::string> ids_left_saved;  // of a keyed list that was refused before that
+  size_t searches_left = 0;              // for more of those, which the refusal awaits
+  std::function<void()> send_refusal;    // to be called after the last
 };
 
 // A request for several choices is served as that many ordinary streams, so each is saved, resumed and
@@ -20,6 +23,6 @@ struct ListCharge {
 // usage, though `choices_per_prompt` in a row share it. A part's first write() must be empty.
 std::vector<std::shared_ptr<HttpExchange>> merge_choices(std::shared_ptr<HttpExchange> client, size_t choices,
                                                          size_t choices_per_prompt,
-                                                         std::shared_ptr<const ListCharge> charge);
+                                                         std::shared_ptr<ListCharge> charge);
 
 }  // namespace moehub

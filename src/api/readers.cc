@@ -81,8 +81,18 @@ OpenRequest* Readers::wake(ReaderId id) const {
   return request;
 }
 
+std::shared_ptr<ChoiceList> Readers::list_of(std::vector<Reading>& readings, Order& order) {
+  ChoiceList::FindSaved find;
+  if (std::vector<Search> searches = searches_for(order); !searches.empty()) {
+    find = [this, searches = std::move(searches)](size_t index, const Reading& clients, const auto& found) {
+      find_saved(clients, searches[index], found);
+    };
+  }
+  return std::make_shared<ChoiceList>(lane_, readings, order, std::move(find));
+}
+
 void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
-  const auto list = readings.size() > 1 ? std::make_shared<ChoiceList>(lane_, readings, order) : nullptr;
+  const auto list = readings.size() > 1 ? list_of(readings, order) : nullptr;
   for (size_t i = 0; i < readings.size(); ++i) {
     Submission& choice = order.choices[i];
     Reading& reading = readings[i];
@@ -128,34 +138,54 @@ void Readers::run_errand(const Reading& clients, StreamOrder order, const std::f
   begin(errand_for(clients, done), std::move(order));
 }
 
-SlotLines::FindStreams Readers::search_for(const Order& order, const Reading& clients) {
-  if (order.choices[0].digest == 0 || clients.caller->holder().max_streams == 0) return {};
-  std::vector<std::pair<Submit, KeyClues>> searches;
+std::vector<Readers::Search> Readers::searches_for(const Order& order) {
+  if (order.choices[0].digest == 0) return {};
+  std::vector<Search> searches;
   searches.reserve(order.choices.size());
   for (const Submission& choice : order.choices) {
-    searches.emplace_back(
-        Submit{.id = place(choice),
-               .request = {.owner = choice.request.owner},
-               .idempotent = true,
-               .key = {choice.digest, choice.catalogue}},
-        KeyClues{choice.unmarked, choice.key_hash, /*only_joins=*/true, /*only_looks=*/true});
+    searches.push_back(
+        {Submit{.id = place(choice),
+                .request = {.owner = choice.request.owner},
+                .idempotent = true,
+                .key = {choice.digest, choice.catalogue}},
+         KeyClues{choice.unmarked, choice.key_hash, /*only_joins=*/true, /*only_looks=*/true}});
   }
-  return [this, clients, searches = std::move(searches)](const auto& found) {
+  return searches;
+}
+
+SlotLines::FindStreams Readers::search_for(const Order& order, const Reading& clients) {
+  if (order.choices[0].digest == 0 || clients.caller->holder().max_streams == 0) return {};
+  return [this, clients, searches = searches_for(order)](const auto& found) {
     const auto ids = std::make_shared<std::vector<StreamId>>();
-    for (const auto& [submit, clues] : searches) {
-      look_up(clients, submit, clues, [ids, found, count = searches.size()](const StreamId& id) {
-        ids->push_back(id);
+    for (const Search& search : searches) {
+      look_up(clients, search, [ids, found, count = searches.size()](const Trip& trip) {
+        ids->push_back(trip.id());
         if (ids->size() == count) found(std::move(*ids));
       });
     }
   };
 }
 
-void Readers::look_up(const Reading& clients, const Submit& submit, const KeyClues& clues,
-                      const std::function<void(StreamId)>& then) {
-  OpenRequest& errand = add(errand_for(clients, [](bool) {}), submit, clues);
-  errand.reading().take_erasure = [&trip = errand.trip(), then](const auto& /*refusal*/) { then(trip.id()); };
+void Readers::look_up(const Reading& clients, const Search& search,
+                      const std::function<void(const Trip&)>& then) {
+  OpenRequest& errand = add(errand_for(clients, [](bool) {}), search.submit, search.clues);
+  errand.reading().take_erasure = [&trip = errand.trip(), then](const auto& /*refusal*/) { then(trip); };
   errand.send();
+}
+
+// A search names erased streams too, so a poll follows. It cannot come first, since its 404 would bar the id.
+void Readers::find_saved(const Reading& clients, const Search& search,
+                         const std::function<void(std::optional<StreamId>)>& found) {
+  look_up(clients, search, [this, errand = errand_for(clients, [](bool) {}), found](const Trip& trip) {
+    if (!trip.has_found_its_stream()) return found(std::nullopt);
+    Reading poll = errand;
+    poll.id = trip.id();
+    poll.form = Form::kSnapshot;
+    poll.take_snapshot = [id = poll.id, found](const ApiResult<EarlierStream>& saved) {
+      found(saved || saved.error().status != 404 ? std::optional(id) : std::nullopt);
+    };
+    attach(std::move(poll));
+  });
 }
 
 void Readers::respond(Reading reading, const HttpResponse& response, Micros created_wall,

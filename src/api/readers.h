@@ -66,11 +66,21 @@ class Readers final : public Actor, private RelayListener {
     Micros since = 0;
   };
 
+  // For the stream of a keyed choice. It saves and claims nothing.
+  struct Search {
+    Submit submit;
+    KeyClues clues;
+  };
+
   OpenRequest& add(Reading reading, std::optional<StreamOrder> order, KeyClues clues = {});
   OpenRequest& begin(Reading reading, StreamOrder order);
   void run_errand(const Reading& clients, StreamOrder order, const std::function<void(bool)>& done);
-  void look_up(const Reading& clients, const Submit& submit, const KeyClues& clues,
-               const std::function<void(StreamId)>& then);
+  // Empty unless the order has an Idempotency-Key.
+  std::vector<Search> searches_for(const Order& order);
+  void look_up(const Reading& clients, const Search& search, const std::function<void(const Trip&)>& then);
+  void find_saved(const Reading& clients, const Search& search,
+                  const std::function<void(std::optional<StreamId>)>& found);
+  std::shared_ptr<ChoiceList> list_of(std::vector<Reading>& readings, Order& order);
   OpenRequest* find(ReaderId id) const;
   // The same, and has it advanced in the next poll.
   OpenRequest* wake(ReaderId id) const;

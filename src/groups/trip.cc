@@ -139,8 +139,8 @@ Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answe
   }
   if (const std::optional<StreamId> found = answer.id ? answer.id : search_.joined) {
     id_ = *found;
-    if (search_.clues.only_looks) return Finding::kNothingToJoin;
     search_.began_at = kNever;
+    if (search_.clues.only_looks) return Finding::kNothingToJoin;
   } else if (search_.clues.only_joins) {
     return search_.has_rival && !search_.clues.only_looks ? Finding::kMustWait : Finding::kNothingToJoin;
   } else if (search_.may_be_unmarked) {

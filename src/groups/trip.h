@@ -53,6 +53,8 @@ class Trip {
   // Null once it is opened or has left.
   const Submit* unopened() const { return std::get_if<Submit>(&order_); }
   bool has_key() const { return has_key_; }
+  // Its key's last search named a stream, which may have been erased or have expired.
+  bool has_found_its_stream() const { return !search_.groups.empty() && search_.began_at == kNever; }
   // Unless it is acknowledged, its client cannot find its stream, which runs all the same.
   bool would_run_unread() const { return !has_key_ && has<Submit>() && unopened()->request.background; }
   // Its order is for an id that can be used again, and has not been carried out.

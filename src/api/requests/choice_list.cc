@@ -26,10 +26,11 @@ void tell_that_list_is_whole(RequestLane& lane, const Reading& clients, const St
 
 }  // namespace
 
-ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order)
+ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order, FindSaved find_saved)
     : lane_(lane),
       streamed_(order.choices[0].streamed),
       keyed_(order.choices[0].idempotent),
+      find_saved_(std::move(find_saved)),
       line_(readings.size()) {
   const auto exchanges =
       merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt, charge_);
@@ -140,7 +141,7 @@ void ChoiceList::on_ended(OpenRequest& choice, Finish finish) {
   } else if (holds_failures()) {
     hold_failure(error_of(finish, choice.reading().id));
   } else {
-    refuse(error_of(finish, choice.reading().id));
+    refuse_for_good(choice.reading(), error_of(finish, choice.reading().id));
   }
   const std::shared_ptr<WholeChoices>& whole = choice.reading().whole_choices;
   if (whole && whole->unfinished == 1) wake_all();
@@ -191,11 +192,27 @@ void ChoiceList::release_if_due(OpenRequest& choice) {
 }
 
 bool ChoiceList::on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error) {
-  if (!choice.trip().has<Submit>()) return refuse(error);
-  if (refused.why != Refusal::kNotFound || !holds_failures())
-    return waits_in_line(choice, refused) || refuse(error);
+  const bool is_unopened = choice.trip().has<Submit>();
+  if (refused.why != Refusal::kNotFound && refused.why != Refusal::kWrongModel)
+    return (is_unopened && waits_in_line(choice, refused)) || refuse(error);
+  if (!is_unopened || refused.why != Refusal::kNotFound || !holds_failures())
+    return refuse_for_good(choice.reading(), error);
   choice.trip().wait_in_line();
   hold_failure(error);
+  return true;
+}
+
+// No retry would get further, so this error must name the saved choices that have not opened too.
+bool ChoiceList::refuse_for_good(const Reading& clients, const ApiError& error) {
+  if (!refuse(error)) return false;
+  for (size_t i = 0; find_saved_ && i < choices_.size(); ++i) {
+    if (opened_.contains(i)) continue;
+    ++charge_->searches_left;
+    find_saved_(i, clients, [charge = charge_](std::optional<StreamId> id) {
+      if (id) charge->ids_left_saved.insert(id->to_string());
+      if (--charge->searches_left == 0 && charge->send_refusal) std::exchange(charge->send_refusal, {})();
+    });
+  }
   return true;
 }
 

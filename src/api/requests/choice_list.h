@@ -14,8 +14,13 @@ namespace moehub {
 // Gets all the choices of one request saved, or takes them all back. Its choices own it.
 class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
  public:
+  // Gives the id of the stream that an attempt with this key has saved for a choice, and begins nothing.
+  using FindSaved = std::function<void(size_t index, const Reading& clients,
+                                       const std::function<void(std::optional<StreamId>)>& found)>;
+
   // Makes the readings, one for each choice, share their client, and marks the choices as refusable.
-  ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order);
+  // `find_saved` is empty without a key.
+  ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order, FindSaved find_saved);
 
   // Sends it. With an Idempotency-Key the first choice's stream decides the model, so the rest wait for that.
   void add(OpenRequest& choice);
@@ -52,6 +57,7 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   void on_computed(size_t index);
   void end_uncharged();
   bool waits_in_line(OpenRequest& choice, const Refused& refused);
+  bool refuse_for_good(const Reading& clients, const ApiError& error);
   bool holds_failures() const { return keyed_ && !streamed_ && has_begun(); }
   void hold_failure(const ApiError& error);
   void fail_if_due();
@@ -60,6 +66,7 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   RequestLane& lane_;
   const bool streamed_;
   const bool keyed_;
+  const FindSaved find_saved_;
   ChoiceLine line_;
   std::vector<OpenRequest*> choices_;  // null for one that has gone
   std::map<size_t, StreamId> opened_;  // by index

@@ -70,6 +70,39 @@ TEST_F(ApiLists, ARetryWhoseFirstChoiceHasFailedTellsTheIdsThatAreSaved) {
   }
 }
 
+TEST_F(ApiLists, AStreamedRetryThatFailsLooksForItsOtherChoicesAndBeginsNone) {
+  key_.emplace_back("idempotency-key", "a");
+  enum class Second : uint8_t { kSaved, kErased, kNeverSaved, kOutOfReach };
+  for (const Second second : {Second::kSaved, Second::kErased, Second::kNeverSaved, Second::kOutOfReach}) {
+    const ClientPtr client = ask_for(2);
+    const Submit first = accept();
+    control_.clear();
+    finish_with(first.reader, {300}, Finish::kCancelled);
+    const auto find = last<FindKeyed>();
+    EXPECT_TRUE(find.query.withdraws);
+    std::set<std::string> saved{first.id.to_string()};
+    if (second == Second::kOutOfReach) {
+      reply(Refused{find.reader, Refusal::kUnavailable});
+    } else if (second == Second::kNeverSaved) {
+      reply(KeyedFound{find.reader});
+    } else {
+      reply(KeyedFound{find.reader, find.query.id});
+      EXPECT_TRUE(last<Attach>().passive);
+      if (second == Second::kErased) {
+        reply(Refused{last<Attach>().reader, Refusal::kNotFound});
+      } else {
+        replay({.id = find.query.id, .request = first.request}, {300}, Finish::kLength);
+        saved.insert(find.query.id.to_string());
+      }
+    }
+    EXPECT_EQ(client->response.status, 409);
+    EXPECT_EQ(client->json()["error"]["stream_ids"], nlohmann::json(saved));
+    EXPECT_EQ(control_.count<Submit>(), 0);
+    EXPECT_EQ(control_.count<Attach>(), second == Second::kSaved || second == Second::kErased);
+    control_.clear();
+  }
+}
+
 TEST_F(ApiLists, ItsFirstChoiceAwaitsTheVerdictForAsLongAsAllCanRunInTurn) {
   call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}}, key_);
   EXPECT_GT(last<Submit>().request.refusable_for, 2 * HttpLimits().deadline);
