@@ -5,6 +5,17 @@
 #include "streams/replication/group.h"
 
 namespace moehub {
+namespace {
+
+bool has_note(const Charge& charge) { return charge.held.members != 0; }
+
+void note_nothing_held(Charge& charge, const ReplicaGroup& group) {
+  charge.held.members = group.size();
+  charge.held.tokens[group.self()] = 0;
+  charge.held.votes[group.self()].ballot = 0;
+}
+
+}  // namespace
 
 // If this member had let a copy with tokens go, it would have had such a row already.
 void OwedNotes::on_change(std::span<const Charge> former, std::span<const Charge> present) {
@@ -32,12 +43,19 @@ std::vector<Charge> OwedNotes::take_due(const ReplicaGroup& group, const FateOf&
     return fate != Fate::kMayYetCome;
   });
   for (Charge& charge : due) {
-    if (charge.held.members != 0) continue;
-    charge.held.members = group.size();
-    charge.held.tokens[group.self()] = 0;
-    charge.held.votes[group.self()].ballot = 0;
+    if (!has_note(charge)) note_nothing_held(charge, group);
   }
   return due;
+}
+
+std::vector<Charge> OwedNotes::new_drafts(const ReplicaGroup& group, const FateOf& fate_of) {
+  std::vector<Charge> drafts;
+  for (auto& [stream, charge] : owed_) {
+    if (has_note(charge) || fate_of(charge) != Fate::kKeptOut) continue;
+    note_nothing_held(charge, group);
+    drafts.push_back(charge);
+  }
+  return drafts;
 }
 
 }  // namespace moehub

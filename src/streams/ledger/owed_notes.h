@@ -28,6 +28,8 @@ class OwedNotes {
   std::vector<Charge> take_due(const ReplicaGroup& group, const FateOf& fate_of, Micros margin);
   // The notes that the last such call found to be true so far, though not final.
   const std::vector<Charge>& pending() const { return pending_; }
+  // Gives once each note that it held nothing of a stream which can no longer come. They stay owed.
+  std::vector<Charge> new_drafts(const ReplicaGroup& group, const FateOf& fate_of);
 
  private:
   std::map<OwnedId, Charge> owed_;

@@ -145,7 +145,11 @@ void UsageTally::write_owed_notes(const ReplicaGroup& group, const OwedNotes::Fa
                                   Micros margin) {
   for (const Charge& noted : owed_notes_.take_due(group, fate_of, margin)) ledger_.merge(row_of(noted));
   const bool has_lost_writes = group.disk() != DiskState::kIntact || group.has_recovered();
-  if (!has_lost_writes && !group.current()) return;
+  if (!has_lost_writes && !group.current()) {
+    for (const Charge& noted : owed_notes_.new_drafts(group, fate_of))
+      ledger_.merge(with_note_as_draft(row_of(noted), group.self()));
+    return;
+  }
   for (const LedgerRow& row : rows_awaiting_notes(only(group.self()))) {
     const std::optional<LedgerRow> settled =
         has_lost_writes ? with_draft_withdrawn(row, group.self()) : with_draft_as_note(row, group.self());

@@ -139,6 +139,52 @@ TEST_F(UsageAfterRestart, UnsavedTokensDoNotCountAfterASecondOne) {
   EXPECT_EQ(tokens_once_all_are_back(), 10);
 }
 
+// A known issue: this setting says that b's disk may have forgotten more tokens.
+TEST_F(UsageAfterRestart, UnsavedTokensShouldNotCountIfRestartsAreDistrusted) {
+  b_.options().distrusts_restarts = true;
+  restart_b();
+  const uint64_t tokens = tokens_once_all_are_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
+}
+
+class UsageWithoutTheRecord : public UnendedUsage, public testing::WithParamInterface<int> {};
+
+// Member c is away for the stream's whole life, and b from its tenth token until c has started so many times.
+TEST_P(UsageWithoutTheRecord, UnsavedTokensDoNotCountHoweverOftenItStarts) {
+  c_.crash();
+  begin(a_, 10);
+  wait();
+  cut_off(a_);
+  drive(a_, 70);
+  b_.crash();
+  heal();
+  wait(kDeadline + kRetention + kSecond);
+  for (int start = 0; start < GetParam(); ++start) {
+    if (c_.is_up()) c_.crash();
+    c_.start();
+    wait(3 * kSecond);
+  }
+  b_.start();
+  wait(3 * kSecond);
+  EXPECT_EQ(read(a_), counts_of(1, 10));
+}
+
+INSTANTIATE_TEST_SUITE_P(Starts, UsageWithoutTheRecord, testing::Range(1, 4));
+
+// A known issue: c cannot tell its new group from an old one in which it has just lost its disk.
+TEST_F(Usages, UnsavedTokensShouldNotCountInAGroupThatHasJustBeenMade) {
+  for (SimMember* peer : {&a_, &b_}) mute(*peer, c_);
+  begin(a_, 10);
+  wait();
+  mute(a_, b_);
+  drive(a_, 70);
+  erase(b_);
+  for (const auto& member : members_) member->muted.clear();
+  wait();
+  const uint64_t tokens = read(a_)[kCompletionTokens];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
+}
+
 class UsageAfterSnapshot : public UnendedUsage {
  protected:
   // Member b delivers 30 tokens, which only a has too. Then a goes away, and b is put back to 10.
@@ -187,6 +233,30 @@ TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountAfterAnotherRestart) {
   restart(b_);
   wait(3 * kSecond);
   EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
+TEST_F(UnendedUsage, ASnapshotFromBeforeAStreamDoesNotSayThatItHeldNothing) {
+  c_.crash();
+  const auto snapshot = b_.disk.contents;
+  begin(a_, 1);
+  ASSERT_EQ(open(b_), std::nullopt);
+  mute(b_, a_);
+  drive(a_, 30);
+  ASSERT_EQ(saved(b_), 30);
+  ASSERT_EQ(saved(a_), 1);
+  b_.crash();
+  heal();
+  wait(kDeadline + kRetention + kSecond);
+  restart(b_, snapshot);
+  for (int start = 0; start < 2; ++start) {
+    wait(3 * kSecond);
+    restart(b_);
+  }
+  c_.start();
+  wait(3 * kSecond);
+  restart(b_);
+  wait(3 * kSecond);
+  EXPECT_EQ(read(a_), counts_of(1, 30));
 }
 
 TEST_F(UsageAfterSnapshot, AStreamThatExpiresMeanwhileIsNotFoldedShort) {
