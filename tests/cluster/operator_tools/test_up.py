@@ -97,9 +97,9 @@ def wake_ups_by_thread(node):
     return counts
 
 
-def cpu_seconds_per_wake_up():
-    """What this host charges, over the next 3 s, for waking and passing one byte."""
-    rounds = 300
+def cpu_seconds_per_wake_up(seconds):
+    """What this host charges, over the next `seconds`, for waking and passing one byte."""
+    rounds = 100 * seconds
     with (
         socket.create_server(("127.0.0.1", 0)) as server,
         socket.create_connection(server.getsockname()) as sender,
@@ -108,7 +108,7 @@ def cpu_seconds_per_wake_up():
         sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         before = time.thread_time()
         for _ in range(rounds):
-            time.sleep(3 / rounds)
+            time.sleep(seconds / rounds)
             sender.sendall(b".")
             receiver.recv(1)
         return (time.thread_time() - before) / rounds
@@ -117,26 +117,22 @@ def cpu_seconds_per_wake_up():
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer multiplies CPU time")
 def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
     """Most of a heartbeat's cost is the host's, so wake-ups are counted, and only the rest is timed."""
-    most_wake_ups_per_s = {"coordinator": 250, "worker": 60}
-
-    def is_idle():
-        began = time.monotonic()
-        before = {node: (wake_ups_by_thread(node), node.cpu_seconds()) for node in shared_cluster.nodes}
-        charge = cpu_seconds_per_wake_up()
-        busy = []
-        for node, (counts, cpu_seconds) in before.items():
-            wake_ups = (wake_ups_by_thread(node) - counts).total()
-            work = node.cpu_seconds() - cpu_seconds - wake_ups * charge
-            seconds = time.monotonic() - began
-            print(
-                f"{node}: {wake_ups / seconds:.0f} wake-ups/s of {charge * 1e6:.0f} us, {work / seconds:+.1%}"
-            )
-            if wake_ups > most_wake_ups_per_s[node.role] * seconds or work > 0.01 * seconds:
-                busy.append(node)
-        return not busy
-
+    most_wake_ups_per_s = {"coordinator": 200, "worker": 40}
+    larger_cost = 1.5  # of a node's wake-up, which also encrypts and finds more of its caches cold
     assert_answers(shared_cluster)
-    wait_until(is_idle, "the cluster to idle")
+    time.sleep(2)  # for the hubs to go quiet and the stores to flush
+    began = time.monotonic()
+    before = {node: (wake_ups_by_thread(node), node.cpu_seconds()) for node in shared_cluster.nodes}
+    charge = cpu_seconds_per_wake_up(seconds=10)
+    busy = []
+    for node, (counts, cpu_seconds) in before.items():
+        wake_ups = (wake_ups_by_thread(node) - counts).total()
+        work = node.cpu_seconds() - cpu_seconds - wake_ups * charge * larger_cost
+        seconds = time.monotonic() - began
+        print(f"{node}: {wake_ups / seconds:.0f} wake-ups/s of {charge * 1e6:.0f} us, {work / seconds:+.2%}")
+        if wake_ups > most_wake_ups_per_s[node.role] * seconds or work > 0.01 * seconds:
+            busy.append(node)
+    assert not busy
 
 
 def test_an_existing_folder_comes_back_with_its_streams_and_key(start_cluster):
