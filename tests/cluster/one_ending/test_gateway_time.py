@@ -1,10 +1,9 @@
 """A gateway dates no stream by a clock that the coordinators have not checked."""
 
 import time
-from pathlib import Path
 
 from harness import Response, completion, wait_until
-from saved_streams.test_old_disks import restart_with_a_fast_clock
+from saved_streams.test_old_disks import restart_with_a_fast_clock, with_faked_clock
 
 
 def test_a_gateway_with_a_wrong_clock_waits_for_a_majority_to_tell_it_the_time(start_cluster):
@@ -24,16 +23,15 @@ def test_a_gateway_with_a_wrong_clock_waits_for_a_majority_to_tell_it_the_time(s
 
 def test_a_coordinator_does_not_vouch_for_a_jump_of_the_clock_that_it_shares(start_cluster, tmp_path):
     cluster = start_cluster("--gateway", workers=2)
-    library, offset = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), tmp_path / "offset"
+    offset = tmp_path / "offset"
 
     def set_clock(text):
         (tmp_path / "draft").write_text(text)
         (tmp_path / "draft").replace(offset)
 
     set_clock("+0")
-    settings = [f"FAKETIME_TIMESTAMP_FILE={offset}", "FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     for node in (cluster.gateway, cluster.coordinators[0]):
-        node.argv = ["env", f"LD_PRELOAD={library}", *settings, *node.argv]
+        node.argv = with_faked_clock(node.argv, f"FAKETIME_TIMESTAMP_FILE={offset}", "FAKETIME_NO_CACHE=1")
         node.restart()
     for _ in range(8):
         cluster.wait_calm()

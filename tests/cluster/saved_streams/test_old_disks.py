@@ -236,13 +236,17 @@ def restart_with_a_fast_clock(node):
     restart_with_clock(node, "+3h")
 
 
-def restart_with_clock(node, offset):
+def with_faked_clock(argv, *settings):
     # The `faketime` command fails if a killed process with its id has left a semaphore behind.
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    fake = [f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    fake = [f"LD_PRELOAD={library}", *settings, "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     # A sanitizer's runtime would otherwise insist on coming first.
     fake.append(f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0")
-    usual, node.argv = node.argv, ["env", *fake, *node.argv]
+    return ["env", *fake, *argv]
+
+
+def restart_with_clock(node, offset):
+    usual, node.argv = node.argv, with_faked_clock(node.argv, f"FAKETIME={offset}")
     node.restart()
     node.argv = usual
 
