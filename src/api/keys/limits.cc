@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kCounters = 3;
 constexpr Micros kCounterSilence = 2 * kRecountPatience;
 constexpr Micros kLongestWait = (kCounters + 1) * kCounterSilence;
+// A lane's first request dials its counters, and a busy host takes far longer for that than for an answer.
+constexpr Micros kLongestWaitForLinks = 3 * kCounterSilence;
+constexpr Micros kLookForLinks = 50 * kMillisecond;
 // For the last grants of a counter that has died to reach the next one, so that few are taken back.
 constexpr Micros kHandOver = 50 * kMillisecond;
 // So long after a key was used, the lane still looks out for the return of its counters.
@@ -55,8 +58,12 @@ KeyLimits::KeyLimits(const GroupTable& table, const Clock& clock, Transport& tra
 
 void KeyLimits::follow(const GroupTable& table) {
   coordinators_.clear();
+  serving_.clear();
   for (const GroupNews& group : table.groups) {
-    for (const CoordinatorLoad& coordinator : group.coordinators) coordinators_.push_back(coordinator.node);
+    for (const CoordinatorLoad& coordinator : group.coordinators) {
+      coordinators_.push_back(coordinator.node);
+      if (coordinator.serving && group.fresh()) serving_.insert(coordinator.node);
+    }
   }
   if (coordinators_.empty()) coordinators_.push_back(transport_.self().node());
   unlisted_ = table.unlisted_coordinators;
@@ -96,20 +103,33 @@ KeyLimits::Account& KeyLimits::account_of(const std::shared_ptr<Caller>& caller,
   return account;
 }
 
-void KeyLimits::take(const std::shared_ptr<Caller>& caller, const std::string& key,
-                     std::vector<StreamId> streams, uint32_t prompts, Then then, SlotTurn turn, bool waits) {
+uint64_t KeyLimits::take(const std::shared_ptr<Caller>& caller, const std::string& key,
+                         std::vector<StreamId> streams, uint32_t prompts, Then then, SlotTurn turn,
+                         bool waits) {
   const KeyHolder terms = caller->holder();
   if (terms.requests_per_minute == 0) prompts = 0;
-  if (prompts == 0 && (terms.max_streams == 0 || streams.empty()))
-    return then(std::vector<Slot>(streams.size()));
+  if (prompts == 0 && (terms.max_streams == 0 || streams.empty())) {
+    then(std::vector<Slot>(streams.size()));
+    return 0;
+  }
   Account& account = account_of(caller, key);
   Asking& asking = account.asking[++last_want_] = {std::move(streams),          prompts, std::move(then),
                                                    clock_.now() + kLongestWait, turn,    waits};
+  asking.waits_for_links_until = clock_.now() + kLongestWaitForLinks;
   if (waits) {
     account.awaited_until = clock_.now() + kCounterSilence;
     poll_by(0);
   }
   ask(account, last_want_, asking);
+  return last_want_;
+}
+
+// The report waits for the poll, so that it names the next request in line.
+void KeyLimits::withdraw(OwnerId owner, uint64_t want) {
+  const auto account = accounts_.find(owner);
+  if (account == accounts_.end() || account->second.asking.erase(want) == 0) return;
+  account->second.renew_at = 0;
+  poll_by(0);
 }
 
 void KeyLimits::give_back(const std::shared_ptr<Caller>& caller, const std::string& key, uint32_t prompts) {
@@ -155,6 +175,8 @@ KeyUse KeyLimits::use_of(Account& account) const {
 
 void KeyLimits::send(const Account& account, NodeId counter, KeyUse& use) {
   use.is_first = std::ranges::count(account.reported_to, counter) == 0;
+  if (counter != transport_.self().node() && !transport_.round_trip(Address::of(counter)))
+    unlinked_at_[counter] = clock_.now();
   multipath_.fan_out(use.itinerary, Address::of(counter), relays_to(counter), [&](Address hop) {
     if (!gateway_) return transport_.send(hop, use);
     transport_.send(hop, OnBehalf{account.key, KeyUse::kKind, encoded_message(use)});
@@ -311,6 +333,20 @@ void KeyLimits::note_silence(NodeId node, bool silent) {
   poll_by(0);
 }
 
+// A counter that serves, and has hardly had time to hear the question, is not silent. Going on without it
+// would count twice, as in a split.
+bool KeyLimits::awaits_a_link(const Asking& asking) const {
+  const Micros now = clock_.now();
+  return now < asking.waits_for_links_until &&
+         std::ranges::any_of(
+             asking.yet_to_consent.value_or(std::vector{asking.asked}),
+             [&](NodeId node) {
+               const auto unlinked = unlinked_at_.find(node);
+               return unlinked != unlinked_at_.end() && now < unlinked->second + kCounterSilence &&
+                      serving_.contains(node) && !silent_.contains(node);
+             });
+}
+
 bool KeyLimits::is_idle(const Account& account) const {
   const Micros now = clock_.now();
   if (!account.slots.empty() || !account.asking.empty() || account.paid_until > now) return false;
@@ -333,7 +369,14 @@ void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
       at = account.asking.erase(at);
       continue;
     }
-    if (asking.asked != 0 && now >= asking.asked_at + kCounterSilence) {
+    const bool is_late = asking.asked != 0 && now >= asking.asked_at + kCounterSilence;
+    if (is_late && awaits_a_link(asking)) {
+      asking.give_up_at = std::max(asking.give_up_at, now + kLongestWait - kCounterSilence);
+      poll_by(now + kLookForLinks);
+      ++at;
+      continue;
+    }
+    if (is_late) {
       MOEHUB_PROBE("api.counter_silent");
       for (const NodeId node : asking.yet_to_consent.value_or(std::vector{asking.asked}))
         note_silence(node, true);

@@ -30,9 +30,11 @@ class KeyLimits final : public Actor {
 
   // Counts those streams and that many prompts, or refuses them all with a 429, or a 503 if no coordinator
   // answers. `then` is called once: at once if no limit applies, and otherwise from this actor. The last two
-  // are as in KeyWant.
-  void take(const std::shared_ptr<Caller>& caller, const std::string& key, std::vector<StreamId> streams,
-            uint32_t prompts, Then then, SlotTurn turn = {}, bool waits = false);
+  // are as in KeyWant. Returns the want's number, or 0 if `then` has been called.
+  uint64_t take(const std::shared_ptr<Caller>& caller, const std::string& key, std::vector<StreamId> streams,
+                uint32_t prompts, Then then, SlotTurn turn = {}, bool waits = false);
+  // Its `then` is never called, unless it has been.
+  void withdraw(OwnerId owner, uint64_t want);
   // For prompts that were taken, and then found no room.
   void give_back(const std::shared_ptr<Caller>& caller, const std::string& key, uint32_t prompts);
   // When a request that had waited was last given slots, on any lane.
@@ -53,6 +55,7 @@ class KeyLimits final : public Actor {
     Micros give_up_at = 0;
     SlotTurn turn;
     bool waits = false;
+    Micros waits_for_links_until = 0;
     NodeId asked = 0;  // 0 while there is nobody to ask
     Micros asked_at = 0;
     bool insisted = false;
@@ -90,6 +93,7 @@ class KeyLimits final : public Actor {
   void turn_down(Account& account, const UseCounted& counted);
   void on_counters_lost(const std::vector<Address>& counters);
   void note_silence(NodeId node, bool silent);
+  bool awaits_a_link(const Asking& asking) const;
   bool is_idle(const Account& account) const;
   void look_after(Account& account, std::vector<Then>& given_up);
   void poll_by(Micros time) { next_poll_ = std::min(next_poll_, time); }
@@ -99,8 +103,10 @@ class KeyLimits final : public Actor {
   Multipath multipath_{clock_, transport_};
   const bool gateway_;
   std::vector<NodeId> coordinators_;
-  std::vector<NodeId> unlisted_;  // these count too, but only relays reach them
-  std::set<NodeId> silent_;       // by every detour too
+  std::vector<NodeId> unlisted_;          // these count too, but only relays reach them
+  std::set<NodeId> silent_;               // by every detour too
+  std::set<NodeId> serving_;              // by the last table
+  std::map<NodeId, Micros> unlinked_at_;  // when a counter was last sent something without a working link
   Micros hand_over_until_ = 0;
   // After a counter has come or gone, other lanes may rank them otherwise, and would insist at another.
   Micros may_insist_at_ = 0;

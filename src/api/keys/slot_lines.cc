@@ -25,9 +25,11 @@ void SlotLines::take(const Reading& reading, Precedence precedence, std::vector<
 void SlotLines::ask(const Place& place, Waiter& waiter) {
   waiter.is_asking = true;
   waiter.has_new_streams = false;
-  limits_.take(waiter.caller, waiter.key, waiter.streams, waiter.prompts,
-               std::bind_front(&SlotLines::on_answer, this, place), std::get<SlotTurn>(place),
-               /*waits=*/waiter.place != nullptr);
+  const uint64_t want =
+      limits_.take(waiter.caller, waiter.key, waiter.streams, waiter.prompts,
+                   std::bind_front(&SlotLines::on_answer, this, place), std::get<SlotTurn>(place),
+                   /*waits=*/waiter.place != nullptr);
+  if (want != 0) waiter.want = want;  // or else the waiter is gone
 }
 
 void SlotLines::on_answer(const Place& place, ApiResult<std::vector<KeyLimits::Slot>> slots) {
@@ -104,6 +106,7 @@ Micros SlotLines::poll() {
     } else if (!waiter.exchange->closed()) {
       return false;
     }
+    limits_.withdraw(std::get<0>(place), waiter.want);
     owners.insert(std::get<0>(place));
     return true;
   });

@@ -37,6 +37,7 @@ class SlotLines {
     FindStreams find;
     QueuePlaces::Place place;  // once it has been refused
     ApiError refusal;
+    uint64_t want = 0;  // its latest
     bool is_asking = false;
     bool has_new_streams = false;  // for which it has not asked
   };

@@ -121,6 +121,19 @@ def test_a_client_with_one_slot_can_go_from_node_to_node(start_cluster):
         assert node.stream(completion(seed, max_tokens=2), key=key).read().done
 
 
+def test_a_request_that_has_left_the_line_is_granted_nothing(start_cluster):
+    cluster = start_cluster("--keys", set=["queue_timeout_s=1", "api_lanes=1"])
+    cluster.wait_calm()
+    key = add_key(cluster.dir / "keys.toml", "ana", "--max-streams", 1, "--requests-per-minute", 2)
+    node = cluster.coordinators[0]
+    first = node.stream(completion(1, max_tokens=30000), key=key)
+    refused = node.post("/v1/completions", completion(2), key=key)
+    assert refused.json()["error"]["code"] == "too_many_streams"
+    assert node.cancel(first.stream_id, key=key).status == 200
+    first.read()
+    assert node.post("/v1/completions", completion(3, max_tokens=1), key=key).status == 200
+
+
 @pytest.mark.xfail(strict=False, reason="journal/bugs/starved-host-exceeds-max-streams.md")
 def test_a_limit_holds_on_a_starved_host(start_cluster):
     cluster = start_cluster("--keys", "--gateway", groups=2, rtt_ms=20, set="queue_timeout_s=1")

@@ -31,6 +31,28 @@ struct MemoryBook final : DebtBook {
   std::map<OwnerId, Micros> walls;
 };
 
+// Holds back all that a lane sends until link() is called.
+class DiallingTransport final : public Transport {
+ public:
+  explicit DiallingTransport(Transport& wire) : wire_(wire) {}
+
+  void link() {
+    is_linked_ = true;
+    for (const auto& [to, kind, body] : held_) wire_.send_bytes(to, kind, body);
+  }
+  Address self() const override { return wire_.self(); }
+  void send_bytes(Address to, MessageKind kind, ByteView body) override {
+    if (is_linked_) return wire_.send_bytes(to, kind, body);
+    held_.emplace_back(to, kind, Bytes(body.begin(), body.end()));
+  }
+  std::optional<Micros> round_trip(Address peer) const override { return wire_.round_trip(peer); }
+
+ private:
+  Transport& wire_;
+  bool is_linked_ = false;
+  std::vector<std::tuple<Address, MessageKind, Bytes>> held_;
+};
+
 class KeyLimitsTest : public testing::TestWithParam<int> {
  protected:
   static constexpr NodeId kCoordinators = 4;
@@ -124,6 +146,7 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
   SimNetwork network_{static_cast<uint64_t>(GetParam())};
   MemoryBook book_{network_};
   std::map<NodeId, std::optional<UseCounter>> counters_;
+  std::deque<DiallingTransport> dialling_;
   std::deque<KeyLimits> askers_;
   std::vector<std::shared_ptr<Caller>> callers_;
   uint64_t last_stream_ = 0;
@@ -301,6 +324,34 @@ TEST_P(KeyLimitsTest, ACounterWhoseAnswersComeJustTooLateRefusesNobody) {
       network_.run_for(draw(2000) * kMillisecond);
     }
     delay_by(kMillisecond);
+    network_.run_for(5 * kSecond);
+  }
+}
+
+TEST_P(KeyLimitsTest, ACounterThatServesIsNotPassedOverWhileItsLinkIsMade) {
+  limit({.max_streams = 1});
+  for (const bool serving : {true, false}) {
+    GroupTable table{.groups = {{.age = 0}}};
+    for (NodeId node = 1; node <= kCoordinators; ++node)
+      table.groups[0].coordinators.push_back({node, serving});
+    SimLane& lane = network_.lane(Address::of(kFirstAsker + kAskers + serving, kFirstApiLane));
+    DiallingTransport& transport = dialling_.emplace_back(lane);
+    lane.add(askers_.emplace_back(table, lane, transport));
+    std::set<NodeId> asked;
+    network_.on_send = [&](Address, const Envelope& envelope) {
+      envelope.handle<KeyUse>([&](const KeyUse& use) {
+        if (use.want && !use.want->is_granted) asked.insert(use.itinerary.to.node());
+      });
+    };
+    std::optional<bool> is_granted;
+    askers_.back().take(callers_[0], "", {new_stream()}, 0,
+                        [&](const ApiResult<Slots>& slots) { is_granted = slots.has_value(); });
+    network_.run_for(static_cast<Micros>(1100 + draw(1700)) * kMillisecond);
+    transport.link();
+    ASSERT_TRUE(network_.run_until([&] { return is_granted.has_value(); }));
+    network_.on_send = nullptr;
+    EXPECT_EQ(asked.size() == 1, serving);
+    EXPECT_TRUE(*is_granted || !serving);
     network_.run_for(5 * kSecond);
   }
 }
