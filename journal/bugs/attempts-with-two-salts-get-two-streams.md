@@ -1,6 +1,6 @@
 # Two attempts with one key and two salts got two streams while `key_groups` changed
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 **Found by** an independent tester, a model, in a record of real processes: twice in 1,258 streams, while `key_groups` was edited node by node. Both streams ran and were charged. Once one was deleted, the key's retry got 404.
 
@@ -14,7 +14,7 @@ A body that joins such a stream first withdraws its claims, which would otherwis
 
 **Cost.** A second index of the claims, in memory. That body searches twice, after a pause of at most 50 ms plus four times its first search.
 
-**Earlier releases.** Coordinators of 0.13.0 and earlier still compare only digests, so finish the upgrade before you change `key_groups`. Attempts that differ in their model too [have nothing in common](keyed-list-with-another-salt-runs-twice.md).
+**What is left.** Coordinators of 0.13.0 and earlier still compare only digests, so finish the upgrade before you change `key_groups`. Attempts that differ in their model too [have nothing in common](keyed-list-with-another-salt-runs-twice.md).
 
 **Tests.** `test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream[True]`, `KeyClaims.BodiesThatParseAlikeAreRivalsOnlyIfTheyAreBoundForTwoGroups`, `KeyClaims.SuchARivalIsRememberedAcrossRestartsUntilItLapses` and `RelayTest.ABodyWithdrawsItsClaimsBeforeItJoinsAnothersStreamWithItsIdInAnotherGroup`.
-Half of the simulator's keys now change their digest in `--changing-groups`. Without the fix, 9 of 300 seeds fail.
+Half of the simulator's keys now change their digest in `--changing-groups`. Without the fix, 9 of 300 seeds fail. `test_attempts_with_two_salts_get_one_stream_if_keys_move_in_an_upgrade` is expected to fail.

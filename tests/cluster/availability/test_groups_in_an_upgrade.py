@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MOEHUB, PATIENCE, moehub, wait_until
+from one_ending.test_keyed_retries import race_at_nodes_whose_files_differ
 
 from availability import test_closing_a_group, test_rolling_upgrade
 from availability.test_forgotten_groups import has_stopped
@@ -32,6 +33,13 @@ def test_a_follow_up_may_have_its_parent_in_a_group_that_is_not_upgraded(start_c
     upgrade(cluster, cluster.coordinators[:3])
     parent = respond_in(1, cluster.coordinators[3])
     assert respond_in(0, cluster.coordinators[0], previous_response_id=parent)
+
+
+@pytest.mark.xfail(reason="journal/bugs/attempts-with-two-salts-get-two-streams.md")
+def test_attempts_with_two_salts_get_one_stream_if_keys_move_in_an_upgrade(start_cluster, patched_program):
+    cluster = start_cluster(program=patched_program, groups=2, workers=8, rtt_ms=10, set="key_groups=1")
+    upgrade(cluster, cluster.coordinators[::3])
+    race_at_nodes_whose_files_differ(cluster, salted=True)
 
 
 @pytest.mark.xfail(reason="journal/bugs/keyed-retry-after-a-drain-waits-28-s.md")

@@ -69,9 +69,7 @@ def test_after_key_groups_is_raised_and_lowered(start_cluster):
     assert {stream_id[:4] for stream_id, _ in sent.values()} == {"0000", "0001"}
 
 
-@pytest.mark.parametrize("salted", [False, True])
-def test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream(start_cluster, salted):
-    cluster = start_cluster(groups=2, workers=8, rtt_ms=10, set="key_groups=1")
+def race_at_nodes_whose_files_differ(cluster, salted):
     shared, edited = cluster.dir / "cluster.toml", cluster.dir / "edited.toml"
     edited.write_text(with_key_groups(shared.read_text(), 2))
     for node in cluster.coordinators[::3]:
@@ -87,6 +85,12 @@ def test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream(start
             answers = list(pool.map(attempt, cluster.coordinators, repeat(key)))
             assert {answer.status for answer in answers} == {200}
             assert len({(answer.stream_id, *answer.tokens) for answer in answers}) == 1
+
+
+@pytest.mark.parametrize("salted", [False, True])
+def test_attempts_that_race_at_nodes_whose_files_differ_all_get_one_stream(start_cluster, salted):
+    cluster = start_cluster(groups=2, workers=8, rtt_ms=10, set="key_groups=1")
+    race_at_nodes_whose_files_differ(cluster, salted)
 
 
 def test_after_the_lowest_group_is_removed(start_cluster):
