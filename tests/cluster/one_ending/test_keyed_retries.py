@@ -204,6 +204,17 @@ def test_another_salt_joins_also_once_keys_have_moved(start_cluster, choices):
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/keyed-list-with-another-salt-runs-twice.md")
+def test_another_salt_joins_if_the_url_overrides_store_too(start_cluster):
+    node = start_cluster(coordinators=1).coordinators[0]
+
+    def stream_id(query, salt):
+        body = completion(1, max_tokens=4, store=False, cache_salt=salt)
+        return node.post(f"/v1/completions{query}", body, headers={"Idempotency-Key": "k"}).stream_id
+
+    assert stream_id("", "a") == stream_id("?store=true", "b")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/keyed-list-with-another-salt-runs-twice.md")
 def test_another_salt_joins_after_a_change_of_model(start_cluster, tmp_path):
     cluster = start_cluster(coordinators=1)
     first = send(cluster.coordinators[0], 0, cache_salt="a").read().stream_id
