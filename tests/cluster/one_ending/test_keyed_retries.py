@@ -221,3 +221,19 @@ def test_another_salt_joins_after_a_change_of_model(start_cluster, tmp_path):
     change_model(cluster, tmp_path, cluster.nodes)
     cluster.wait_calm()
     assert send(cluster.coordinators[0], 0, cache_salt="b").read().stream_id == first
+
+
+@pytest.mark.xfail(reason="journal/bugs/retry-after-a-404-gets-503-with-a-peer-declared-lost.md")
+def test_a_retry_after_a_404_is_served_once_a_lost_peer_is_back(start_cluster):
+    elsewhere = start_cluster(coordinators=1, workers=2).coordinators[0]
+    stream_id = send(elsewhere, 0).read().stream_id
+    cluster = start_cluster(workers=2, set="max_clock_skew_s=120")
+    cluster.wait_calm()
+    lost, _, node = cluster.coordinators
+    lost.kill()
+    wait_until(lambda: node.request("POST", f"/admin/nodes/{lost.name}/lost").status == 200)
+    wait_until(lambda: node.get(f"/v1/streams/{stream_id}").status == 404)
+    lost.restart()
+    cluster.wait_calm()
+    answer = send(node, 0).read()
+    assert (answer.status, answer.stream_id) == (200, stream_id)
