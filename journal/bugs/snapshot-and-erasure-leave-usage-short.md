@@ -21,6 +21,7 @@ While such a member runs, nothing is folded, which keeps about 100 bytes a strea
 
 **What remains.** A snapshot that no peer or worker ever notices, as when all that heard of its later writes died before saving that. Every disk is then just as if the member had crashed before those tokens came,
 when nothing was saved or delivered. No rule over these disks is right in both cases. Only [a second round before each delivery](../exact-usage.md#streams-with-no-ending) would be, and that is not built.
+By reading, a snapshot also goes unnoticed if its member commits more than it lost and restarts again, all before the stream goes and the witness returns. That is [open too](second-restart-turns-a-snapshots-draft-into-a-note.md).
 
 **Tests.** `UsageAfterSnapshot`, of which `OneThatNobodyEverNoticesShouldLeaveNoTokenUncharged` is expected to fail. The simulator excused every stream that was older than a rollback, and any fall.
 Now it excuses only the tokens of one that can have gone before a disk caught up unnoticed.

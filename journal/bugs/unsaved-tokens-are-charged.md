@@ -40,6 +40,6 @@ If its note was lost, that recurs at each absence until the charge is folded.
 `TokensThatWereOnTheirWayToAMemberThatWentAwaitItsWord` shows the 503, and `TokensThatWereOnTheirWayToALostDiskShouldNotCount` is expected to fail.
 
 **A second restart.** A restarted member kept its note in memory until it had heard every peer, since its disk may be a snapshot. So a second restart lost the note.
-Now it saves a draft in the charge's row, in up to 21 more counts. The draft becomes its note once it has heard every peer, and is withdrawn if its disk proves to have lost writes.
-By reading, a snapshot's draft could still count, and charge too little, if the member restarts once more between its recovery and that withdrawal, which it tries every 250 ms.
+Now it saves a draft in the charge's row, in up to 26 more counts. The draft becomes its note once it has heard every peer, and is withdrawn if its disk proves to have lost writes.
+At first [a snapshot's draft could count](second-restart-turns-a-snapshots-draft-into-a-note.md) after another restart.
 The tests are `UsageAfterRestart.UnsavedTokensDoNotCountAfterASecondOne` and `UsageAfterSnapshot.ItsDraftDoesNotCountAfterAnotherRestart`.

@@ -10,9 +10,12 @@
 
 namespace moehub {
 
-LedgerRow with_note_as_draft(LedgerRow row, Seat seat);
-// These two are empty if that seat has no draft, or has withdrawn it.
-std::optional<LedgerRow> with_draft_as_note(LedgerRow row, Seat seat);
+class ReplicaGroup;
+
+LedgerRow with_note_as_draft(LedgerRow row, const ReplicaGroup& group);
+// These two are empty if this member has no draft, or has withdrawn it. The first is also if a peer that was
+// away then remembers more than the disk had at that start, which later commits hide from a later start.
+std::optional<LedgerRow> with_draft_as_note(LedgerRow row, const ReplicaGroup& group);
 std::optional<LedgerRow> with_draft_withdrawn(LedgerRow row, Seat seat);
 
 }  // namespace moehub

@@ -6,6 +6,7 @@
 
 #include "base/answer_layout.h"
 #include "streams/ledger/draft_notes.h"
+#include "streams/replication/group.h"
 
 namespace moehub {
 namespace {
@@ -34,13 +35,15 @@ enum Field : uint8_t {
   kFirstVote,
   kDraftMembers = kFirstVote + 2 * kMaxMembers,
   kFirstDraft,
-  kFields = kFirstDraft + 4 * kMaxMembers,
+  kFields = kFirstDraft + 5 * kMaxMembers,
 };
 
 // In the place of a draft's tokens.
 constexpr uint64_t kWithdrawn = UINT64_MAX;
 
-size_t place_of_draft(Seat seat) { return kFirstDraft + size_t{4} * seat; }
+size_t place_of_draft(Seat seat) { return kFirstDraft + size_t{5} * seat; }
+// The write counter at its member's start, above a bit for each peer that had not been heard since.
+size_t place_of_drafts_start(Seat seat) { return place_of_draft(seat) + 4; }
 
 // Each count of a note, and where its draft keeps it.
 std::array<std::pair<size_t, size_t>, 5> places_of_note(Seat seat) {
@@ -279,15 +282,21 @@ LedgerRow row_of(const Charge& charge) {
   return row;
 }
 
-LedgerRow with_note_as_draft(LedgerRow row, Seat seat) {
+LedgerRow with_note_as_draft(LedgerRow row, const ReplicaGroup& group) {
+  const Seat seat = group.self();
   row.counts.resize(std::max(row.counts.size(), place_of_draft(seat + 1)));
   for (const auto& [note, draft] : places_of_note(seat))
     row.counts[draft] = std::exchange(row.counts[note], 0);
+  row.counts[place_of_drafts_start(seat)] =
+      group.counter_at_start() << kMaxMembers | (group.peers() & ~group.greeted());
   return row;
 }
 
-std::optional<LedgerRow> with_draft_as_note(LedgerRow row, Seat seat) {
+std::optional<LedgerRow> with_draft_as_note(LedgerRow row, const ReplicaGroup& group) {
+  const Seat seat = group.self();
   if (!has_draft(row, seat)) return std::nullopt;
+  const uint64_t start = count_at(row, place_of_drafts_start(seat));
+  if ((start & kEverySeat & group.remembered_more_than(start >> kMaxMembers)) != 0) return std::nullopt;
   for (const auto& [note, draft] : places_of_note(seat)) row.counts[note] = count_at(row, draft);
   return row;
 }

@@ -137,7 +137,7 @@ void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
   ledger_.merge(row_of(is_trusted && !record.diverged ? noted : *charge));
   owed_notes_.remove(noted);
   if (is_trusted || record.diverged) return;
-  if (group.disk() == DiskState::kIntact) ledger_.merge(with_note_as_draft(row_of(noted), group.self()));
+  if (group.disk() == DiskState::kIntact) ledger_.merge(with_note_as_draft(row_of(noted), group));
   owed_notes_.add(noted);
 }
 
@@ -147,12 +147,12 @@ void UsageTally::write_owed_notes(const ReplicaGroup& group, const OwedNotes::Fa
   const bool has_lost_writes = group.disk() != DiskState::kIntact || group.has_recovered();
   if (!has_lost_writes && !group.current()) {
     for (const Charge& noted : owed_notes_.new_drafts(group, fate_of))
-      ledger_.merge(with_note_as_draft(row_of(noted), group.self()));
+      ledger_.merge(with_note_as_draft(row_of(noted), group));
     return;
   }
   for (const LedgerRow& row : rows_awaiting_notes(only(group.self()))) {
     const std::optional<LedgerRow> settled =
-        has_lost_writes ? with_draft_withdrawn(row, group.self()) : with_draft_as_note(row, group.self());
+        has_lost_writes ? with_draft_withdrawn(row, group.self()) : with_draft_as_note(row, group);
     if (settled && (has_lost_writes || fate_of(charge_in(row)) == OwedNotes::Fate::kKeptOut))
       ledger_.merge(*settled);
   }

@@ -100,7 +100,10 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   const bool knows_me = status.echo == peer.session;
   peer.owed_status |= !knows_me || !status.hears_you || status.session != peer.status.session;
   if (knows_me) {
-    if ((greeted_ & only(from)) == 0) compare_write_counter(status.your_write_counter);
+    if ((greeted_ & only(from)) == 0) {
+      peer.remembered_counter = status.your_write_counter;
+      compare_write_counter(peer.remembered_counter);
+    }
     greeted_ |= only(from);
     peer.round_trip = std::clamp<Micros>(now - status.clock.read_after, 0, kLongestRoundTrip);
     standing_.write_counters[from] = std::max(standing_.write_counters[from], status.write_counter);

@@ -89,6 +89,11 @@ class ReplicaGroup {
   // There are peers, and each hears this member's write counter and can save it, so it would notice lost
   // writes.
   bool has_every_witness() const;
+  uint64_t counter_at_start() const { return counter_at_start_; }
+  // Those that knew of a later write of this member when they first greeted this boot.
+  MemberSet remembered_more_than(uint64_t counter) const {
+    return select([&](Seat member) { return peers_[member].remembered_counter > counter; });
+  }
   bool disk_low() const;
   // Changes when the member starts again. Never 0.
   uint64_t session(Seat member) const { return peers_[member].session; }
@@ -149,6 +154,7 @@ class ReplicaGroup {
     Micros heard_at = 0;   // 0 after a broken link
     Micros alive_at = 0;
     Micros round_trip = 0;
+    uint64_t remembered_counter = 0;
     bool owed_status = false;
   };
 

@@ -259,6 +259,30 @@ TEST_F(UnendedUsage, ASnapshotFromBeforeAStreamDoesNotSayThatItHeldNothing) {
   EXPECT_EQ(read(a_), counts_of(1, 30));
 }
 
+TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountThoughLaterCommitsHideIt) {
+  deliver_and_forget(/*a_can_notice=*/true);
+  erase(c_);
+  for (int commit = 0; commit < 100; ++commit) {
+    b_->usage().name(commit + 1, "a commit");
+    wait(50 * kMillisecond);
+  }
+  restart(b_);
+  a_.start();
+  wait(3 * kSecond);
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
+TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountThoughItRestartsAsItRecovers) {
+  deliver_and_forget(/*a_can_notice=*/true);
+  erase(c_);
+  a_.start();
+  ASSERT_TRUE(network_.run_until([&] { return b_->health().current; }));
+  wait(20 * kMillisecond);
+  restart(b_);
+  wait(3 * kSecond);
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
 TEST_F(UsageAfterSnapshot, AStreamThatExpiresMeanwhileIsNotFoldedShort) {
   deliver_and_forget(/*a_can_notice=*/true);
   wait(kLongAfter);
