@@ -27,11 +27,16 @@ void OwedNotes::on_change(std::span<const Charge> former, std::span<const Charge
   owed_.try_emplace({charge.account.owner, charge.id}, charge);
 }
 
+bool OwedNotes::knows_what_it_held(Micros expires_wall, const ReplicaGroup& group) const {
+  return !group.has_recovered() || expires_wall > std::min(current_wall_, group.wall());
+}
+
 std::vector<Charge> OwedNotes::take_due(const ReplicaGroup& group, const FateOf& fate_of, Micros margin) {
   pending_.clear();
   if (!group.current() || !group.time().is_known()) return {};
   if (group.has_recovered() && recovered_wall_ == 0) {
-    recovered_wall_ = later_by(group.wall(), margin);
+    current_wall_ = group.wall();
+    recovered_wall_ = later_by(current_wall_, margin);
     owed_.clear();
   }
   std::vector<Charge> due;

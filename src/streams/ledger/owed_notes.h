@@ -24,6 +24,9 @@ class OwedNotes {
   // Call with all the rows of one id, before and after each change.
   void on_change(std::span<const Charge> former, std::span<const Charge> present);
 
+  // False if this member's copy may be a backup's, which it never merged with those that its peers dropped.
+  bool knows_what_it_held(Micros expires_wall, const ReplicaGroup& group) const;
+
   // `margin` is how far a stream's date can be ahead of its making.
   std::vector<Charge> take_due(const ReplicaGroup& group, const FateOf& fate_of, Micros margin);
   // The notes that the last such call found to be true so far, though not final.
@@ -34,7 +37,8 @@ class OwedNotes {
  private:
   std::map<OwnedId, Charge> owed_;
   std::vector<Charge> pending_;
-  Micros recovered_wall_ = 0;  // its disk may have lost streams that were made before
+  Micros recovered_wall_ = 0;     // its disk may have lost streams that were made before
+  Micros current_wall_ = kNever;  // the same without the margin
 };
 
 }  // namespace moehub

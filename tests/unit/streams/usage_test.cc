@@ -476,6 +476,30 @@ TEST_F(Usages, ALateRestoreAddsToWhatAGroupHasCountedSinceItLostEveryDisk) {
   }
 }
 
+class UsageAfterALateRestore : public Usages, public testing::WithParamInterface<int> {};
+
+// The last member starts at each part of the others' period of expiry.
+TEST_P(UsageAfterALateRestore, ABackupsShortCopyDoesNotOutvoteDeliveredTokens) {
+  begin(a_, 10);
+  ASSERT_EQ(open(c_), std::nullopt);
+  wait();
+  const DiskContents backup = a_.disk.contents;
+  b_.crash();
+  drive(a_, 50);
+  ASSERT_EQ(saved(a_), 50);
+  for (SimMember* member : {&a_, &c_}) member->crash();
+  a_.disk.contents.clear();
+  wait(kLongAfter);
+  restore(a_, backup);
+  for (SimMember* member : {&a_, &c_}) member->start();
+  wait(5 * kSecond + GetParam() * kMillisecond);
+  b_.start();
+  wait(3 * kSecond);
+  EXPECT_EQ(read(c_), counts_of(1, 50));
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, UsageAfterALateRestore, testing::Range(0, 250, 50));
+
 // Two backups of one group, whose every disk is then lost.
 class TwoBackups : public Usages {
  protected:
