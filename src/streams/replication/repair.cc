@@ -158,7 +158,7 @@ void Repair::note_answer(Source& source, const RecordCopies& copies, size_t byte
     }
   }
   for (const RecordSummary& summary : source.fetching_listed) {
-    if (table_.is_leaving(summary.id)) source.listed.push_back(summary);
+    if (is_about_to_leave(summary.id)) source.listed.push_back(summary);
   }
   source.fetching.clear();
   source.fetching_listed.clear();
@@ -171,7 +171,7 @@ void Repair::take_late_answer(Source& source, const RecordCopies& copies) {
   MOEHUB_PROBE("records.fetch_answered_late");
   const auto is_answered = [&](const RecordSummary& summary) {
     return std::ranges::count(asked.mapped(), summary.id, &RecordSummary::id) > 0 &&
-           std::ranges::count(copies.left_out, summary.id) == 0 && !table_.is_leaving(summary.id);
+           std::ranges::count(copies.left_out, summary.id) == 0 && !is_about_to_leave(summary.id);
   };
   std::erase_if(source.listed, is_answered);
   std::erase_if(source.fetching_listed, is_answered);
@@ -238,7 +238,7 @@ void Repair::choose_listed(Source& source) {
     const RecordSummary summary = source.listed.front();
     source.listed.pop_front();
     if (!is_worth_fetching(summary)) continue;
-    if (is_being_fetched(summary.id) || table_.is_leaving(summary.id)) {
+    if (is_being_fetched(summary.id) || is_about_to_leave(summary.id)) {
       source.listed.push_back(summary);
     } else {
       source.fetching.push_back(summary.id);
@@ -249,6 +249,11 @@ void Repair::choose_listed(Source& source) {
 
 bool Repair::is_worth_fetching(const RecordSummary& summary) {
   return group_.is_restored() ? homecoming_.must_see(summary) : table_.is_behind(summary);
+}
+
+// A restored member expires nothing, so it would wait for such a copy for ever.
+bool Repair::is_about_to_leave(const StreamId& id) const {
+  return table_.is_leaving(id) && !(group_.is_restored() && table_.entry_held(id));
 }
 
 bool Repair::is_being_fetched(const StreamId& id) const {

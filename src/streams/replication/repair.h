@@ -75,6 +75,7 @@ class Repair {
   Micros fetch_from(Seat member, Micros now);
   void choose_listed(Source& source);
   bool is_worth_fetching(const RecordSummary& summary);
+  bool is_about_to_leave(const StreamId& id) const;
   bool is_being_fetched(const StreamId& id) const;
   MemberSet merged() const;
   bool needs_merge(Seat member) const;

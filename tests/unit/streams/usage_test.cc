@@ -500,6 +500,23 @@ TEST_P(UsageAfterALateRestore, ABackupsShortCopyDoesNotOutvoteDeliveredTokens) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, UsageAfterALateRestore, testing::Range(0, 250, 50));
 
+TEST_F(Usages, ARestoreEndsThoughItsUnfinishedCopyHasExpiredAndThePeersHoldARetry) {
+  begin(a_, 10, kId, /*keyed=*/true);
+  wait();
+  const DiskContents backup = a_.disk.contents;
+  wait(kLongAfter);
+  begin(b_, 5, kId, /*keyed=*/true);
+  a_.crash();
+  a_.disk.contents.clear();
+  restore(a_, backup);
+  a_.start();
+  wait(3 * kSecond);
+  EXPECT_TRUE(a_->health().current);
+  ASSERT_EQ(open(a_), std::nullopt);
+  EXPECT_EQ(saved(a_), 5);
+  EXPECT_EQ(read(a_), counts_of(2, 15));
+}
+
 // Two backups of one group, whose every disk is then lost.
 class TwoBackups : public Usages {
  protected:
