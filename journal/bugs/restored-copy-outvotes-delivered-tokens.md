@@ -1,0 +1,14 @@
+# A backup's short copy outvoted delivered tokens
+
+Rank 1, fixed.
+
+**Found by** a tester of the operator's tools, a model, on real processes. One disk was lost and restored after a running stream had expired. Hundreds of delivered tokens went uncharged, though another disk had them. 0.13.0 does not have it.
+
+**Cause.** Our [notes on what each member held](unsaved-tokens-are-charged.md) took a current member's copy for merged with its peers'. A restored member expires nothing until it has seen their copies, and they had dropped theirs.
+So it noted the backup's length, and with a peer that had died early that made a majority.
+
+**Fix.** A member whose disk has recovered writes no note for a stream that had expired by then. Expiring just before it becomes current would miss a member that does not yet know the time.
+
+**Cost.** As after any lost disk, such a stream can count 64 unsaved tokens. By reading, the short note is still written if the member restarts in the 250 ms between becoming current and its next expiry.
+
+**Test.** `UsageAfterALateRestore.ABackupsShortCopyDoesNotOutvoteDeliveredTokens`.
