@@ -19,7 +19,7 @@ takes 0.3 MB. A request has three times the edges of 0.13.0 and twice its work, 
 
 **Left.** A counted string's pattern is explored beyond its limit. A `uri` of 40 characters whose pattern has `{1,256}` takes five times the work of
 0.13.0, so one fits where three did. Two patterns beside a `hostname` take 3.2 times the bytes, so slightly fewer fit. Over 30 other kinds of value were
-tried, and by their size and work none has less room.
+tried, and by their size and work none has less room. But [one string alone can be too large](one-string-outgrows-its-room.md).
 
 **Tests.** `CountedStrings.FitAndKeepTheirLimitsBesideALongerText`, and `test_a_glm_argument_may_be_a_host_name_or_a_long_text` and
 `test_a_large_schema_that_was_once_taken_still_fits` in `tests/trained/test_valid_values.py`, whose case `short-urls` is expected to fail.

@@ -72,6 +72,7 @@ def test_a_small_schema_fits(tmp_path, schema):
 
 LONG_HOST = r"^https?://(www\.)?[-\w@:%.+~#=]{1,256}\.[a-zA-Z0-9()]{1,6}[-\w()@:%+.~#?&/=]*$"
 OUR_HOST = {"type": "string", "format": "hostname", "pattern": r"\.example\.com$"}
+OUTGROWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="exact-grammars-outgrow-their-room")
 
 
 @pytest.mark.parametrize(
@@ -86,12 +87,16 @@ OUR_HOST = {"type": "string", "format": "hostname", "pattern": r"\.example\.com$
                 "prefixItems": [URL | {"pattern": LONG_HOST, "maxLength": n} for n in (40, 41)],
             },
             1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="exact-grammars-outgrow-their-room"
-            ),
+            marks=OUTGROWN,
+        ),
+        pytest.param(OUR_HOST | {"pattern": r"^.*[a-z.]{8,}\.example\.com"}, 1, marks=OUTGROWN),
+        pytest.param(
+            {"type": "string", "format": "email", "pattern": "[^/]+[^/]+[ab/]{8,}", "maxLength": 64},
+            1,
+            marks=OUTGROWN,
         ),
     ],
-    ids=["numbers", "choices", "host-names", "short-urls"],
+    ids=["numbers", "choices", "host-names", "short-urls", "one-host-name", "one-email"],
 )
 def test_a_large_schema_that_was_once_taken_still_fits(tmp_path, schema, choices):
     body = {"prompt": "a", "max_tokens": 1, "response_format": {"type": "json_schema", "schema": schema}}

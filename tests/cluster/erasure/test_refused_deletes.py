@@ -1,5 +1,9 @@
 """A coordinator restarts while a peer is away, and cannot vouch for the follow-ups of older streams."""
 
+import select
+from contextlib import closing
+
+import pytest
 from availability.test_groups import await_groups
 from harness import wait_until
 
@@ -14,8 +18,7 @@ def restart_with_a_peer_away(coordinators, saved):
     wait_until(lambda: statuses([first, restarted], saved) == {200}, "a majority")
 
 
-def test_a_refused_delete_bars_no_follow_up(start_cluster):
-    cluster = start_cluster(groups=2, workers=4)
+def turn_that_a_second_group_cannot_vouch_for(cluster):
     node, others = cluster.coordinators[0], cluster.coordinators[3:]
     for coordinator in cluster.coordinators:
         await_groups(coordinator, ["serving"] * 2)
@@ -23,9 +26,22 @@ def test_a_refused_delete_bars_no_follow_up(start_cluster):
     first, elsewhere = turn(node, "Hi"), turn(others[0], "Hi")
     assert (first[:9], elsewhere[:9]) == ("resp_0000", "resp_0001")
     restart_with_a_peer_away(others, elsewhere)
+    return first, node, others[0]
+
+
+def test_a_refused_delete_bars_no_follow_up(start_cluster):
+    first, home, elsewhere = turn_that_a_second_group_cannot_vouch_for(start_cluster(groups=2, workers=4))
     # A node of the first group would try each of the others, which outlasts the bar.
-    assert delete(others[0], first).status == 503
-    assert ask(node, "So?", first).status == 200
+    assert delete(elsewhere, first).status == 503
+    assert ask(home, "So?", first).status == 200
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="abandoned-delete-still-bars-follow-ups")
+def test_a_delete_whose_client_has_left_bars_no_follow_up(start_cluster):
+    first, home, elsewhere = turn_that_a_second_group_cannot_vouch_for(start_cluster(groups=2, workers=4))
+    with closing(elsewhere._send("DELETE", f"/v1/responses/{first}")) as connection:
+        select.select([connection.sock], [], [], 1)
+    assert ask(home, "So?", first).status == 200
 
 
 def test_only_an_older_conversation_waits_for_the_peer(start_cluster):

@@ -15,3 +15,16 @@ def test_a_retry_names_the_choices_that_outlast_the_others(start_cluster, stream
             assert node.request("DELETE", f"/v1/streams/{ids.pop(index)}").status == 200
         retry = node.post("/v1/completions", body | {"stream": stream}, headers=key)
         assert (retry.status, retry.json()["error"].get("stream_ids", [])) == (404, sorted(ids)), erased
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="salted-retry-of-a-list-still-hides-saved-choices"
+)
+def test_a_retry_with_another_salt_names_them_too(start_cluster):
+    (node,) = start_cluster(coordinators=1, workers=2).coordinators
+    body, key = completion(1, max_tokens=4, n=3), {"Idempotency-Key": "k"}
+    answer = node.post("/v1/completions", body | {"cache_salt": "a"}, headers=key)
+    first, *others = answer.headers["X-Stream-Id"].split(",")
+    assert node.request("DELETE", f"/v1/streams/{first}").status == 200
+    retry = node.post("/v1/completions", body | {"cache_salt": "b"}, headers=key)
+    assert (retry.status, retry.json()["error"].get("stream_ids", [])) == (404, sorted(others))
