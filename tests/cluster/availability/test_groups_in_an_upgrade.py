@@ -35,7 +35,7 @@ def test_a_follow_up_may_have_its_parent_in_a_group_that_is_not_upgraded(start_c
     assert respond_in(0, cluster.coordinators[0], previous_response_id=parent)
 
 
-@pytest.mark.xfail(reason="journal/bugs/attempts-with-two-salts-get-two-streams.md")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/attempts-with-two-salts-get-two-streams.md")
 def test_attempts_with_two_salts_get_one_stream_if_keys_move_in_an_upgrade(start_cluster, patched_program):
     cluster = start_cluster(program=patched_program, groups=2, workers=8, rtt_ms=10, set="key_groups=1")
     upgrade(cluster, cluster.coordinators[::3])
