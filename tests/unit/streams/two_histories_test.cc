@@ -106,6 +106,24 @@ TEST_F(TwoHistories, WhatExpiryLeftInTheBackupSparesTheRetry) {
   }
 }
 
+TEST_F(TwoHistories, AnUnfinishedCopyThatHasExpiredMakesWayForItsRetry) {
+  Request request = make_request(b_->wall(), kMaxTokens);
+  request.deadline_wall = request.created_wall + kRetention;
+  b_->create(kId, request, true);
+  wait();
+  drive(b_, 40);
+  back_up_and_lose_every_disk();
+  wait(3 * kRetention);
+  serve({10, Fate::kRunning});
+  a_.crash();
+  a_.disk.contents.clear();
+  restore(a_, backup_, {}, b_->wall());
+  a_.start();
+  wait(4 * kSecond);
+  EXPECT_TRUE(a_->health().current);
+  expect_everywhere(10, Finish::kNone);
+}
+
 struct TwoBackups : TwoHistories, testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(OntoEmptyDisk, TwoBackups, testing::Bool());
