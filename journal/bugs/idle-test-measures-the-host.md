@@ -18,11 +18,13 @@ Heartbeats and timers wake a coordinator about 150 times a second. Each wake-up 
 itself one byte. So the host's price for waking used up most of the limit. The test's single window also began straight after its answers, while hubs were still active and the
 store still flushed and compacted. Since 0.13.0 that flush comes within the window, and adds 2 to 4 ms.
 
-**Fix.** The system is unchanged. The test lets the cluster settle for 2 s, and then takes one total over 10 s. It allows a coordinator 200 wake-ups a second and a worker 40.
-In the same window it measures what a bare wake-up costs on the host, and allows each node one and a half times that for each of its own, and 1% of a core.
+**Fix.** The system is unchanged. The test lets the cluster settle for 2 s, in which a node may use 7.5% of a core, and then takes one total over 10 s. It allows a coordinator 200 wake-ups a second and a worker 40.
+In the same window it measures what a bare wake-up costs on the host, and allows each node one and a half times that for each of its own, and 0.5% of a core, or 1% while its total is under the old limit of 3%.
 
 A first replacement waited for any idle window of 3 s, and its reviewer, a model, showed that bursts got through. Limits of 180 and of the bare cost
 would have been flaky in turn: a coordinator woke up to 171 times a second, and used up to 0.84% beyond the bare cost.
+The next review found the settling unmeasured, and that a flat 1% let through 8 to 16 ms of work a second which the old test caught. Healthy nodes used at most 2.9% while settling,
+and 0.14% of the 0.5%.
 
 **Test.** `test_an_idle_cluster_uses_almost_no_cpu`. It fails if a coordinator or a worker is given a thread that spins for ever or for 100 s, wakes every 5 or 15 ms, or works
 for 20 ms a second, 200 ms in 5 s or 1 s in 5. Without one it passes with one to eight clusters on four cores.

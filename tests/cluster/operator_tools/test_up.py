@@ -120,17 +120,27 @@ def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
     most_wake_ups_per_s = {"coordinator": 200, "worker": 40}
     larger_cost = 1.5  # of a node's wake-up, which also encrypts and finds more of its caches cold
     assert_answers(shared_cluster)
+    began = time.monotonic()
+    after_answers = {node: node.cpu_seconds() for node in shared_cluster.nodes}
     time.sleep(2)  # for the hubs to go quiet and the stores to flush
+    for node, cpu_seconds in after_answers.items():
+        share = (node.cpu_seconds() - cpu_seconds) / (time.monotonic() - began)
+        print(f"{node} settles with {share:.2%}")
+        assert share < 0.075, node
+
     began = time.monotonic()
     before = {node: (wake_ups_by_thread(node), node.cpu_seconds()) for node in shared_cluster.nodes}
     charge = cpu_seconds_per_wake_up(seconds=10)
     busy = []
     for node, (counts, cpu_seconds) in before.items():
         wake_ups = (wake_ups_by_thread(node) - counts).total()
-        work = node.cpu_seconds() - cpu_seconds - wake_ups * charge * larger_cost
+        total = node.cpu_seconds() - cpu_seconds
+        work = total - wake_ups * charge * larger_cost
         seconds = time.monotonic() - began
         print(f"{node}: {wake_ups / seconds:.0f} wake-ups/s of {charge * 1e6:.0f} us, {work / seconds:+.2%}")
-        if wake_ups > most_wake_ups_per_s[node.role] * seconds or work > 0.01 * seconds:
+        # The charge is only an estimate, so it gets more slack where the total is small anyway.
+        most_work = 0.01 if total < 0.03 * seconds else 0.005
+        if wake_ups > most_wake_ups_per_s[node.role] * seconds or work > most_work * seconds:
             busy.append(node)
     assert not busy
 
