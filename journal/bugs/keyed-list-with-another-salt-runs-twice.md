@@ -8,7 +8,7 @@ Rank 3, partly fixed.
 
 **Fix.** The ids leave the salt out. A retry with no stream of its own joins the one that has its id in another group.
 
-**What is left.** Another model gives another id, as does 0.13.0 for a list, and `?store=true` for a body with `store: false`. A retry that also changes its salt then has nothing in common with its stream.
+**What is left.** Another model gives another id, as does 0.13.0 for a list or [a schema](salted-retry-with-a-schema-runs-twice-after-an-upgrade.md), and `?store=true` for a body with `store: false`. A retry that also changes its salt then has nothing in common with its stream.
 Taking the salt out of the digest would mend that, but the same retry with an unchanged salt would then run twice between releases, which is the likelier case. A second digest in each record, ending and erasure needs a new store format.
 
 **Tests.** `test_another_salt_joins_also_once_keys_have_moved`. `test_another_salt_joins_after_a_change_of_model` and `test_another_salt_joins_if_the_url_overrides_store_too` are expected to fail.

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MOEHUB, PATIENCE, moehub, wait_until
-from one_ending.test_keyed_retries import race_at_nodes_whose_files_differ
+from one_ending.test_keyed_retries import race_at_nodes_whose_files_differ, send
 
 from availability import test_closing_a_group, test_rolling_upgrade
 from availability.test_forgotten_groups import has_stopped
@@ -40,6 +40,22 @@ def test_attempts_with_two_salts_get_one_stream_if_keys_move_in_an_upgrade(start
     cluster = start_cluster(program=patched_program, groups=2, workers=8, rtt_ms=10, set="key_groups=1")
     upgrade(cluster, cluster.coordinators[::3])
     race_at_nodes_whose_files_differ(cluster, salted=True)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/salted-retry-with-a-schema-runs-twice-after-an-upgrade.md"
+)
+def test_a_retry_with_a_schema_and_another_salt_joins_after_an_upgrade(start_cluster, patched_program):
+    cluster = start_cluster(program=patched_program, coordinators=1, workers=2)
+
+    def stream_id(salt):
+        fields = {"response_format": {"type": "json_object"}, "ignore_eos": False, "cache_salt": salt}
+        return send(cluster.coordinators[0], "k", **fields).read().stream_id
+
+    first = stream_id("a")
+    upgrade(cluster, cluster.nodes)
+    assert stream_id("a") == first
+    assert stream_id("b") == first
 
 
 @pytest.mark.xfail(reason="journal/bugs/keyed-retry-after-a-drain-waits-28-s.md")

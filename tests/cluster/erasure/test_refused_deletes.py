@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from availability.test_groups import await_groups
-from harness import wait_until
+from harness import moehub, wait_until
 
 from erasure.test_follow_ups import ask, delete, statuses, turn
 
@@ -60,3 +60,16 @@ def test_only_an_older_conversation_waits_for_the_peer(start_cluster):
         wait_until(lambda entry=entry: goes_on(entry), "a new conversation")
     absent.restart()
     wait_until(lambda: goes_on(node, older), "the older conversation")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="held-follow-ups-take-a-keys-slots")
+def test_a_refused_background_follow_up_leaves_its_keys_slot_free(start_cluster):
+    cluster = start_cluster("--keys", set=["max_clock_skew_s=1", "queue_timeout_s=2"])
+    key = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ann", "--max-streams", 1).stdout.strip()
+    cluster.wait_calm()
+    node, anns = cluster.coordinators[0], {"Authorization": f"Bearer {key}"}
+    older = turn(node, "Hi", headers=anns)
+    restart_with_a_peer_away(cluster.coordinators, turn(node, "Hi"))
+    wait_until(lambda: ask(node, "Hi", headers=anns).status == 200, "a new conversation")
+    assert ask(node, "So?", older, anns, background=True).status == 503
+    assert ask(node, "Hi", headers=anns).status == 200
