@@ -5,12 +5,13 @@ Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
-| 1 | Open | [A `DELETE` that a snapshot hid takes a later follow-up](hidden-delete-takes-a-later-follow-up.md) |
+| 1 | Partly fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
 | 1 | Partly fixed | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
 | 1 | Partly fixed | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Partly fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](known-6-restore-undoes-erasure-and-cancel.md) |
+| 1 | Partly fixed | [A member that never had a stream lost its note at a restart](member-without-the-record-loses-its-note-at-a-restart.md) |
 | 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
 | 1 | Partly fixed | [A replaced coordinator's old machine made a second majority](replaced-coordinators-old-host-makes-a-second-majority.md) |
 | 1 | Partly fixed | [A restore deleted a retry's follow-ups, unless it met the retry first](restore-deletes-follow-ups-of-a-retry.md) |
@@ -78,6 +79,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [GLM's string argument `3.10` reached the client as a number](glm-string-argument-arrives-as-a-number.md) |
 | 1 | Fixed | [With gpt-oss, a stop string matched the hidden headers](gpt-oss-stop-string-matches-hidden-header.md) |
 | 1 | Fixed | [`group remove` took a model's last workers while requests for it waited in line](group-remove-strands-requests-that-wait-in-line.md) |
+| 1 | Fixed | [A `DELETE` that a snapshot hid takes a later follow-up](hidden-delete-takes-a-later-follow-up.md) |
 | 1 | Fixed | [An import accepted safetensors files that the format's library refuses](import-accepts-damaged-safetensors.md) |
 | 1 | Fixed | [`moehub import` dropped a checkpoint's template for tools](import-drops-the-template-for-tools.md) |
 | 1 | Fixed | [An import lost a tenth of its top tokens to outlier keys](import-loses-precision-to-outlier-channels.md) |
@@ -147,6 +149,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A restore silently skipped collected log lines that were long or escaped](restore-skips-long-or-escaped-json-log-lines.md) |
 | 1 | Fixed | [A restore spared a deleted stream after a margin was raised](restore-spares-a-deleted-stream-after-a-margin-is-raised.md) |
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
+| 1 | Fixed | [A backup's short copy outvoted delivered tokens](restored-copy-outvotes-delivered-tokens.md) |
 | 1 | Fixed | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |
 | 1 | Fixed | [A restore cut a retry whose holders were restored too, or started late](restoring-every-coordinator-still-cuts-a-retry.md) |
 | 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](resumed-scored-prompts-abort-coordinator.md) |
@@ -160,6 +163,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A revoked admin's key made itself valid again](revoked-admin-key-undoes-its-own-revocation.md) |
 | 1 | Fixed | [A salvage that lost the retention of older streams made them expire early everywhere](salvage-loses-old-retention.md) |
 | 1 | Fixed | [With `n`, the SDK's stream helper counted each later choice's first logprob twice](sdk-helper-doubles-first-logprob-with-n.md) |
+| 1 | Fixed | [A second restart turned a snapshot's draft into a note](second-restart-turns-a-snapshots-draft-into-a-note.md) |
 | 1 | Fixed | [A list that was served whole was charged in part](served-list-counts-as-refused.md) |
 | 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](skew-within-the-limit-undoes-404-and-erase.md) |
 | 1 | Fixed | [A keyed retry started a second stream while the group that had the first was up](stale-news-of-keys-starts-second-stream.md) |
@@ -383,6 +387,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [`restore --check` upgraded the folder that it checked](restore-check-changes-the-backup.md) |
 | 2 | Fixed | [A restore forgot which groups had held keys, so a retry started a second stream](restore-drops-key-holders-so-retry-starts-second-stream.md) |
 | 2 | Fixed | [A restore failed for ever on a disk with a bad sector](restore-fails-on-disk-that-cannot-be-copied.md) |
+| 2 | Fixed | [A restore waited for ever for its own expired copy](restore-hangs-on-an-expired-unfinished-stream.md) |
 | 2 | Fixed | [A restore missed the erasures in quiet or collected logs, so erased text came back](restore-misses-erasures-in-quiet-or-collected-logs.md) |
 | 2 | Fixed | [After an old backup was restored with one host dead, the next restart made every saved stream 503](restore-note-blocks-streams-at-next-restart.md) |
 | 2 | Fixed | [The restore failed on new disks](restore-script-fails-on-new-disks.md) |
@@ -450,6 +455,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
+| 3 | Open | [A `DELETE` whose client has left bars follow-ups for 6 s](abandoned-delete-still-bars-follow-ups.md) |
 | 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
 | 3 | Open | [Keyed lists that were finished during an upgrade hold up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
@@ -457,16 +463,19 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
 | 3 | Open | [After `moehub erase`, a follow-up of responses in two groups gets 503 if their clocks differ](follow-up-of-two-groups-gets-503-after-erase-with-skew.md) |
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
-| 3 | Open | [A keyed list's retry does not name its saved choices](keyed-list-retry-hides-saved-choices.md) |
-| 3 | Open | [Keyed requests got 503 in a roll from 0.13.0](keyed-requests-get-503-in-a-roll.md) |
+| 3 | Open | [Background follow-ups that got 503 keep their key's slots](held-follow-ups-take-a-keys-slots.md) |
+| 3 | Open | [The retries of an abandoned keyed request got 503 in a roll from 0.13.0](keyed-requests-get-503-in-a-roll.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [A number beyond its bounds gains an exponent](number-beyond-its-bounds-gains-an-exponent.md) |
+| 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
 | 3 | Open | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
 | 3 | Open | [A restore that 0.13.0 finishes leaves a folder that does not start](restore-finished-by-0-13-leaves-backups-that-are-refused.md) |
+| 3 | Open | [After a restart and `declare-lost`, a 404 makes its key's retry get 503](retry-after-a-404-gets-503-with-a-peer-declared-lost.md) |
+| 3 | Open | [A keyed list's retry with another `cache_salt` does not name its saved choices](salted-retry-of-a-list-still-hides-saved-choices.md) |
+| 3 | Open | [A retry with a schema and another `cache_salt` runs twice after the upgrade](salted-retry-with-a-schema-runs-twice-after-an-upgrade.md) |
 | 3 | Open | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
-| 3 | Open | [On a starved host a key gets more streams than its limit](starved-host-exceeds-max-streams.md) |
 | 3 | Partly fixed | [A complete call is broken by a trailing comma](complete-call-is-broken-by-a-trailing-comma.md) |
 | 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
 | 3 | Partly fixed | [A keyed list that was retried with another `cache_salt` ran twice](keyed-list-with-another-salt-runs-twice.md) |
@@ -475,6 +484,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Partly fixed | [A key's limits do not hold across a split or a restart of all its counters](limits-are-counted-in-memory.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
 | 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
+| 3 | Partly fixed | [On a starved host a key gets more streams than its limit](starved-host-exceeds-max-streams.md) |
 | 3 | Partly fixed | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
 | 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
@@ -509,6 +519,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](drain-ignores-cut-between-other-coordinators.md) |
 | 3 | Fixed | [`drain` called the last copy safe to stop, beside a frozen worker that had been busy](drain-passes-the-last-copy-beside-a-frozen-busy-worker.md) |
+| 3 | Fixed | [The end of an outage could cut the streams that had waited it out](end-of-an-outage-sends-readers-away.md) |
 | 3 | Fixed | [Choices that had ended counted against `--max-streams` until their slowest sibling did](ended-choices-keep-their-slots.md) |
 | 3 | Fixed | [A stream that ended while the time was unknown was kept until its deadline plus the retention](ending-at-unknown-time-extends-a-streams-life.md) |
 | 3 | Fixed | [An endless conversation forgot sources whose text it still held](endless-conversation-forgets-sources-that-it-still-holds.md) |
@@ -565,6 +576,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A key that was renamed by hand under 0.12.0 was revoked after the upgrade](key-renamed-by-hand-dies-at-the-upgrade.md) |
 | 3 | Fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](key-that-0-7-0-erased-runs-again-under-another-model.md) |
 | 3 | Fixed | [A keyed retry with several choices kept streams computing past `--max-streams`](keyed-list-retry-escapes-max-streams.md) |
+| 3 | Fixed | [A keyed list's retry did not name its saved choices](keyed-list-retry-hides-saved-choices.md) |
 | 3 | Fixed | [After a change of model, keyed requests got 503 for a missing group that never held a key](keyed-requests-wait-for-group-that-never-held-keys.md) |
 | 3 | Fixed | [After `group switch`, a keyed retry got 400 if the new model would not take the request](keyed-retry-is-parsed-by-the-new-model.md) |
 | 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](keyed-retry-moves-deadline.md) |
@@ -641,6 +653,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A gateway could make a relay remember any number of addresses](relay-remembers-every-address.md) |
 | 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](repair-deletes-operators-files-beside-records.md) |
 | 3 | Fixed | [A request that was sent back or moved lost its turn, and could queue for 10 s again](request-that-is-sent-again-queues-anew.md) |
+| 3 | Fixed | [A request that had left its key's line was still granted a slot](request-that-left-the-line-is-granted.md) |
 | 3 | Fixed | [A retry was refused while its first attempt was about to be saved](request-that-only-joins-ignores-a-claim.md) |
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](response-drops-name-after-instructions.md) |
 | 3 | Fixed | [A response refused a message's `name` that its template never read](response-refuses-name-that-template-never-reads.md) |
@@ -684,6 +697,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
 | 3 | Fixed | [A stream paused for seconds at a lagging runner that alone had its last rows](stream-stays-at-a-laggard-for-its-rows.md) |
 | 3 | Fixed | [`strict` beside `function` was ignored](strict-beside-function-is-ignored.md) |
+| 3 | Fixed | [The tests kept 11 GB of each of their last three runs, and filled CI's disk](tests-fill-the-disk.md) |
 | 3 | Fixed | [An agent's truncated loop slowed with every turn](truncated-agent-loop-slows-with-every-turn.md) |
 | 3 | Fixed | [`truncation: auto` dropped nothing in an agent's loop](truncation-auto-fails-in-an-agent-loop.md) |
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
