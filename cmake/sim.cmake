@@ -14,3 +14,6 @@ add_test(NAME simulator_changing_groups COMMAND ${simulate} --changing-groups --
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_healthy COMMAND ${simulate} --healthy --seeds 500 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_pauses COMMAND moehub_sim --groups 2 --pauses --first 1 --seeds 200)
+# Expected to fail: journal/bugs/acknowledged-follow-up-waits-for-a-peer.md
+add_test(NAME simulator_held_follow_up COMMAND moehub_sim --replay 1010037)
+set_tests_properties(simulator_held_follow_up PROPERTIES SKIP_REGULAR_EXPRESSION "VIOLATION progress")

@@ -4,16 +4,16 @@ Each [bug's entry](bugs/README.md) gives its own cost in availability and format
 
 ## 0.13.1
 
-The method is that of 0.13.0 below, and the build is 8abab2b4, a few small fixes before the release. No request failed, and every checked answer matched.
+The method is that of 0.13.0 below, and the build is ed46b192 for the main job and 8abab2b4 for the keyed requests, some small fixes before the release. No request failed, and every checked answer matched.
 
 | Load | Build | Tokens/s | p99 gap, ms | Median first token, ms | p99 first token, ms |
 |---|---|---|---|---|---|
-| The main job | 0.12.0 | 44,286 to 46,291 | 12.4 to 14.2 | 105 to 106 | 200 to 233 |
-| | 0.13.1 | 44,934 to 47,023 | 13.0 to 16.3 | 95 to 108 | 181 to 238 |
+| The main job | 0.12.0 | 48,024 to 50,698 | 11.8 to 12.7 | 92 to 99 | 175 to 204 |
+| | 0.13.1 | 48,210 to 50,437 | 12.9 to 14.3 | 93 to 105 | 182 to 283 |
 | Short keyed requests | 0.12.0 | 44,679 to 49,162 | 17.4 to 19.5 | 68 to 76 | 141 to 157 |
 | | 0.13.1 | 47,209 to 49,461 | 17.5 to 20.6 | 83 to 88 | 151 to 209 |
 
-All overlap but a keyed request's median first token, which is 12 ms later. Schemas, keyed lists and long chains of follow-ups changed too, and were not timed.
+All overlap but the main job's p99 gap, which is a tenth longer, and a keyed request's median first token, which is 12 ms later. Schemas, keyed lists and long chains of follow-ups changed too, and were not timed.
 
 ## 0.13.0
 
