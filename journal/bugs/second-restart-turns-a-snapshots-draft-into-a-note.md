@@ -11,7 +11,7 @@ A restart just after a recovery, before the draft was withdrawn, did the same.
 
 **Fix.** A draft saves its boot's first write counter, and which peers that boot had not heard. It counts only if none of those remembers a later write. So nothing rests on its withdrawal in time.
 
-**Cost.** One more count in a draft. If such a peer returns and the member restarts before it is current and has made the note, a sound draft is left out, and up to 64 unsaved tokens can count.
+**Cost.** One more count in a draft. If such a peer returns and the member restarts before it is current and has made the note, [a sound draft is left out](sound-draft-is-left-out-long-after-a-peer-returns.md), and up to 64 unsaved tokens can count.
 
 **Not used.** Keeping that counter in the header would also expose a snapshot that restarts again *before* the stream goes, which [stays unnoticed](snapshot-and-erasure-leave-usage-short.md).
 But a peer can hear a new counter before the member has saved their greeting. A crash then would make an intact disk suspect, and stop older streams.

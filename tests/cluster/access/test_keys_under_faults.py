@@ -134,6 +134,20 @@ def test_a_request_that_has_left_the_line_is_granted_nothing(start_cluster):
     assert node.post("/v1/completions", completion(3, max_tokens=1), key=key).status == 200
 
 
+@pytest.mark.xfail(strict=False, reason="journal/bugs/client-that-hung-up-uses-its-keys-rate.md")
+def test_a_client_that_has_just_hung_up_in_the_line_is_granted_nothing(start_cluster):
+    cluster = start_cluster("--keys", set="api_lanes=1")
+    cluster.wait_calm()
+    key = add_key(cluster.dir / "keys.toml", "ana", "--max-streams", 1, "--requests-per-minute", 2)
+    node = cluster.coordinators[0]
+    first = node.stream(completion(1, max_tokens=30000), key=key)
+    with contextlib.closing(node.send_only(completion(2, stream=False), key=key)):
+        time.sleep(0.4)
+    assert node.cancel(first.stream_id, key=key).status == 200
+    first.read()
+    assert node.post("/v1/completions", completion(3, max_tokens=1), key=key).status == 200
+
+
 @pytest.mark.xfail(strict=False, reason="journal/bugs/starved-host-exceeds-max-streams.md")
 def test_a_limit_holds_on_a_starved_host(start_cluster):
     cluster = start_cluster("--keys", "--gateway", groups=2, rtt_ms=20, set="queue_timeout_s=1")

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from availability.test_groups import await_groups
 from harness import SANITIZED, completion, wait_until
 
 
@@ -37,6 +38,36 @@ def test_finished_streams_expire_and_running_ones_stay(start_cluster):
             wait_until(lambda c=coordinator, s=stream: c.resume(s.stream_id).status == 404, "expiry")
             assert "expired" in coordinator.resume(stream.stream_id).text()
     assert node.resume(unfinished.stream_id).read(3).tokens == unfinished.tokens
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/expired-stream-is-read-as-a-frozen-majority-wakes.md")
+def test_an_expired_stream_is_not_read_as_a_frozen_majority_wakes(start_cluster):
+    settings = ["deadline_s=4", "retention_s=2", "max_clock_skew_s=5", "stall_timeout_s=6"]
+    settings += ["key_groups=1", "api_lanes=2", "hub_lanes=2"]
+    cluster = start_cluster(groups=2, rtt_ms=20, set=settings)
+    nodes = cluster.coordinators
+    for node in nodes:
+        await_groups(node, ["serving"] * 2)
+    body = completion(1, max_tokens=20_000, background=True)
+    stream = nodes[0].stream(body, headers={"Idempotency-Key": "k"}).read(5)
+    readers = [stream, *(node.resume(stream.stream_id).read(5) for node in (nodes[0], nodes[3]))]
+    for node in nodes[:2]:
+        node.freeze()
+    time.sleep(16)
+
+    def tokens_read(node, delay):
+        time.sleep(delay)
+        with contextlib.closing(node.resume(stream.stream_id)) as answer:
+            return answer.read(1).tokens if answer.status == 200 else []
+
+    with ThreadPoolExecutor(30) as pool:
+        reads = [pool.submit(tokens_read, node, delay / 20) for node in nodes[:5] for delay in range(6)]
+        time.sleep(0.2)
+        for node in nodes[:2]:
+            node.wake()
+    for reader in readers:
+        reader.close()
+    assert not any(read.result() for read in reads)
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer holds on to freed memory")

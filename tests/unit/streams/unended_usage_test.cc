@@ -139,6 +139,19 @@ TEST_F(UsageAfterRestart, UnsavedTokensDoNotCountAfterASecondOne) {
   EXPECT_EQ(tokens_once_all_are_back(), 10);
 }
 
+// A known issue: c has heard the boot that wrote b's draft, and so remembers more than it began with.
+TEST_F(UsageAfterRestart, UnsavedTokensShouldNotCountAfterASecondOneOnceThePeerIsBack) {
+  heal();
+  a_.crash();
+  c_.start();
+  wait(10 * kSecond);
+  restart_b();
+  a_.start();
+  wait(3 * kSecond);
+  const uint64_t tokens = read(a_)[kCompletionTokens];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
+}
+
 // A known issue: this setting says that b's disk may have forgotten more tokens.
 TEST_F(UsageAfterRestart, UnsavedTokensShouldNotCountIfRestartsAreDistrusted) {
   b_.options().distrusts_restarts = true;
