@@ -9,6 +9,6 @@ So it noted the backup's length, and with a peer that had died early that made a
 
 **Fix.** A member whose disk has recovered writes no note for a stream that had expired by then. Expiring just before it becomes current would miss a member that does not yet know the time.
 
-**Cost.** As after any lost disk, such a stream can count 64 unsaved tokens. By reading, the short note is still written if the member restarts in the 250 ms between becoming current and its next expiry.
+**Cost.** As after any lost disk, such a stream can count 64 unsaved tokens. At first [a restart just then](restart-just-after-a-late-restore-notes-the-backups-length.md) still wrote the short note.
 
 **Test.** `UsageAfterALateRestore.ABackupsShortCopyDoesNotOutvoteDeliveredTokens`.

@@ -1,6 +1,7 @@
 #include "streams/ledger/owed_notes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "streams/replication/group.h"
 
@@ -15,6 +16,11 @@ void note_nothing_held(Charge& charge, const ReplicaGroup& group) {
   charge.held.votes[group.self()].ballot = 0;
 }
 
+bool may_have_lost(const Charge& charge, const ReplicaGroup& group, Micros margin) {
+  return group.recovered_wall() != 0 &&
+         charge.created_wall - charge.spread < later_by(group.recovered_wall(), margin);
+}
+
 }  // namespace
 
 // If this member had let a copy with tokens go, it would have had such a row already.
@@ -27,22 +33,18 @@ void OwedNotes::on_change(std::span<const Charge> former, std::span<const Charge
   owed_.try_emplace({charge.account.owner, charge.id}, charge);
 }
 
-bool OwedNotes::knows_what_it_held(Micros expires_wall, const ReplicaGroup& group) const {
-  return !group.has_recovered() || expires_wall > std::min(current_wall_, group.wall());
+bool OwedNotes::knows_what_it_held(Micros expires_wall, const ReplicaGroup& group) {
+  return group.recovered_wall() == 0 || expires_wall > std::min(group.recovered_wall(), group.wall());
 }
 
 std::vector<Charge> OwedNotes::take_due(const ReplicaGroup& group, const FateOf& fate_of, Micros margin) {
   pending_.clear();
   if (!group.current() || !group.time().is_known()) return {};
-  if (group.has_recovered() && recovered_wall_ == 0) {
-    current_wall_ = group.wall();
-    recovered_wall_ = later_by(current_wall_, margin);
-    owed_.clear();
-  }
+  if (group.has_recovered() && !std::exchange(has_seen_recovery_, true)) owed_.clear();
   std::vector<Charge> due;
   std::erase_if(owed_, [&](const auto& entry) {
     const Charge& charge = entry.second;
-    if (charge.created_wall - charge.spread < recovered_wall_) return true;
+    if (may_have_lost(charge, group, margin)) return true;
     const Fate fate = fate_of(charge);
     if (fate != Fate::kHeld) (fate == Fate::kKeptOut ? due : pending_).push_back(charge);
     return fate != Fate::kMayYetCome;
@@ -53,10 +55,11 @@ std::vector<Charge> OwedNotes::take_due(const ReplicaGroup& group, const FateOf&
   return due;
 }
 
-std::vector<Charge> OwedNotes::new_drafts(const ReplicaGroup& group, const FateOf& fate_of) {
+std::vector<Charge> OwedNotes::new_drafts(const ReplicaGroup& group, const FateOf& fate_of, Micros margin) {
   std::vector<Charge> drafts;
   for (auto& [stream, charge] : owed_) {
-    if (has_note(charge) || fate_of(charge) != Fate::kKeptOut) continue;
+    if (has_note(charge) || may_have_lost(charge, group, margin) || fate_of(charge) != Fate::kKeptOut)
+      continue;
     note_nothing_held(charge, group);
     drafts.push_back(charge);
   }

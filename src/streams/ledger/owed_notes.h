@@ -25,20 +25,19 @@ class OwedNotes {
   void on_change(std::span<const Charge> former, std::span<const Charge> present);
 
   // False if this member's copy may be a backup's, which it never merged with those that its peers dropped.
-  bool knows_what_it_held(Micros expires_wall, const ReplicaGroup& group) const;
+  static bool knows_what_it_held(Micros expires_wall, const ReplicaGroup& group);
 
   // `margin` is how far a stream's date can be ahead of its making.
   std::vector<Charge> take_due(const ReplicaGroup& group, const FateOf& fate_of, Micros margin);
   // The notes that the last such call found to be true so far, though not final.
   const std::vector<Charge>& pending() const { return pending_; }
   // Gives once each note that it held nothing of a stream which can no longer come. They stay owed.
-  std::vector<Charge> new_drafts(const ReplicaGroup& group, const FateOf& fate_of);
+  std::vector<Charge> new_drafts(const ReplicaGroup& group, const FateOf& fate_of, Micros margin);
 
  private:
   std::map<OwnedId, Charge> owed_;
   std::vector<Charge> pending_;
-  Micros recovered_wall_ = 0;     // its disk may have lost streams that were made before
-  Micros current_wall_ = kNever;  // the same without the margin
+  bool has_seen_recovery_ = false;
 };
 
 }  // namespace moehub

@@ -146,7 +146,7 @@ void UsageTally::write_owed_notes(const ReplicaGroup& group, const OwedNotes::Fa
   for (const Charge& noted : owed_notes_.take_due(group, fate_of, margin)) ledger_.merge(row_of(noted));
   const bool has_lost_writes = group.disk() != DiskState::kIntact || group.has_recovered();
   if (!has_lost_writes && !group.current()) {
-    for (const Charge& noted : owed_notes_.new_drafts(group, fate_of))
+    for (const Charge& noted : owed_notes_.new_drafts(group, fate_of, margin))
       ledger_.merge(with_note_as_draft(row_of(noted), group));
     return;
   }

@@ -239,6 +239,10 @@ Micros ReplicaGroup::poll(const Condition& condition) {
     heartbeat_at_ = now + kHeartbeat;
     time_.update(live_peers());
   }
+  if (recovered_wall() == kNever && time_.is_known()) {
+    standing_.provenance->recovered_wall = wall();
+    standing_changed_ = true;
+  }
   condition_ = condition;
   if (to_all) update_longest_life();
   for (Seat member = 0; member < size(); ++member) {
@@ -409,7 +413,10 @@ void ReplicaGroup::end_restore() {
 void ReplicaGroup::become_current() {
   settled_ = current_ = standing_changed_ = true;
   counter_when_current_ = standing_.write_counters[self_];
-  recovered_ |= std::exchange(standing_.disk, DiskState::kIntact) != DiskState::kIntact;
+  if (std::exchange(standing_.disk, DiskState::kIntact) != DiskState::kIntact) {
+    recovered_ = true;
+    standing_.provenance->recovered_wall = kNever;
+  }
   heartbeat_at_ = 0;
   standing_.boots.clear();
   // No peer's disk can pass for a new one from now on, even if its counter has not been heard yet.

@@ -119,6 +119,7 @@ class ReplicaGroup {
   void end_restore();
   // Its disk was suspect, and has become intact since this start.
   bool has_recovered() const { return recovered_; }
+  Micros recovered_wall() const { return standing_.provenance->recovered_wall; }
   // The disk was written by a group with other members, and too few of that group's disks have been seen.
   bool awaits_former_group() const { return former() && former()->awaited; }
   // Every peer has said what it knows of the old streams' retention, or an operator has given up on them.

@@ -21,6 +21,8 @@ struct Provenance {
   LongestLife longest_life;
   bool restored = false;   // a backup has been added, and not yet fitted to the peers' copies
   Micros logged_wall = 0;  // of the member's last log line for a restore
+  // When the disk last ceased to be suspect, or 0. kNever from then until the member knows the time.
+  Micros recovered_wall = 0;
 };
 
 struct Standing {

@@ -162,9 +162,13 @@ Result<> fit_to_what_is_held(StoppedMember& target, std::vector<Erasure>& erasur
     }
     for (RecordCopy& copy : std::exchange(copies, {})) {
       const RecordCopy* own = held[copy.id];
-      std::optional fitted = std::move(copy);
-      if (own != nullptr) fitted = fit_to(*own, std::move(*fitted), wall);
-      if (fitted) copies.push_back(std::move(*fitted));
+      if (own == nullptr) {
+        copies.push_back(std::move(copy));
+      } else if (std::optional fitted = fit_to(*own, copy, wall)) {
+        copies.push_back(std::move(*fitted));
+      } else {
+        target.table().tally().charge(copy.id, copy.origin, copy.progress);
+      }
     }
   });
 }
@@ -338,6 +342,9 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
            copy.origin.request.created_wall < std::min(erased->second, held->created_wall);
   };
   const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
+    for (const RecordCopy& copy : copies) {
+      if (was_erased_before_retry(copy)) target.table().tally().charge(copy.id, copy.origin, copy.progress);
+    }
     std::erase_if(copies, was_erased_before_retry);
     for (const RecordCopy& copy : copies) {
       if (copy.progress.ending == Finish::kNone)

@@ -148,7 +148,8 @@ TEST(StoredValues, Header) {
       .takeover = 10,
       .longest_life = {.life = 11, .former_end_wall = 12},
       .restored = true,
-      .logged_wall = 15};
+      .logged_wall = 15,
+      .recovered_wall = 16};
   expect_stored_as(StoredHeader{.standing = {.members = {1},
                                              .self = 3,
                                              .write_counters = {4},
@@ -157,8 +158,8 @@ TEST(StoredValues, Header) {
                                              .provenance = provenance,
                                              .boots = {13}},
                                 .log_position = 14},
-                   "0a420a040100000010031a0804000000000000002204050000002802321c0807120c0a0408000000100918"
-                   "012000180a2204080b100c2801300f3a080d00000000000000100e");
+                   "0a440a040100000010031a0804000000000000002204050000002802321e0807120c0a0408000000100918"
+                   "012000180a2204080b100c2801300f38103a080d00000000000000100e");
 }
 
 TEST(StoredValues, OldRetention) {
@@ -198,7 +199,7 @@ TEST(StoredValues, EveryFieldHasACase) {
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 12, 3, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
-              ElementsAre(2, 7, 6, 4, 2));
+              ElementsAre(2, 7, 7, 4, 2));
   EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(3, 3, 4, 4));
 }
 
