@@ -326,6 +326,9 @@ TEST_F(RocksFolder, ShrinksOnceAllIsErasedThoughARewriteHadNoRoom) {
   erase(folder, keys_);
   const Status rewritten = folder.compact();
   EXPECT_TRUE(rewritten.ok()) << rewritten.ToString();
+  // RocksDB can report a compaction before its thread has removed the old files.
+  for (int look = 0; look < 3000 && fs::space(path_).available <= 16 << 20; ++look)
+    std::this_thread::sleep_for(10ms);
   EXPECT_GT(fs::space(path_).available, 16 << 20);
 }
 
