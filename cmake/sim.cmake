@@ -17,3 +17,8 @@ add_test(NAME simulator_pauses COMMAND moehub_sim --groups 2 --pauses --first 1 
 # Expected to fail: journal/bugs/acknowledged-follow-up-waits-for-a-peer.md
 add_test(NAME simulator_held_follow_up COMMAND moehub_sim --replay 1010037)
 set_tests_properties(simulator_held_follow_up PROPERTIES SKIP_REGULAR_EXPRESSION "VIOLATION progress")
+# Likewise: journal/bugs/three-long-fault-seeds.md
+foreach(seed 2009125 2009244 2009990)
+    add_test(NAME simulator_seed_${seed} COMMAND moehub_sim --long-faults --replay ${seed})
+    set_tests_properties(simulator_seed_${seed} PROPERTIES SKIP_REGULAR_EXPRESSION "VIOLATION (progress|erased)")
+endforeach()

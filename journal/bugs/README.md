@@ -5,6 +5,8 @@ Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Open | [An emptied group that first starts with slow clocks notes that it held nothing](emptied-group-with-slow-clocks-says-it-held-nothing.md) |
+| 1 | Open | [After a restart, a disk that was new charges up to 64 unsaved tokens](new-disk-charges-unsaved-tokens-after-a-restart.md) |
 | 1 | Partly fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
 | 1 | Partly fixed | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
 | 1 | Partly fixed | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
@@ -15,6 +17,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
 | 1 | Partly fixed | [A replaced coordinator's old machine made a second majority](replaced-coordinators-old-host-makes-a-second-majority.md) |
 | 1 | Partly fixed | [A restore deleted a retry's follow-ups, unless it met the retry first](restore-deletes-follow-ups-of-a-retry.md) |
+| 1 | Partly fixed | [A restore dropped the charge of an unfinished stream whose key was used again](restore-drops-the-charge-of-a-retried-stream.md) |
 | 1 | Partly fixed | [A backup's expired copy deleted the running retry of its key](restore-of-an-expired-copy-deletes-a-live-retry.md) |
 | 1 | Partly fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
 | 1 | Partly fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
@@ -57,6 +60,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A draining node aborted on a background request that it had not yet sent](drain-aborts-on-a-held-request.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](dropped-attempt-keeps-out-acknowledged-stream.md) |
 | 1 | Fixed | [Each reader of an echoed prompt kept its own uncounted copy, and one key took 16 GiB](echoed-prompt-copied-for-each-reader-exhausts-memory.md) |
+| 1 | Fixed | [After a restore, emptied peers noted that they had held nothing](emptied-peers-say-they-held-nothing.md) |
 | 1 | Fixed | [`moehub erase` succeeded without a group of its own cluster file](erase-succeeds-without-a-group-that-its-coordinator-lacks.md) |
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](erased-stream-returns-after-retention-raised.md) |
 | 1 | Fixed | [A group that did not know the time served erased and expired streams](erased-stream-served-while-time-is-unknown.md) |
@@ -133,6 +137,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](renaming-coordinators-loses-saved-streams.md) |
 | 1 | Fixed | [A keyed retry whose `text.format` was spelt otherwise started a second response](respelt-text-format-starts-second-response.md) |
 | 1 | Fixed | [A restart forgot a pledge, and a late denial dropped an acknowledged request](restart-forgets-a-pledge.md) |
+| 1 | Fixed | [A crash just after a late restore noted the backup's length](restart-just-after-a-late-restore-notes-the-backups-length.md) |
 | 1 | Fixed | [A restarted coordinator took the time of a peer whose machine had been suspended](restarted-coordinator-takes-suspended-peers-time.md) |
 | 1 | Fixed | [A key got two streams if a whole group restarted while keys moved](restarted-group-forgets-a-claim.md) |
 | 1 | Fixed | [After going back, a restore skipped keyed streams' erasures](restore-after-going-back-skips-keyed-erasures.md) |
@@ -204,7 +209,9 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A coordinator that started with a wrong clock dated the requests that it passed on](wrong-clock-dates-requests-that-it-passes-on.md) |
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
+| 2 | Open | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
 | 2 | Open | [A format beside tools turns the answer into endless calls](format-beside-tools-turns-the-answer-into-endless-calls.md) |
+| 2 | Open | [Three seeds with long faults fail](three-long-fault-seeds.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
 | 2 | Partly fixed | [A call with a brace too many was whole without its arguments](call-closed-early-is-whole-without-its-arguments.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
@@ -457,7 +464,9 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Open | [A `DELETE` whose client has left bars follow-ups for 6 s](abandoned-delete-still-bars-follow-ups.md) |
 | 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
+| 3 | Open | [A client that has just hung up in its key's line still uses the rate](client-that-hung-up-uses-its-keys-rate.md) |
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
+| 3 | Open | [An expired stream can be read just as a frozen majority wakes](expired-stream-is-read-as-a-frozen-majority-wakes.md) |
 | 3 | Open | [Keyed lists that were finished during an upgrade hold up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
 | 3 | Open | [After 0.12.0 removed a group, the first upgraded coordinator refuses keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
@@ -476,6 +485,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [A retry with a schema and another `cache_salt` runs twice after the upgrade](salted-retry-with-a-schema-runs-twice-after-an-upgrade.md) |
 | 3 | Open | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
+| 3 | Open | [A sound draft is left out at a restart long after a peer's return](sound-draft-is-left-out-long-after-a-peer-returns.md) |
 | 3 | Partly fixed | [A complete call is broken by a trailing comma](complete-call-is-broken-by-a-trailing-comma.md) |
 | 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
 | 3 | Partly fixed | [A keyed list that was retried with another `cache_salt` ran twice](keyed-list-with-another-salt-runs-twice.md) |
@@ -697,6 +707,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
 | 3 | Fixed | [A stream paused for seconds at a lagging runner that alone had its last rows](stream-stays-at-a-laggard-for-its-rows.md) |
 | 3 | Fixed | [`strict` beside `function` was ignored](strict-beside-function-is-ignored.md) |
+| 3 | Fixed | [A store's test measured the free room before a compaction's old files had gone](test-measures-room-before-old-files-go.md) |
 | 3 | Fixed | [The tests kept 11 GB of each of their last three runs, and filled CI's disk](tests-fill-the-disk.md) |
 | 3 | Fixed | [An agent's truncated loop slowed with every turn](truncated-agent-loop-slows-with-every-turn.md) |
 | 3 | Fixed | [`truncation: auto` dropped nothing in an agent's loop](truncation-auto-fails-in-an-agent-loop.md) |

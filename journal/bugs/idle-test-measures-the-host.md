@@ -28,3 +28,6 @@ and 0.14% of the 0.5%.
 
 **Test.** `test_an_idle_cluster_uses_almost_no_cpu`. It fails if a coordinator or a worker is given a thread that spins for ever or for 100 s, wakes every 5 or 15 ms, or works
 for 20 ms a second, 200 ms in 5 s or 1 s in 5. Without one it passes with one to eight clusters on four cores.
+
+**Last review,** by another model. The test is stricter than its original for workers, wake-ups and later bursts. It is laxer in the first 2 s, which may take 150 ms
+where 3 s could take 90, and a coordinator on a host with costly wake-ups can pass at 4 to 5% of a core. It stays, since the original failed healthy nodes.

@@ -66,6 +66,20 @@ TEST_F(UsageOfAnEmptiedGroup, AShorterRetryThatEndedShouldNotHideAnExpiredStream
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(tokens, 10), "5 vs 10");
 }
 
+// A known issue: the recovery is dated before the backup's streams.
+TEST_F(UsageOfAnEmptiedGroup, SlowClocksAtItsFirstStartShouldLoseNoTokens) {
+  for (const auto& member : members_) member->crash();
+  for (const auto& member : members_) network_.set_wall_skew(member->node, -3600 * kSecond);
+  for (const auto& member : members_) wipe(*member);
+  wait(6 * kSecond);
+  for (const auto& member : members_) member->crash();
+  for (const auto& member : members_) network_.set_wall_skew(member->node, 0);
+  for (const auto& member : members_) member->start();
+  wait(kLongAfter);
+  const uint64_t tokens = restore_and_read()[kCompletionTokens];
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(tokens, 10), "0 vs 10");
+}
+
 class UsageAfterARestoreAndACrash : public Usages, public testing::WithParamInterface<int> {};
 
 // The restored member becomes current at each part of its period of expiry.

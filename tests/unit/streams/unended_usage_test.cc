@@ -198,6 +198,23 @@ TEST_F(Usages, UnsavedTokensShouldNotCountInAGroupThatHasJustBeenMade) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
 }
 
+// A known issue: c's first start is stored as a recovery, so a restart does not end its doubt.
+TEST_F(Usages, UnsavedTokensShouldNotCountAfterARestartInAGroupThatHasJustBeenMade) {
+  wait();
+  c_.crash();
+  begin(a_, 10);
+  wait();
+  b_.crash();
+  drive(a_, 70);
+  wait(kDeadline + kRetention + kSecond);
+  for (SimMember* member : {&c_, &b_}) {
+    member->start();
+    wait(3 * kSecond);
+  }
+  const uint64_t tokens = read(a_)[kCompletionTokens];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
+}
+
 class UsageAfterSnapshot : public UnendedUsage {
  protected:
   // Member b delivers 30 tokens, which only a has too. Then a goes away, and b is put back to 10.
