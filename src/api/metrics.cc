@@ -17,6 +17,7 @@
 #include "api/http/error.h"
 #include "api/shapes/wording.h"
 #include "base/probe.h"
+#include "base/version.h"
 
 namespace moehub {
 namespace {
@@ -135,7 +136,10 @@ std::string ApiMetrics::render(std::vector<MetricSample> samples) const {
 
 std::string render_node_metrics(std::vector<MetricSample> samples) {
   add_process_samples(samples);
-  samples.push_back({"moehub_build_info", "1 for this program's version.", 1, {{"version", MOEHUB_VERSION}}});
+  samples.push_back({"moehub_build_info",
+                     "1 for this program's version.",
+                     1,
+                     {{"version", std::string(program_version())}}});
   for (const auto& [name, count] : probe_counts()) {
     samples.push_back(
         {"moehub_probe_total", "Times that a rare path ran.", static_cast<double>(count), {{"name", name}}});

@@ -11,6 +11,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/files.h"
+#include "base/version.h"
 #include "cli/command.h"
 #include "streams/store/rocks_store.h"
 
@@ -31,7 +32,7 @@ int run(int argc, char** argv) {
   // Scripts read the standard output.
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_sink_mt>()};
   CLI::App app("Streams answers from a mixture-of-experts model spread over many machines.", "moehub");
-  app.set_version_flag("--version", "moehub " MOEHUB_VERSION);
+  app.set_version_flag("--version", "moehub " + std::string(moehub::program_version()));
   app.require_subcommand(1);
   std::map<const CLI::App*, CommandAction> actions;
   for (const auto& [name, entry] : commands()) {

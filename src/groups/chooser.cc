@@ -7,6 +7,7 @@
 
 #include <xxhash.h>
 
+#include "base/version.h"
 #include "protocol/steady_delay.h"
 
 namespace moehub {
@@ -79,7 +80,7 @@ uint32_t slot_of(uint64_t hash, uint32_t slots) {
 }
 
 uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t models_digest) {
-  uint64_t hash = XXH3_64bits_withSeed(MOEHUB_VERSION, sizeof MOEHUB_VERSION, models_digest);
+  uint64_t hash = XXH3_64bits_withSeed(program_version().data(), program_version().size(), models_digest);
   for (const GroupId holder : key_holders) hash = scramble(hash + holder + 1);
   return std::max<uint32_t>(hash, KeyMark::kUnknownEpoch + 1);
 }

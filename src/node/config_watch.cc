@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include "base/version.h"
 #include "node/link_setup.h"
 #include "plan/config_changes.h"
 #include "plan/planner.h"
@@ -90,7 +91,7 @@ bool ConfigWatch::read_keys_again(const NodeSpec& spec) {
 }
 
 NodeFacts ConfigWatch::facts(const NodeSpec& spec) const {
-  return {.version = MOEHUB_VERSION,
+  return {.version = std::string(program_version()),
           .model_fingerprint = spec.model_fingerprint,
           .file_digest = digest_of(latest_),
           .keys_digest = keys_digest_,

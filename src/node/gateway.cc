@@ -12,6 +12,7 @@
 #include "api/service.h"
 #include "base/files.h"
 #include "base/secrets.h"
+#include "base/version.h"
 #include "groups/lookout.h"
 #include "node/api_options.h"
 #include "node/link_setup.h"
@@ -101,7 +102,7 @@ class Gateway {
       signal = observe(signals, kMillisecond);
     api_->start();
     for (const auto& [name, model] : models_->names()) {
-      spdlog::info("moehub " MOEHUB_VERSION " gateway for {} ({:016x}) at {}", name,
+      spdlog::info("moehub {} gateway for {} ({:016x}) at {}", program_version(), name,
                    model->folder.fingerprint, options_.listen.to_string());
     }
     for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) {

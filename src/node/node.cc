@@ -14,6 +14,7 @@
 
 #include "base/files.h"
 #include "base/parallel.h"
+#include "base/version.h"
 #include "kernels/isa.h"
 #include "model/self_test.h"
 #include "model/span_cache.h"
@@ -140,7 +141,7 @@ class Node {
         })
         .and_then([&](const std::string& secret) {
           const Identity identity = identity_of(spec_);
-          spdlog::info("moehub " MOEHUB_VERSION " {} at {}: model {} ({:016x}), {}, {} kernels",
+          spdlog::info("moehub {} {} at {}: model {} ({:016x}), {}, {} kernels", program_version(),
                        role_name(self.role), self.link.to_string(), spec_.model.name, model.fingerprint,
                        identity.layout, isa_name(active_isa()));
           return listen_patiently({.identity = identity,

@@ -1,0 +1,7 @@
+#include "base/version.h"
+
+namespace moehub {
+
+std::string_view program_version() { return MOEHUB_VERSION; }
+
+}  // namespace moehub

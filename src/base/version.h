@@ -1,0 +1,9 @@
+#pragma once
+
+#include <string_view>
+
+namespace moehub {
+
+std::string_view program_version();
+
+}  // namespace moehub
