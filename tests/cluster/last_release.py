@@ -1,13 +1,11 @@
-"""Builds the releases that roll to this one from the repository's history."""
+"""Builds the release that rolls to this one from the repository's history."""
 
 import subprocess
 
 import pytest
 from harness import REPOSITORY
 
-# The last with an earlier format of the store, and the last with this one's.
-COMMIT = "6c27d0acf7131c76cdde38e8dd1d81f04c0f1fe8"
-PATCHED_COMMIT = "2c14c8cc92699af29408ca0aeb87157a2acd4de6"
+COMMIT = "4f246f8c74366c0208f4597266886aac5e10e7c1"
 
 
 def build(tmp_path_factory, commit=COMMIT):

@@ -8,6 +8,6 @@ namespace moehub {
 constexpr uint32_t kFirstFormat = 5;
 // A group goes on to this one when all its members read it. Raise it for whatever the release before must not
 // skip or lose, and save none of that until then.
-constexpr uint32_t kNewestFormat = 6;
+constexpr uint32_t kNewestFormat = 7;
 
 }  // namespace moehub
