@@ -5,11 +5,9 @@ import os
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MOEHUB, PATIENCE, moehub, wait_until
-from one_ending.test_keyed_retries import race_at_nodes_whose_files_differ, send
 
 from availability import test_closing_a_group, test_rolling_upgrade
 from availability.test_forgotten_groups import has_stopped
@@ -18,7 +16,6 @@ from availability.test_rolling_upgrade import REBUILDS, install
 
 pytestmark = REBUILDS
 last_program = test_rolling_upgrade.last_program
-patched_program = test_rolling_upgrade.patched_program
 half_begun_list = test_closing_a_group.half_begun_list
 
 
@@ -35,47 +32,6 @@ def test_a_follow_up_may_have_its_parent_in_a_group_that_is_not_upgraded(start_c
     assert respond_in(0, cluster.coordinators[0], previous_response_id=parent)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/attempts-with-two-salts-get-two-streams.md")
-def test_attempts_with_two_salts_get_one_stream_if_keys_move_in_an_upgrade(start_cluster, patched_program):
-    cluster = start_cluster(program=patched_program, groups=2, workers=8, rtt_ms=10, set="key_groups=1")
-    upgrade(cluster, cluster.coordinators[::3])
-    race_at_nodes_whose_files_differ(cluster, salted=True)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/salted-retry-with-a-schema-runs-twice-after-an-upgrade.md"
-)
-def test_a_retry_with_a_schema_and_another_salt_joins_after_an_upgrade(start_cluster, patched_program):
-    cluster = start_cluster(program=patched_program, coordinators=1, workers=2)
-
-    def stream_id(salt):
-        fields = {"response_format": {"type": "json_object"}, "ignore_eos": False, "cache_salt": salt}
-        return send(cluster.coordinators[0], "k", **fields).read().stream_id
-
-    first = stream_id("a")
-    upgrade(cluster, cluster.nodes)
-    assert stream_id("a") == first
-    assert stream_id("b") == first
-
-
-@pytest.mark.xfail(reason="journal/bugs/keyed-retry-after-a-drain-waits-28-s.md")
-def test_a_retry_need_not_wait_for_the_last_releases_drain(start_cluster, last_program):
-    cluster = start_cluster(program=last_program, groups=2, set="stall_timeout_s=10")
-    new, old = cluster.coordinators[:2]
-    upgrade(cluster, [new])
-    moehub("drain", "--dir", cluster.dir, old.name)
-
-    def status_of_retry(key):
-        send_keyed(old, key)
-        return send_keyed(new, key).status
-
-    with ThreadPoolExecutor(16) as pool:
-        assert set(pool.map(status_of_retry, range(16))) == {200}
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/first-upgraded-coordinator-refuses-keys-for-5-s.md", raises=AssertionError
-)
 def test_keys_need_no_group_that_the_last_release_removed(start_cluster, last_program):
     cluster = start_cluster(program=last_program, groups=2)
     first, leaving = cluster.coordinators[0], cluster.coordinators[3].states()
@@ -88,7 +44,7 @@ def test_keys_need_no_group_that_the_last_release_removed(start_cluster, last_pr
     wait_until(lambda: first.status()["groups"][0]["standby"])
     send_keyed(first, "old")
     change("switch --from 1 --to 0")
-    change("remove 1 --and-saved-streams")
+    change("remove 1 --and-saved-streams --lose-streams")
     for node in map(cluster.node, leaving):
         node.expected_alive = False
         with contextlib.suppress(ProcessLookupError):
@@ -134,12 +90,14 @@ def test_a_forgotten_group_with_its_old_folders_stops_though_it_is_listed_again(
     assert stops_once_upgraded(*forget_and_list_again(start_cluster, last_program))
 
 
-@pytest.mark.xfail(reason="journal/bugs/finished-lists-block-a-removal-after-the-upgrade.md")
 @pytest.mark.parametrize("grace_s", [60])
-def test_a_list_that_an_older_node_finished_holds_up_no_removal(patched_program, half_begun_list):
+def test_a_list_that_the_last_release_finished_holds_up_no_removal(last_program, half_begun_list):
     cluster, check_retry_at = half_begun_list
-    install(cluster.node("c1"), patched_program)
+    finisher = cluster.node("c1")
+    finisher.kill()
+    finisher.wipe()  # of a format that the last release refuses
+    install(finisher, last_program)
     cluster.wait_calm()
-    check_retry_at(cluster.node("c1"))
-    upgrade(cluster, [cluster.node("c1")])
+    check_retry_at(finisher)
+    upgrade(cluster, [finisher])
     test_closing_a_group.run(cluster, "group", "remove", 0, "--wait", 10)

@@ -71,13 +71,6 @@ def last_program(tmp_path_factory):
     return os.environ.get("MOEHUB_LAST") or last_release.build(tmp_path_factory)
 
 
-@pytest.fixture(scope="module")
-def patched_program(tmp_path_factory):
-    return os.environ.get("MOEHUB_PATCHED") or last_release.build(
-        tmp_path_factory, last_release.PATCHED_COMMIT
-    )
-
-
 def test_the_next_releases_changes_still_apply():
     assert next_release.STORED_MARK in next_release.changed_sources()["src/base/request.h"]
 
@@ -101,15 +94,16 @@ def test_the_last_release_rolls_to_this_one_under_load(start_cluster, last_progr
 
 @REBUILDS
 @EACH_LAYOUT
-def test_a_patch_rolls_in_and_all_the_way_back_under_load(start_cluster, patched_program, layout, groups):
-    cluster = start_cluster("--gateway", "--keys", program=patched_program, layout=layout, groups=groups)
+def test_a_trial_of_this_release_rolls_all_the_way_back(start_cluster, last_program, layout, groups):
+    cluster = start_cluster("--gateway", "--keys", program=last_program, layout=layout, groups=groups)
     cluster.wait_calm()
-    nodes = cluster.coordinators + cluster.workers
+    # One coordinator of each group keeps the store in the last release's format.
+    nodes = cluster.coordinators[0::3] + cluster.coordinators[1::3] + cluster.workers
     with Users(cluster, max_tokens=LENGTH) as users:
         roll(cluster, nodes, MOEHUB, users)
-        roll(cluster, nodes, patched_program, users)
+        roll(cluster, nodes, last_program, users)
         users.next_answers()
-    finish_and_check(cluster, patched_program, users)
+    finish_and_check(cluster, last_program, users)
 
 
 @REBUILDS
@@ -176,7 +170,7 @@ def test_a_group_that_the_last_release_removed_stays_removed(start_cluster, last
 
     roll_to(MOEHUB, staying[:2])
     roll_to(last_program, staying[:2])
-    for command in ("switch --from 1 --to 0", "remove 1 --and-saved-streams"):
+    for command in ("switch --from 1 --to 0", "remove 1 --and-saved-streams --lose-streams"):
         argv = [last_program, "group", *command.split(), "--config", cluster.dir / "cluster.toml"]
         subprocess.run(argv, check=True, timeout=PATIENCE)
     for node in map(cluster.node, leaving):

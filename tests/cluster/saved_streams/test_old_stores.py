@@ -16,7 +16,7 @@ from saved_streams.test_damage import health
 
 FIXTURES = Path(__file__).parents[1] / "old_stores"
 CONVERTED = ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"]
-TAGGED = ["1864137", "532b09e", "6c27d0a", "2c14c8c"]
+TAGGED = ["1864137", "532b09e", "6c27d0a", "2c14c8c", "4f246f8"]
 RELEASES = CONVERTED + TAGGED
 
 
@@ -131,7 +131,7 @@ def test_a_backup_is_restored_whole_and_stays_as_it_was(start_cluster, release):
 
     before = files()
     options = ("--config", cluster.dir / "cluster.toml", "--name", first.name, "--from", backup)
-    moehub("restore", "--logs", "--accept-unmarked-backup", *options, input="")
+    moehub("restore", "--accept-undone-erasures", "--accept-unmarked-backup", *options)
     assert files() == before
     for node in cluster.coordinators:
         node.restart()
@@ -212,6 +212,7 @@ def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_clus
         ("532b09e", True),
         ("6c27d0a", True),
         ("2c14c8c", True),
+        ("4f246f8", True),
     ],
 )
 def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, release, changed):

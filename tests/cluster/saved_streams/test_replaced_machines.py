@@ -7,16 +7,12 @@ import pytest
 from availability import test_rolling_upgrade
 from harness import MOEHUB, completion, wait_until
 
-patched_program = test_rolling_upgrade.patched_program
-TELLS_NO_ADDRESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.13.0 tells no address")
+last_program = test_rolling_upgrade.last_program
 
 
-@pytest.mark.parametrize(
-    "is_outdated", [False, pytest.param(True, marks=[test_rolling_upgrade.REBUILDS, TELLS_NO_ADDRESS])]
-)
+@pytest.mark.parametrize("is_outdated", [False, pytest.param(True, marks=test_rolling_upgrade.REBUILDS)])
 def test_a_replaced_coordinator_makes_no_second_majority(request, start_cluster, is_outdated):
-    program = request.getfixturevalue("patched_program") if is_outdated else MOEHUB
-    cluster = start_cluster()
+    cluster = start_cluster(program=request.getfixturevalue("last_program") if is_outdated else MOEHUB)
     cluster.wait_calm()
     c0, c1, c2 = cluster.coordinators
     erased = c0.stream(completion(1)).read().stream_id
@@ -35,8 +31,8 @@ def test_a_replaced_coordinator_makes_no_second_majority(request, start_cluster,
     c1.kill()
     c2.kill()
     c2.argv = [str(old_file) if word == str(file) else word for word in c2.argv]
-    c0.restart()
-    test_rolling_upgrade.install(c2, program)
+    test_rolling_upgrade.install(c0, MOEHUB)
+    c2.restart()
     log = cluster.folder / "c0-restarted.log"
     wait_until(lambda: c0.healthy() or f"has it on {host}" in log.read_text(), "c0 to hear the old machine")
     assert c0.resume(erased).status == 503
