@@ -1,0 +1,192 @@
+#include "unit/engine/engine_cluster.h"
+
+namespace moehub {
+
+void FakeControl::on_message(const Envelope& envelope) {
+  envelope.handle<TokensMade>([&](const TokensMade& batch) {
+    TokensSaved saved;
+    for (const TokenMade& token : batch.tokens) {
+      made[token.id].push_back(token);
+      Micros& last = last_token_at_.try_emplace(token.id, lane_.now()).first->second;
+      longest_pause = std::max(longest_pause, lane_.now() - std::exchange(last, lane_.now()));
+      saved.streams.push_back({token.id, token.index + 1});
+    }
+    lane_.send(envelope.from, saved);
+  });
+  envelope.handle<Superseded>([&](const Superseded&) { ++superseded; });
+  envelope.handle<RoomFound>(on_room_found);
+  envelope.handle<HubReport>([&](const HubReport& latest) { report = latest; });
+}
+
+void HiddenWatcher::on_message(const Envelope& envelope) {
+  envelope.handle<BatchDone>([&](const BatchDone& done) {
+    for (size_t index = 0; const Step& step : done.steps) {
+      const size_t size = done.hidden.size() / done.steps.size();
+      note(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size).last(row_bytes_));
+    }
+  });
+}
+
+void HiddenWatcher::note(const StreamId& id, uint32_t end, ByteView hidden) {
+  const uint64_t checksum = hidden_checksum(hidden);
+  EXPECT_EQ(checksums_.try_emplace({id, end}, checksum).first->second, checksum);
+}
+
+EngineCluster::EngineCluster(Layout layout, uint32_t workers, uint32_t copies, uint64_t seed,
+                             const ModelConfig& model, const Settings& settings)
+    : network(seed), source_(model), layout_(std::move(layout)), random_(seed), settings_(settings) {
+  const bool spans_on_hubs = layout_.kind == LayoutKind::kPerLayer;
+  for (PartId part = 0; part < layout_.part_count(); ++part) {
+    weights_.push_back(*load_part(source_, layout_, part));
+    for (uint32_t copy = 0; copy < copies && !(spans_on_hubs && part == 0); ++copy) {
+      parts_of_[kFirstWorker + (part * copies + copy) % workers].push_back(part);
+    }
+  }
+  for (const NodeId hub : {kHub, kOtherHub})
+    parts_of_[hub] = spans_on_hubs ? std::vector<PartId>{0} : std::vector<PartId>{};
+  for (const auto& [node, parts] : parts_of_) boot(node);
+  publish_roster();
+}
+
+void EngineCluster::boot(NodeId id) {
+  Node& node = nodes_[id] = Node{std::make_unique<Holdings>(layout_)};
+  node.holdings->cache_capacity_bytes = 1 << 30;
+  for (const PartId part : parts_of_[id]) node.holdings->parts[part].weights = weights_[part];
+  const bool is_hub = id < kFirstWorker;
+  SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
+  // With two threads the lane computes too, and with three it does not.
+  if (!is_hub && id % 2 == 1)
+    node.executor = std::make_unique<SimExecutor>(network, lane, 2 + id / 2 % 2, 100);
+  if (!is_hub) node.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, kMillisecond);
+  const EngineMachine machine{nullptr, node.executor.get(), is_hub ? nullptr : &disks_[id],
+                              node.disk_executor.get()};
+  auto delays = std::make_unique<LinkDelays>(lane, lane);
+  const EngineContext context{source_.config(), layout_, settings_, lane, lane, *delays, machine, random_()};
+  if (!is_hub || layout_.kind == LayoutKind::kPerLayer)
+    node.actors.push_back(make_span_runner(context, *node.holdings));
+  node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
+                               : make_expert_server(context, *node.holdings));
+  if (!is_hub) node.actors.push_back(make_head_server(context, *node.holdings));
+  if (is_hub) node.actors.push_back(std::make_unique<HiddenWatcher>(checksums_, hidden_bytes(config())));
+  node.actors.push_back(std::move(delays));
+  for (const auto& actor : node.actors) lane.add(*actor);
+  if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
+}
+
+void EngineCluster::give_every_worker(PartId part) {
+  for (auto& [id, parts] : parts_of_) {
+    if (id < kFirstWorker || holdings(id).holds(part)) continue;
+    parts.insert(std::ranges::lower_bound(parts, part), part);
+    holdings(id).parts[part].weights = weights_[part];
+  }
+  publish_roster();
+}
+
+void EngineCluster::kill(NodeId id) {
+  network.crash(id);
+  nodes_.erase(id);
+  publish_roster();
+}
+
+void EngineCluster::publish_roster(NodeId leaving) {
+  Roster roster;
+  for (const auto& [id, node] : nodes_) {
+    Holder& holder = roster.holders.emplace_back(Holder{id, id});
+    (id == leaving ? holder.leaving : holder.parts) = parts_of_[id];
+  }
+  for (const auto& [id, node] : nodes_) {
+    network.lane(Address::of(id)).send(Address::of(id, node.control ? kFirstHubLane : kControlLane), roster);
+  }
+}
+
+Generation EngineCluster::random_generation(uint32_t prompt_length, uint32_t max_tokens) {
+  Generation generation{.sampling = {.seed = random_()}, .max_tokens = max_tokens, .ignore_eos = true};
+  for (uint32_t i = 0; i < prompt_length; ++i)
+    generation.prompt.push_back(random_() % source_.config().vocabulary);
+  return generation;
+}
+
+StreamId EngineCluster::start(const Generation& generation, OwnerId owner, NodeId hub) {
+  const StreamId id{random_(), random_()};
+  start_as(id, generation, owner, hub);
+  return id;
+}
+
+void EngineCluster::start_as(const StreamId& id, const Generation& generation, OwnerId owner, NodeId hub) {
+  std::erase_if(checksums_, [&](const auto& entry) { return entry.first.first == id; });
+  generations_[id] = generation;
+  send_start(hub, {id, ++last_driver_, owner, generation, {}, true});
+}
+
+StreamId EngineCluster::request(const Generation& generation, NodeId hub, OwnerId owner,
+                                const std::string& salt) {
+  const StreamId id{random_(), random_()};
+  unsaved_[id] = {.id = id, .owner = owner, .generation = generation, .fresh = true, .cache_salt = salt};
+  control(hub).on_room_found = [this, hub](const RoomFound& found) {
+    const auto waiting = unsaved_.extract(found.id);
+    if (!waiting || !found.fits) return;
+    StartStream& start = waiting.mapped();
+    while_saving(start);
+    generations_[found.id] = start.generation;
+    start.driver = ++last_driver_;
+    start.cached_tokens = cached_tokens[found.id] = found.cached_tokens;
+    if (saving_takes == 0) return send_start(hub, start);
+    network.after(saving_takes, [this, hub, start] { send_start(hub, start); });
+  };
+  network.lane(Address::of(hub))
+      .send(Address::of(hub, kFirstHubLane), FindRoom{id, generation, ++last_driver_, false, owner, salt});
+  return id;
+}
+
+void EngineCluster::start_many(uint32_t count, uint32_t longest_prompt, uint32_t max_tokens) {
+  for (uint32_t i = 0; i < count; ++i) start(random_generation(1 + random_() % longest_prompt, max_tokens));
+}
+
+void EngineCluster::take_over(uint32_t unsaved) {
+  for (auto [id, made] : control().made) {
+    made.resize(made.size() - unsaved);
+    StartStream start{id, ++last_driver_, 0, generations_[id]};
+    for (const TokenMade& token : made) start.tokens.push_back(token.token);
+    control(kOtherHub).made[id] = made;
+    send_start(kOtherHub, start);
+  }
+}
+
+bool EngineCluster::run_to_token(uint32_t count, NodeId hub) {
+  const auto reached = [&](const auto& stream) {
+    const Generation& generation = stream.second;
+    const auto all = AnswerLayout(generation).words_before(generation.prompt.size() + generation.max_tokens);
+    return control(hub).made[stream.first].size() >= std::min<uint64_t>(count, all);
+  };
+  return network.run_until([&] { return std::ranges::all_of(generations_, reached); }, 60 * kSecond);
+}
+
+void EngineCluster::expect_reference_answers(NodeId hub) {
+  ASSERT_TRUE(run_to_token(UINT32_MAX, hub));
+  for (const auto& [id, generation] : generations_) {
+    const Answer expected = *reference_answer(reference_, nullptr, generation);
+    Answer made;
+    for (const TokenMade& token : control(hub).made[id]) {
+      EXPECT_EQ(token.index, made.words.size());
+      made.words.push_back(token.token);
+    }
+    for (size_t index = 0; index < expected.tokens.size(); ++index)
+      made.checksums.push_back(checksums_[{id, generation.prompt.size() + index}]);
+    EXPECT_EQ(made.words, expected.words);
+    EXPECT_EQ(made.checksums, expected.checksums);
+    EXPECT_EQ(control(hub).made[id].back().finish, expected.finish);
+  }
+  network.run_for(kSecond);
+}
+
+void EngineCluster::drop_buffers() {
+  for (auto& [id, node] : nodes_) {
+    for (const auto& actor : node.actors) actor->drop_buffers();
+  }
+}
+
+void EngineCluster::send_start(NodeId hub, const StartStream& start) {
+  network.lane(Address::of(hub)).send(Address::of(hub, kFirstHubLane), start);
+}
+
+}  // namespace moehub
