@@ -22,10 +22,11 @@ Micros Rendezvous::hold(Tick tick, Micros now) {
   if (tick == kNoTick) return now;
   holding_since_ = std::min(holding_since_, now);
   Micros next = kNever;
+  const Micros goes_on_at = holding_since_ + kLongestHold * patience_.us();
   for (auto entry = runners_.begin(); entry != runners_.end();) {
     auto& [address, runner] = *entry;
     const bool awaited = runner.next <= tick && runner.next > last_tick_left_behind(span_, front_, true);
-    const Micros due = awaited ? gives_up_at(address, runner, now) : kNever;
+    const Micros due = awaited ? std::min(gives_up_at(address, runner, now), goes_on_at) : kNever;
     if (now >= due) {
       MOEHUB_PROBE("engine.runner_left_behind");
       entry = runners_.erase(entry);

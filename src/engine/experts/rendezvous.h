@@ -20,7 +20,7 @@ class Rendezvous {
   void forget(Address runner) { runners_.erase(runner); }
 
   // When to look again, or `now` if `tick` may run, which then counts as begun. Asks the runners that are
-  // late, and gives up on those that do not answer.
+  // late, and gives up on those that do not answer or are still late after the longest hold.
   Micros hold(Tick tick, Micros now);
 
  private:

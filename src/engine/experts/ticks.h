@@ -2,7 +2,8 @@
 
 // Runners keep in step so that one read of an expert serves all their rows. Each call carries a tick. A
 // server takes the lowest tick first, and holds it until every runner that has promised it has called. The
-// lowest open call waits only for a runner that is computing, so no wait is circular.
+// lowest open call waits only for a runner that is computing, so no wait is circular while every call
+// arrives. A cut link breaks that, so each hold also has a bound.
 
 #include <algorithm>
 #include <cstdint>
@@ -40,6 +41,11 @@ inline Micros time_to_ask(const ModelConfig& model) {
                           5 * kMillisecond);
 }
 
+// In times the least.
+constexpr Micros kMostPatience = 16;
+// In times the patience. No server holds a tick for longer, even for a runner that answers.
+constexpr Micros kLongestHold = 64;
+
 // A peer that the others wait for is asked after this long, and given up after as long again. Most layers
 // must end sooner, or the questions would outnumber the calls.
 class Patience {
@@ -47,7 +53,7 @@ class Patience {
   explicit Patience(Micros least) : least_(least) {}
 
   void add_layer(Micros took) { layer_.add(std::min(took, 2 * us())); }
-  Micros us() const { return std::clamp(2 * layer_.mean(), least_, 16 * least_); }
+  Micros us() const { return std::clamp(2 * layer_.mean(), least_, kMostPatience * least_); }
 
  private:
   Micros least_;
