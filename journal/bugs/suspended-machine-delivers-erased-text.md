@@ -1,6 +1,6 @@
 # A machine that was suspended sends its open readers text that was erased meanwhile
 
-Rank 3, partly fixed.
+Rank 3, a limit.
 
 **Found by** a developer, a model, while narrowing an excuse of the simulator. It was not run on real processes.
 
@@ -15,5 +15,5 @@ Unlike `CLOCK_BOOTTIME`, this also shows a pause after which a hypervisor sets t
 
 **What remains cannot be mended.** A hypervisor can stop every clock of its guest, and then nothing tells the node that time has passed. Asking a majority before each write would only narrow the gap, since the machine can stop between the answer and the write.
 
-**Tests.** `Suspension.OneThatTheWallClockShowsHoldsTokensBackUntilTheirStreamIsSaidToBeKept`. `TokensThatWaitedItOutShouldBeSentOnlyIfTheirStreamIsStillKept` stops both clocks, and is expected to fail.
+**Tests.** `Suspension.OneThatTheWallClockShowsHoldsTokensBackUntilTheirStreamIsSaidToBeKept`. `OneThatStopsEveryClockLetsHeldTokensPassForTwoSecondsAtMost` asserts the bound.
 The simulator stops both too, and allows a reader from before the erasure 2 s of its node's waking time.

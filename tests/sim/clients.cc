@@ -18,6 +18,13 @@ constexpr Micros kLongestRetrying = 30 * kSecond;
 
 Address api_lane_of(NodeId node) { return Address::of(node, kFirstApiLane); }
 
+// By then a majority's clocks have all passed the expiry of a stream with no ending.
+Micros surely_expired_at(const Request& request, const SimCluster& cluster) {
+  if (cluster.scenario.changing_settings) return kNever;
+  const Micros retention = std::min(request.retention, cluster.scenario.config.settings.retention);
+  return request.deadline_wall + retention - SimNetwork::kWallAtStart + time_error(cluster);
+}
+
 }  // namespace
 
 Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
@@ -388,6 +395,9 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
   if (connection.follows_denial && !has_hidden_erasure(user))
     cluster_.violation(fmt::format("expired: stream {} was read after a 404", user.id.to_string()));
+  if (connection.api == nullptr && !opened.ended &&
+      connection.exchange.started > surely_expired_at(opened.request, cluster_))
+    cluster_.violation(fmt::format("expired: stream {} was read after its expiry", user.id.to_string()));
   if (opened.saved_tokens < connection.must_open_at && !user.may_be_forgotten &&
       !is_excused(user, Rule::kSaved))
     cluster_.violation(

@@ -90,8 +90,9 @@ void Opener::on_lacked(Seat from, const RecordQuestion& question, bool surely) {
   advance_at_ = 0;
 }
 
+// Every other reader must ask whether the record is still kept, even one that brings the request again.
 bool Opener::is_new(const Record& record, const Opening& opening) {
-  return opening.creation && !record.origin.keyed;
+  return opening.made_first_copy && !record.origin.keyed;
 }
 
 // This member may have missed an erasure, even of a record that it knows to have ended.
@@ -256,6 +257,7 @@ void Opener::try_creating(const StreamId& id, Opening& opening) {
   table_.tally().stamp(opening.creation->origin, group_);
   opening.creation->origin.boots = group_.boots();
   opening.creation->origin.boots_came_first = opening.creation->boots_mark == group_.boots_mark();
+  opening.made_first_copy = !opening.creation->origin.keyed;
   table_.absorb({id, opening.creation->origin});
   Record* record = table_.find(id);
   if (record == nullptr) return;

@@ -51,6 +51,7 @@ class Opener {
     std::optional<Creation> creation;
     bool for_client = false;
     bool sent = false;               // the request has left this call
+    bool made_first_copy = false;    // under a random id, so nothing can have erased it yet
     bool prolonged = false;          // for a vote between attempts
     MemberSet lacking = 0;           // the peers that hold no copy
     MemberSet surely_lacking = 0;    // those of them that cannot have forgotten one

@@ -130,7 +130,8 @@ bool is_attempt_chosen(const Record& record, const ReplicaGroup& group) {
 
 bool is_surely_running(const Record& record, const ReplicaGroup& group) {
   return !record.ended() && !record.dropped && record.progress.complete == Finish::kNone &&
-         record.progress.value.reason == Finish::kNone && group.trust_for(record.origin) != Trust::kNone;
+         record.progress.value.reason == Finish::kNone && group.trust_for(record.origin) != Trust::kNone &&
+         !group.time().may_have_passed(expiry_of(record.origin, record.progress));
 }
 
 bool is_running_on_majority(const Record& record, const ReplicaGroup& group, uint64_t question) {

@@ -25,7 +25,7 @@ bool is_accepted_by_majority(const Record& record, const ReplicaGroup& group);
 // Whether no other attempt's request can take the place of this copy's. Only then may it be shown or
 // computed.
 bool is_attempt_chosen(const Record& record, const ReplicaGroup& group);
-// Whether this member can vouch that no majority which includes it has ended the record.
+// Whether this member can vouch that no majority which includes it has ended the record, or found it expired.
 bool is_surely_running(const Record& record, const ReplicaGroup& group);
 // Whether a majority has vouched for that since the question was asked.
 bool is_running_on_majority(const Record& record, const ReplicaGroup& group, uint64_t question);

@@ -40,7 +40,6 @@ def test_finished_streams_expire_and_running_ones_stay(start_cluster):
     assert node.resume(unfinished.stream_id).read(3).tokens == unfinished.tokens
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/expired-stream-is-read-as-a-frozen-majority-wakes.md")
 def test_an_expired_stream_is_not_read_as_a_frozen_majority_wakes(start_cluster):
     settings = ["deadline_s=4", "retention_s=2", "max_clock_skew_s=5", "stall_timeout_s=6"]
     settings += ["key_groups=1", "api_lanes=2", "hub_lanes=2"]

@@ -104,6 +104,19 @@ TEST_F(Erasing, AMemberThatMissedItCannotServeTheStream) {
   expect_gone_everywhere();
 }
 
+TEST_F(Erasing, AMemberThatMissedItDoesNotTakeARepeatedRequestForANewOne) {
+  finish();
+  network_.isolate(c_.node);
+  ASSERT_EQ(erase(a_), 1);
+  for (const bool may_exist : {true, false}) {
+    c_->close(kId);
+    c_.failures.clear();
+    c_->create(kId, make_request(c_->wall(), kMaxTokens), may_exist);
+    ASSERT_TRUE(network_.run_until([&] { return c_.replica().view(kId) || c_.failures.contains(kId); }));
+    EXPECT_FALSE(c_.replica().view(kId).has_value());
+  }
+}
+
 TEST_F(Erasing, OutlastsARestoredDiskAndThenGoesItself) {
   finish();
   const auto backup = c_.disk.contents;
