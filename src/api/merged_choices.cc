@@ -186,7 +186,8 @@ class Merger {
 
   void refuse_all(const HttpResponse& refusal) {
     const auto send = [client = client_, refusal, &charge = *charge_] {
-      client->respond(refusal_of_list(refusal, charge));
+      client->respond(
+          refusal_of_list(charge.failed_search ? charge.failed_search->to_response() : refusal, charge));
     };
     if (charge_->searches_left > 0) {
       charge_->send_refusal = send;

@@ -105,13 +105,13 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
                   .request = std::move(choice.request),
                   .idempotent = choice.idempotent,
                   .up_to_date = reading.form == Form::kSnapshot,
-                  .key = {choice.digest, choice.catalogue},
+                  .key = choice.key,
                   .last_token = reading.ends_with_its_list ? LastToken::kHeldBack : LastToken::kAtOnce,
                   .sources_read = choice.sources_read,
                   .begins_keyed_list = list && choice.idempotent && i == 0};
     submit.age = submit.request.queued_for + reading.exchange->waited();
-    OpenRequest& request = add(std::move(reading), std::move(submit),
-                               {std::move(choice.unmarked), choice.key_hash, choice.only_joins});
+    OpenRequest& request =
+        add(std::move(reading), std::move(submit), {std::move(choice.unmarked), choice.only_joins});
     if (!request.refuse_if_stale(0)) list ? request.join(list) : request.send();
   }
 }
@@ -139,47 +139,48 @@ void Readers::run_errand(const Reading& clients, StreamOrder order, const std::f
 }
 
 std::vector<Readers::Search> Readers::searches_for(const Order& order) {
-  if (order.choices[0].digest == 0) return {};
+  if (order.choices[0].key.digest == 0) return {};
   std::vector<Search> searches;
   searches.reserve(order.choices.size());
   for (const Submission& choice : order.choices) {
-    searches.push_back(
-        {Submit{.id = place(choice),
-                .request = {.owner = choice.request.owner},
-                .idempotent = true,
-                .key = {choice.digest, choice.catalogue}},
-         KeyClues{choice.unmarked, choice.key_hash, /*only_joins=*/true, /*only_looks=*/true}});
+    searches.push_back({Submit{.id = place(choice),
+                               .request = {.owner = choice.request.owner},
+                               .idempotent = true,
+                               .key = choice.key},
+                        KeyClues{choice.unmarked, /*only_joins=*/true, /*only_looks=*/true}});
   }
   return searches;
 }
 
 SlotLines::FindStreams Readers::search_for(const Order& order, const Reading& clients) {
-  if (order.choices[0].digest == 0 || clients.caller->holder().max_streams == 0) return {};
+  if (order.choices[0].key.digest == 0 || clients.caller->holder().max_streams == 0) return {};
   return [this, clients, searches = searches_for(order)](const auto& found) {
     const auto ids = std::make_shared<std::vector<StreamId>>();
     for (const Search& search : searches) {
-      look_up(clients, search, [ids, found, count = searches.size()](const Trip& trip) {
-        ids->push_back(trip.id());
+      look_up(clients, search, [ids, found, own = search.submit.id, count = searches.size()](const auto& id) {
+        ids->push_back(id.value_or(std::nullopt).value_or(own));
         if (ids->size() == count) found(std::move(*ids));
       });
     }
   };
 }
 
-void Readers::look_up(const Reading& clients, const Search& search,
-                      const std::function<void(const Trip&)>& then) {
+void Readers::look_up(const Reading& clients, const Search& search, const TakeFoundStream& then) {
   OpenRequest& errand = add(errand_for(clients, [](bool) {}), search.submit, search.clues);
-  errand.reading().take_erasure = [&trip = errand.trip(), then](const auto& /*refusal*/) { then(trip); };
+  errand.reading().take_erasure = [&trip = errand.trip(), then](const ApiResult<EraseAnswer>& refusal) {
+    if (trip.has_found_its_stream()) return then(trip.id());
+    if (refusal.error().status == 404) return then(std::nullopt);
+    then(tl::unexpected(refusal.error()));
+  };
   errand.send();
 }
 
 // A search names erased streams too, so a poll follows. It cannot come first, since its 404 would bar the id.
-void Readers::find_saved(const Reading& clients, const Search& search,
-                         const std::function<void(std::optional<StreamId>)>& found) {
-  look_up(clients, search, [this, errand = errand_for(clients, [](bool) {}), found](const Trip& trip) {
-    if (!trip.has_found_its_stream()) return found(std::nullopt);
+void Readers::find_saved(const Reading& clients, const Search& search, const TakeFoundStream& found) {
+  look_up(clients, search, [this, errand = errand_for(clients, [](bool) {}), found](const auto& id) {
+    if (!id || !*id) return found(id);
     Reading poll = errand;
-    poll.id = trip.id();
+    poll.id = **id;
     poll.form = Form::kSnapshot;
     poll.take_snapshot = [id = poll.id, found](const ApiResult<EarlierStream>& saved) {
       found(saved || saved.error().status != 404 ? std::optional(id) : std::nullopt);

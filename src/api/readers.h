@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "api/keys/slot_lines.h"
+#include "api/merged_choices.h"
 #include "api/outbox.h"
 #include "api/requests/flex_line.h"
 #include "api/requests/refusals.h"
@@ -25,7 +26,7 @@ class Readers final : public Actor, private RelayListener {
   // The id to submit it under, which names its group.
   StreamId place(const Submission& submission) {
     return relay_.place(submission.id,
-                        submission.idempotent ? std::optional(submission.key_hash) : std::nullopt,
+                        submission.idempotent ? std::optional(submission.key.key_hash) : std::nullopt,
                         submission.request.model_fingerprint);
   }
   const GroupTable& table() const { return relay_.table(); }
@@ -77,9 +78,9 @@ class Readers final : public Actor, private RelayListener {
   void run_errand(const Reading& clients, StreamOrder order, const std::function<void(bool)>& done);
   // Empty unless the order has an Idempotency-Key.
   std::vector<Search> searches_for(const Order& order);
-  void look_up(const Reading& clients, const Search& search, const std::function<void(const Trip&)>& then);
-  void find_saved(const Reading& clients, const Search& search,
-                  const std::function<void(std::optional<StreamId>)>& found);
+  // What it finds may have been erased, or have expired.
+  void look_up(const Reading& clients, const Search& search, const TakeFoundStream& then);
+  void find_saved(const Reading& clients, const Search& search, const TakeFoundStream& found);
   std::shared_ptr<ChoiceList> list_of(std::vector<Reading>& readings, Order& order);
   OpenRequest* find(ReaderId id) const;
   // The same, and has it advanced in the next poll.

@@ -109,16 +109,18 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
   const auto answer = [this, from, reader = find.reader](FindOutcome outcome) {
     if (outcome.answered)
-      return transport_.send(from,
-                             KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ,
-                                        outcome.has_rival, std::move(outcome.other_groups), outcome.joined});
+      return transport_.send(
+          from,
+          KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ, outcome.has_rival,
+                     std::move(outcome.other_groups), outcome.joined, outcome.is_taken});
     const std::string why =
         condition_.health.serving
             ? "no majority of coordinators can say whether this Idempotency-Key has a stream"
             : condition_.health.reason;
     transport_.send(from, Refused{reader, Refusal::kUnavailable, why});
   };
-  if (condition_.broken || condition_.draining) return answer({});
+  // One that drains must still take back the claims of the requests that it refuses.
+  if (condition_.broken || (condition_.draining && !find.query.withdraws)) return answer({});
   replica_.find_keyed(std::move(find.query), answer);
 }
 

@@ -22,6 +22,7 @@ constexpr uint8_t kMostTimesLate = 8;
 constexpr const char* kMayBeUnmarked =
     "this Idempotency-Key may have a stream that an earlier release began with another model; send a new "
     "request with a new version 7 UUID as its key, or with none";
+constexpr const char* kKeyReused = "this Idempotency-Key was first sent with another request; send a new key";
 
 }  // namespace
 
@@ -167,6 +168,11 @@ void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   if (finding == Trip::Finding::kNothingToJoin) return give_up(trip, {.why = Refusal::kNotFound});
   if (finding == Trip::Finding::kMayBeUnmarked)
     return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
+  if (finding == Trip::Finding::kKeyReused) {
+    MOEHUB_PROBE("groups.key_reused");
+    return give_up(trip, {.why = Refusal::kKeyReused, .message = kKeyReused});
+  }
+  if (!trip.saves()) trip.withdraw_claim(transport_);
   send_or_strand(trip);
   if (trip.saves()) return;
   MOEHUB_PROBE("groups.key_found_under_another_id");
@@ -183,9 +189,7 @@ void Relay::wait_for_rival(Trip& trip) {
   MOEHUB_PROBE("groups.key_has_rival");
   const Micros now = clock_.now();
   if (now - trip.round_.progress_at >= chooser_.table().stall_timeout) {
-    return give_up(
-        trip, {.message = "the cluster's models or groups are being changed, and another attempt with this "
-                          "Idempotency-Key may be under way"});
+    return give_up(trip, {.message = "another attempt with this Idempotency-Key may be under way"});
   }
   // At random, so that two who have kept each other out do not meet again.
   const Micros longest = kRestBetweenSearches + std::min(4 * (now - trip.search_.began_at), kHoldTime);
@@ -237,6 +241,7 @@ ReaderId Relay::finish(Trip& trip) {
 void Relay::take_off(Trip& trip, bool with_grace) {
   if (const NodeId control = trip.round_.control; control != 0)
     transport_.send(Address::of(control), Detach{trip.wire_id(), with_grace});
+  trip.withdraw_claim(transport_);
   leave_control(trip);
   trips_.erase(trip.reader());
 }
@@ -343,6 +348,7 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   leave_control(trip);
   if (refused.was_never_saved && trip.has_found_an_attempt()) return search_without_attempt(trip);
   round.left_a_copy |= refused.why == Refusal::kOutcomeUnknown;
+  if (refused.why != Refusal::kUnavailable && refused.why != Refusal::kOverloaded) trip.leave_claim();
   round.may_fit |= !refused.never_fits;
   const bool failed = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOutcomeUnknown;
   const bool overloaded = refused.why == Refusal::kOverloaded;
@@ -398,6 +404,7 @@ bool Relay::move_to_another_group(Trip& trip) {
 
 void Relay::give_up(Trip& trip, Refused refused) {
   trips_.erase(trip.reader());
+  trip.withdraw_claim(transport_);
   trip.on_refused(refused);
   listener_.on_refused(refused);
 }

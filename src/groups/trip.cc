@@ -50,20 +50,23 @@ void Trip::begin_round(const Chooser& chooser, Micros now, uint64_t claimant) {
 void Trip::begin_search(const Chooser& chooser, Micros now, uint64_t claimant) {
   // It keeps its own id if the keys' groups change while it waits, and must not save another attempt's.
   id_ = unopened()->id;
+  search_.only_reads = false;
   uint32_t& epoch = std::get<Submit>(order_).key.epoch;
   epoch = is_misplaced(chooser) ? key_epoch_of({id_.group()}, search_.catalogue)
                                 : chooser.key_epoch(search_.catalogue);
   search_.groups = chooser.groups_to_search(id_, epoch);
   if (is_misplaced(chooser)) widen_search(chooser, {.other_groups = chooser.table().key_holders});
-  search_.withdraws = search_.has_rival || search_.clues.only_joins;
-  // A draining coordinator refuses its own lane's search, and a claim elsewhere would only hold up the retry.
-  search_.withdraws |=
-      chooser.table().draining && std::ranges::count(search_.groups, chooser.table().home) > 0;
-  if (!search_.withdraws) search_.claimant = claimant;
+  if (round_.left_a_copy) leave_claim();
+  const bool withdrew = std::exchange(search_.withdraws, search_.has_rival || search_.clues.only_joins);
+  // Otherwise it renews its claim. One that was withdrawn is never made again, since messages can be late.
+  if (!search_.withdraws && (withdrew || search_.claimed_through.empty())) {
+    search_.claimed_through.clear();
+    search_.claimant = claimant;
+  }
   search_.began_at = now;
   round_.tried.clear();
   search_.asked = 0;
-  search_.may_be_unmarked = search_.has_rival = false;
+  search_.may_be_unmarked = search_.is_taken = search_.has_rival = false;
   search_.joined.reset();
   stage_.enter(kSearching);
 }
@@ -74,10 +77,10 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   const Address address = Address::of(round_.control);
   Submit* submit = std::get_if<Submit>(&order_);
   if (stage_ == kSearching) {
-    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.clues.unmarked,
-                   submit->key.epoch,     search_.groups,        search_.claimant,   search_.withdraws};
-    for (StreamId& id : query.unmarked.ids) id = id.in_group(group());
-    return transport.send(address, FindKeyed{wire_id(), std::move(query)});
+    const std::pair through(round_.control, group());
+    if (!search_.withdraws && std::ranges::count(search_.claimed_through, through) == 0)
+      search_.claimed_through.push_back(through);
+    return transport.send(address, FindKeyed{wire_id(), query_for(group())});
   }
   if (stage_ == kHeld) stage_.enter(kSent);
   if (submit != nullptr && !saves())
@@ -98,6 +101,33 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
     transport.send(address, order);
   };
   std::visit(send, order_);
+}
+
+KeyQuery Trip::query_for(GroupId group) const {
+  const Submit& submit = *unopened();
+  KeyQuery query{.owner = submit.request.owner,
+                 .id = submit.id.in_group(group),
+                 .digest = submit.key.digest,
+                 .unmarked = search_.clues.unmarked,
+                 .epoch = submit.key.epoch,
+                 .groups = search_.groups,
+                 .claimant = search_.claimant,
+                 .withdraws = search_.withdraws,
+                 .key_hash = submit.key.key_hash,
+                 .unsalted_digest = submit.key.unsalted_digest};
+  for (StreamId& id : query.unmarked.ids) id = id.in_group(group);
+  return query;
+}
+
+// No answer is awaited, since a claim that stays only lapses later.
+void Trip::withdraw_claim(Transport& transport) {
+  if (is_unanswered()) leave_claim();
+  for (const auto& [coordinator, group] : std::exchange(search_.claimed_through, {})) {
+    ++attempt_;
+    FindKeyed withdrawal{wire_id(), query_for(group)};
+    withdrawal.query.withdraws = true;
+    transport.send(Address::of(coordinator), withdrawal);
+  }
 }
 
 void Trip::count_time_queued(Micros now) {
@@ -126,21 +156,20 @@ void Trip::widen_search(const Chooser& chooser, const KeyedFound& answer) {
 Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answer) {
   round_.tried.clear();
   search_.may_be_unmarked |= answer.may_be_unmarked;
+  search_.is_taken |= answer.is_taken;
   search_.has_rival |= answer.has_rival;
   if (!search_.joined) search_.joined = answer.joined;
   if (!answer.id && ++search_.asked < search_.groups.size()) return Finding::kGoOn;
   search_.asked = 0;
   if (!answer.id && !table.is_whole_for(round_.progress_at)) return Finding::kGroupsUnknown;
-  // Its claims would hold up other bodies that are bound for that stream's group, so it withdraws them first.
-  if (!answer.id && !search_.withdraws && search_.joined && search_.joined->in_group(id_.group()) == id_ &&
-      search_.joined != id_) {
-    search_.has_rival = true;
-    return Finding::kMustWait;
-  }
   if (const std::optional<StreamId> found = answer.id ? answer.id : search_.joined) {
     id_ = *found;
     search_.began_at = kNever;
+    // It may be one member's stray, which a Submit would revive beside the key's stream.
+    search_.only_reads = search_.is_taken || search_.has_rival || search_.withdraws;
     if (search_.clues.only_looks) return Finding::kNothingToJoin;
+  } else if (search_.is_taken) {
+    return search_.clues.only_joins ? Finding::kNothingToJoin : Finding::kKeyReused;
   } else if (search_.clues.only_joins) {
     return search_.has_rival && !search_.clues.only_looks ? Finding::kMustWait : Finding::kNothingToJoin;
   } else if (search_.may_be_unmarked) {
@@ -154,6 +183,7 @@ Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answe
 
 void Trip::on_opened(Micros now) {
   stage_.enter(kReading);
+  leave_claim();
   may_be_saved_ = true;
   round_.progress_at = now;
   drop_request();
@@ -184,12 +214,14 @@ void Trip::on_refused(Refused& refused) {
   refused.never_fits &= !round_.may_fit && !round_.left_a_copy;
   refused.reader = reader_;
   may_be_saved_ |= refused.why == Refusal::kOutcomeUnknown;
-  const bool is_final = refused.why == Refusal::kNotFound || refused.why == Refusal::kWrongModel;
+  const bool is_final = refused.why == Refusal::kNotFound || refused.why == Refusal::kWrongModel ||
+                        refused.why == Refusal::kKeyReused;
   stage_.enter(may_be_saved_ && !is_final ? kInterrupted : kOver);
   if (has<Submit>()) note_wait(0, false);
 }
 
 void Trip::leave(RequestStage stage) {
+  leave_claim();
   if (is_under_way()) stage_.enter(stage);
   drop_request();
 }

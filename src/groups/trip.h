@@ -16,7 +16,6 @@ using StreamOrder = std::variant<Submit, Attach, Cancel, Erase, ListBegan>;
 // What the search for a key's stream needs beside the Submit.
 struct KeyClues {
   UnmarkedClues unmarked;
-  uint64_t key_hash = 0;    // chooses its group
   bool only_joins = false;  // it has no request to save, so it claims nothing, and may get kNotFound
   bool only_looks = false;  // with that: it always gets kNotFound, and then has the id of any stream found
 };
@@ -108,11 +107,15 @@ class Trip {
     uint32_t catalogue = 0;
     std::vector<GroupId> groups;
     size_t asked = 0;              // of those, in vain
-    bool may_be_unmarked = false;  // these three are as in KeyedFound
+    bool may_be_unmarked = false;  // these four are as in KeyedFound
+    bool is_taken = false;
     bool has_rival = false;
     std::optional<StreamId> joined;
     uint64_t claimant = 0;  // these two are as in KeyQuery
     bool withdraws = false;
+    // The coordinators through which `claimant` has claimed the key, while no save can rest on that.
+    std::vector<std::pair<NodeId, GroupId>> claimed_through;
+    bool only_reads = false;   // what it has found, even if that has its own id
     Micros began_at = kNever;  // stays so without a key, and once its stream is found
   };
   enum class Finding : uint8_t {
@@ -121,6 +124,7 @@ class Trip {
     kGroupsUnknown,  // it may have a stream in a group of which this lane has not heard
     kMayBeUnmarked,  // it may have a stream that no search can find
     kNothingToJoin,
+    kKeyReused,
   };
   // What a message needs to know of the coordinator that it goes to.
   struct Addressee {
@@ -135,8 +139,8 @@ class Trip {
     return stage_ == RequestStage::kSearching ? search_.groups[search_.asked] : id_.group();
   }
   bool ends_a_stream() const { return has<Cancel>() || has<Erase>(); }
-  // It has a request to save, and has found no earlier attempt's stream under another id.
-  bool saves() const { return has<Submit>() && unopened()->id == id_; }
+  // It has a request to save, and has found no earlier attempt's stream that it may only read.
+  bool saves() const { return has<Submit>() && unopened()->id == id_ && !search_.only_reads; }
   bool has_found_an_attempt() const { return has<Submit>() && !saves(); }
   // No other copy of its request can exist, so nothing ties it to its id.
   bool is_only_copy() const { return has<Submit>() && !has_key_ && !may_be_saved_ && !round_.left_a_copy; }
@@ -144,7 +148,7 @@ class Trip {
   // The keys' groups have changed since it was given its id.
   bool is_misplaced(const Chooser& chooser) const {
     return saves() && unopened()->key.digest != 0 &&
-           chooser.group_for_key(search_.clues.key_hash) != id_.group();
+           chooser.group_for_key(unopened()->key.key_hash) != id_.group();
   }
   bool rests_on_a_claim() const {
     return stage_ == RequestStage::kSent && saves() && search_.began_at != kNever;
@@ -156,6 +160,11 @@ class Trip {
   void begin_round(const Chooser& chooser, Micros now, uint64_t claimant);
   void begin_search(const Chooser& chooser, Micros now, uint64_t claimant);
   void send(Transport& transport, const Addressee& to, Micros now);
+  KeyQuery query_for(GroupId group) const;
+  // A save may rest on its claim, which must therefore lapse by itself.
+  void leave_claim() { search_.claimed_through.clear(); }
+  // Unless it has left that, so that no request which gives the key another id has to wait.
+  void withdraw_claim(Transport& transport);
   void count_time_queued(Micros now);
   void move_to(GroupId group);
   void widen_search(const Chooser& chooser, const KeyedFound& answer);

@@ -112,6 +112,7 @@ asio::awaitable<void> StreamClient::move_on() {
 asio::awaitable<void> StreamClient::exchange(Transcript& transcript, Verb verb) {
   const ClientJob& job = transcript.job;
   Exchange record{.verb = verb, .started = run_time()};
+  std::string key;
   ClientRequest request{
       .endpoint = timing_.endpoint,
       .key = loop_.target().key(job.key),
@@ -120,7 +121,10 @@ asio::awaitable<void> StreamClient::exchange(Transcript& transcript, Verb verb) 
     request.method = ClientMethod::kPost;
     request.path = "/v1/completions";
     request.body = job.body;
-    request.idempotency_key = job.idempotency_key;
+    // A run with the same seed and other options has other bodies, and a key names only one.
+    if (!job.idempotency_key.empty())
+      key = fmt::format("{}-{:x}", job.idempotency_key, std::hash<std::string>()(job.body));
+    request.idempotency_key = key;
   } else {
     record.stream = transcript.stream;
     record.from = verb == Verb::kResume ? transcript.answer.size() : 0;

@@ -1,7 +1,7 @@
 #pragma once
 
-// Before a request with an Idempotency-Key is saved, the search for an earlier attempt's stream. Another
-// model, version or list of groups may have given that another id.
+// Before a request with an Idempotency-Key is saved, the search for that key's stream. Another body, model,
+// version or list of groups may have given that another id.
 
 #include <optional>
 #include <vector>
@@ -31,7 +31,9 @@ struct KeyQuery {
   uint32_t epoch = 0;           // as in KeyMark
   std::vector<GroupId> groups;  // all that are asked before it is saved, which is in the first
   uint64_t claimant = 0;        // drawn for each time that an attempt claims the key
-  bool withdraws = false;       // that claim has met a rival, and led to no save
+  bool withdraws = false;       // that claim has led to no save
+  uint64_t key_hash = 0;        // these two are as in KeyMark
+  uint64_t unsalted_digest = 0;
 
   GroupId target() const { return groups.empty() ? id.group() : groups.front(); }
 };
@@ -51,10 +53,11 @@ struct KeyedFound {
   bool may_be_unmarked = false;  // it may have a stream of another model, which nothing can identify
   // Somebody who places keys otherwise has just searched here, perhaps sooner than gossip could tell of that.
   bool epochs_differ = false;
-  bool has_rival = false;             // one who places this key otherwise searched first, and may yet save it
+  bool has_rival = false;             // one who gives this key another id searched first, and may yet save it
   std::vector<GroupId> other_groups;  // in which those who searched here under other epochs were to save
   // Another body's stream, under whose id this one was sent before. It counts if no group has one of its own.
   std::optional<StreamId> joined;
+  bool is_taken = false;  // by another request's stream
 };
 
 // These pass between a group's members, as the messages in protocol/records.h do.
@@ -74,6 +77,7 @@ struct KeyAnswer {
   bool has_rival = false;
   std::vector<GroupId> other_groups;
   std::optional<StreamId> joined;
+  bool is_taken = false;
 };
 
 // The right to save a key's stream under this id.
@@ -81,6 +85,7 @@ struct KeyClaim {
   uint64_t digest = 0;
   StreamId id;
   uint64_t claimant = 0;
+  uint64_t key_hash = 0;
 
   auto operator<=>(const KeyClaim&) const = default;
 };
@@ -103,7 +108,7 @@ struct Lapsing {
 struct KeyClaimsHeld {
   static constexpr MessageKind kKind = 0x0342;
   std::vector<Lapsing<KeyClaim>> claims;
-  std::vector<Lapsing<KeyTarget>> targets;
+  // 0.13.1 sends a second field, whose place no other may take.
 };
 
 }  // namespace moehub

@@ -187,6 +187,7 @@ enum class Refusal : uint8_t {
   kOutcomeUnknown,  // the request or the cancel may or may not have been saved
   kStalled,         // no progress for stall_timeout; the stream lives
   kWrongModel,      // the unfinished stream was made with another model
+  kKeyReused,       // its Idempotency-Key has another request's stream. Only a lane says this, to itself
 };
 
 // The reader's last message, before or after Opened. It never ends the stream itself.

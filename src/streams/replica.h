@@ -104,6 +104,7 @@ struct FindOutcome {
   bool has_rival = false;
   std::vector<GroupId> other_groups;
   std::optional<StreamId> joined;
+  bool is_taken = false;
 };
 using FindDone = std::function<void(FindOutcome)>;
 

@@ -10,6 +10,7 @@ STATUS_OF_CODE = {
     "invalid_value": 400,
     "stream_not_found": 404,
     "cancelled": 409,
+    "idempotency_key_reused": 409,
     "overloaded": 429,
     "too_many_streams": 429,
     "unavailable": 503,
@@ -86,6 +87,16 @@ class History:
             return reading.stream
         same = (r for r in self.readings if r.stream and r.exchange.idempotency_key == e.idempotency_key)
         return next((r.stream for r in same if r.exchange.body == e.body), None)
+
+    def reuses_a_key(self, reading: Reading) -> bool:
+        """Whether it was refused for a key that had been sent with another body."""
+        e = reading.exchange
+        if not (e.idempotency_key and reading.error and reading.error["code"] == "idempotency_key_reused"):
+            return False
+        same = [r for r in self.readings if r.exchange.idempotency_key == e.idempotency_key]
+        if any(r.exchange.body == e.body and r.stream and r.exchange.closed < e.sent for r in same):
+            return False
+        return any(r.exchange.body != e.body and r.exchange.sent < e.closed for r in same)
 
     def rightly_gone(self, reading: Reading) -> bool:
         return reading.not_found and self.may_be_gone(self.named_stream(reading), reading.exchange.closed)

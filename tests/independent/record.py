@@ -63,6 +63,7 @@ class Period:
     unnoticed                the same, until the repair is over, and for new requests too
     recall                   no worker runs, so whatever `streams` deliver comes from disks
     earlier                  the nodes still ran an earlier release
+    two-releases             some nodes may have run an earlier release
     blind                    the check itself did not run, so it cannot say when an event came
     damaged                  a file of `node` was harmed as `note` says
     undrained                `moehub drain` failed for `node`

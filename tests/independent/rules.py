@@ -160,13 +160,19 @@ def fresh(history: History):
 
 
 def idempotency(history: History):
-    """One key and body name one stream, and no two requests share a stream."""
-    by_request, by_stream = defaultdict(set), defaultdict(set)
+    """One key names one stream, and no two requests share a stream. Up to 0.13.1 each body had its own."""
+    by_request, by_stream, by_key = defaultdict(set), defaultdict(set), defaultdict(set)
+    one_release = not history.record.periods_of("earlier", "two-releases")
     for number, r in enumerate(history.readings):
         if r.creates and r.stream:
             request = (r.exchange.idempotency_key or number, json.dumps(r.exchange.body), r.choice)
             by_request[request].add(r.stream)
             by_stream[r.stream].add(request)
+            e, begun = r.exchange, by_key[request[0], r.choice]
+            kept = {one for one in begun if not history.may_have_expired(history.first_sent(one), e.closed)}
+            if one_release and e.status == 200 and r.stream not in begun and kept:
+                yield f"{r}: its key already had {kept}"
+            begun |= {r.stream} if e.status == 200 else set()
     yield from (f"key {key} made streams {ids}" for (key, *_), ids in by_request.items() if len(ids) > 1)
     yield from (f"{stream} answers several requests" for stream, asked in by_stream.items() if len(asked) > 1)
 
@@ -426,7 +432,7 @@ def refusals(history: History):
         elif e.status == 200:
             if r.creates and not r.stream:
                 yield f"{r}: acknowledged with no X-Stream-Id"
-        elif e.status and not r.ending and not history.rightly_gone(r):
+        elif e.status and not r.ending and not history.rightly_gone(r) and not history.reuses_a_key(r):
             lengths = [o.length for o in history.streams.get(r.stream, []) if o.length is not None]
             if not (e.status == 400 and lengths and r.first > max(lengths)):
                 yield f"{r}: refused with {e.reply}"

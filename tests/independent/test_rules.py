@@ -62,9 +62,14 @@ class Story:
         return self.add("POST", "/v1/completions", 1, events, body={"seed": 1})
 
 
-def second_stream_for_a_key(story: Story) -> None:
-    retry = story.add("POST", "/v1/completions", 20, [chunk(0)], body={"seed": 1}, idempotency_key="k")
+def second_stream_for_a_key(story: Story, seed: int = 1) -> None:
+    retry = story.add("POST", "/v1/completions", 20, [chunk(0)], body={"seed": seed}, idempotency_key="k")
     retry.headers["x-stream-id"] = "t"
+
+
+def retry_taken_for_another_request(story: Story) -> None:
+    reply = {"error": {"code": "idempotency_key_reused", "resumable": False}}
+    story.add("POST", "/v1/completions", 20, body={"seed": 1}, idempotency_key="k", reply=reply, status=409)
 
 
 def delivery_deep_into_an_outage(story: Story) -> None:
@@ -152,6 +157,8 @@ DOCTORINGS = [
         ),
     ),
     ("idempotency", "made streams", second_stream_for_a_key),
+    ("idempotency", "already had", lambda s: second_stream_for_a_key(s, seed=2)),
+    ("refusals", "idempotency_key_reused", retry_taken_for_another_request),
     (
         "idempotency",
         "several requests",

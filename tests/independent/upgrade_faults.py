@@ -4,6 +4,7 @@ from pathlib import Path
 
 from .faults import Faults, unnoticed
 from .nodes import Node
+from .record import Period
 
 
 class UpgradeFaults(Faults):
@@ -22,6 +23,8 @@ class UpgradeFaults(Faults):
     @unnoticed
     async def half_an_upgrade(self) -> None:
         """Leaves each release a coordinator and a worker of every group, for the faults that follow."""
+        if self.cluster.successor != self.cluster.program:
+            self.record.periods.append(Period("two-releases", 0))
         for group in sorted({node.group for node in self.cluster.entrances}):
             for role in (self.cluster.entrances, self.cluster.all_workers):
                 nodes = [node for node in role if node.group == group]

@@ -205,7 +205,11 @@ class Users:
         await asyncio.gather(*(self.complete(request, node) for node in self.cluster.entrances[-5:]))
         await self.complete(request)
         if self.rng.random() < 0.3:
-            await self.complete(replace(self.prompts.request(request.path), key=request.key))
+            other = replace(self.prompts.request(request.path), key=request.key)
+            reading = await self.ask("POST", other.path, tokens=1, body=other.body, idempotency_key=other.key)
+            # An earlier release gives it a stream, and so does this one once the first has been forgotten.
+            if reading.exchange.status == 200:
+                await self.complete(other)
 
     async def cancelling(self) -> None:
         """Two cancels race each other, a reader, and often the last token."""

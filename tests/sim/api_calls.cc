@@ -44,7 +44,7 @@ Submission Clients::submission_of(User& user, ReaderId reader, bool streamed) {
           .request = std::move(submit.request),
           .idempotent = submit.idempotent,
           .streamed = streamed,
-          .digest = submit.key.digest};
+          .key = submit.key};
 }
 
 void Clients::call_api(SimApiLane& api, ReaderId reader) {

@@ -1,5 +1,7 @@
 #include "sim/keyed_users.h"
 
+#include <xxhash.h>
+
 #include "api/requests/refusals.h"
 #include "api/shapes/presentation.h"
 #include "base/probe.h"
@@ -13,6 +15,12 @@ namespace {
 constexpr Micros kRetryLimit = 120 * kSecond;
 // A request that is younger at a 404 may pass for one that was sent after it.
 constexpr Micros kDatingError = 250 * kMillisecond;
+
+template <typename... Numbers>
+uint64_t hash_of(Numbers... numbers) {
+  const std::array<uint64_t, sizeof...(Numbers)> words{numbers...};
+  return XXH3_64bits(words.data(), sizeof words);
+}
 
 }  // namespace
 
@@ -53,13 +61,29 @@ void KeyedUsers::add_key() {
   if (parent != nullptr && (!parent->stream || parent->parent != nullptr || parent->given_up))
     parent = nullptr;
   keys_.push_back({dice_.bits(), parent != nullptr ? parent->owner : keys_.size() + 1, parent});
+  keys_.back().most = {dice_.one_in(2), dice_.one_in(3), dice_.one_in(2) ? 2U : 0U, models_differ_};
+}
+
+StreamId KeyedUsers::id_of(const Key& key, const Variant& variant) {
+  return {key.hash, hash_of(key.hash, variant.body, variant.model)};
+}
+
+std::optional<uint32_t> KeyedUsers::body_of(const Key& key, const StreamId& stream) {
+  for (const Variant& variant : key.sent) {
+    if (id_of(key, variant).low == stream.low) return variant.body;
+  }
+  return std::nullopt;
 }
 
 void KeyedUsers::submit(Key& key) {
   // A lane reads the parent first.
   if (key.may_lack_its_parent()) return;
   Door& door = any_door();
-  const StreamId id = door.relay.place({key.hash, key.hash}, key.hash, 1);
+  const auto up_to = [this](uint32_t most) -> uint32_t { return dice_.between(0, most); };
+  const Variant variant{up_to(key.most.body), up_to(key.most.spelling), up_to(key.most.salt),
+                        up_to(key.most.model)};
+  const StreamId id = door.relay.place(id_of(key, variant), key.hash, 1);
+  key.sent.push_back(variant);
   key.attempts.insert(id);
   key.submitted_at = network_.now();
   key.denied.clear();
@@ -68,9 +92,26 @@ void KeyedUsers::submit(Key& key) {
     request.sources = {key.parent->stream.value_or(StreamId{})};
     request.created_wall = key.parent->created_wall;
   }
-  // Half of the users change their cache_salt, which gives another digest and the same id.
-  const uint64_t digest = key.hash + (key.hash % 2 == 0 ? 0 : readers_ % 3);
-  call(key, door, Submit{.id = id, .request = request, .idempotent = true, .key = {.digest = digest}});
+  const auto digest_with = [&](uint32_t salt) {
+    return hash_of(key.hash, variant.body, variant.spelling, salt);
+  };
+  const KeyMark mark{.digest = digest_with(variant.salt),
+                     .epoch = variant.model,
+                     .key_hash = key.hash,
+                     .unsalted_digest = digest_with(0)};
+  if (key.given_up) return;
+  call(key, door, Submit{.id = id, .request = request, .idempotent = true, .key = mark});
+  door.calls.at(readers_).variant = variant;
+  if (dice_.one_in(8)) hang_up_soon(readers_);
+}
+
+void KeyedUsers::hang_up_soon(ReaderId reader) {
+  network_.after(dice_.duration(10, 100 * kMillisecond), [this, reader] {
+    for (auto& [node, door] : doors_) {
+      const auto call = door.calls.find(reader);
+      if (call != door.calls.end() && call->second.trip.is_under_way()) door.relay.detach(call->second.trip);
+    }
+  });
 }
 
 void KeyedUsers::read_every_attempt(Key& key) {
@@ -135,7 +176,7 @@ void KeyedUsers::call(Key& key, Door& door, StreamOrder order, TakeErasure take_
   Call& call = door.calls[readers_] = {.key = &key,
                                        .began_at = network_.now(),
                                        .was_erased = key.erased,
-                                       .trip = Trip(std::move(order), {.key_hash = key.hash}),
+                                       .trip = Trip(std::move(order)),
                                        .take_erasure = std::move(take_erasure)};
   const Trip& trip = call.trip;
   call.was_saved = key.stream && (trip.has<Submit>() || trip.id() == key.stream);
@@ -158,6 +199,8 @@ void KeyedUsers::on_shown(const Call& call, const Opened& opened) {
     cluster_.violation(fmt::format("expired: {} was shown after a 404", id));
   if (key.stream && key.stream != opened.id)
     cluster_.violation(fmt::format("keys: one key has {} and {}", key.stream->to_string(), id));
+  if (call.trip.has_key() && body_of(key, opened.id) != call.variant.body)
+    cluster_.violation(fmt::format("keys: another body was shown {}", id));
   key.stream = opened.id;
   key.created_wall = opened.request.created_wall;
 }
@@ -188,11 +231,26 @@ void KeyedUsers::on_refused(const Call& call, const Refused& refused) {
   if (call.take_erasure) return call.take_erasure(tl::unexpected(error_of(refused, /*is_new=*/false)));
   if (refused.why == Refusal::kOutcomeUnknown && !std::exchange(key.was_in_doubt, true) && dice_.one_in(3))
     network_.after(0, [this, &key] { erase(key); });
+  if (refused.why == Refusal::kKeyReused) return on_key_reused(call);
   if (refused.why != Refusal::kNotFound || key.given_up) return;
   if (key.erasures_ordered == 0 && (call.was_saved || (submits && !key.may_lack_its_parent())))
     cluster_.violation(fmt::format("saved: {} was not found", call.trip.id().to_string()));
   if (key.submitted_at < call.began_at - kDatingError) key.denied.insert(call.trip.id());
   key.answered |= submits;
+}
+
+// The erasure of an attempt that was never seen does not know its body without the salt.
+void KeyedUsers::on_key_reused(const Call& call) {
+  Key& key = *call.key;
+  key.answered = true;
+  if (key.given_up || key.erasures_ordered > 0) return;
+  const Variant& own = call.variant;
+  const bool has_own_body = call.was_saved && body_of(key, key.stream.value()) == own.body;
+  const auto is_other_request = [&](const Variant& other) {
+    return other.body == own.body ? other.spelling != own.spelling && key.most.model > 0 : !has_own_body;
+  };
+  if (std::ranges::none_of(key.sent, is_other_request))
+    cluster_.violation(fmt::format("keys: call {} was taken for another request", call.trip.reader()));
 }
 
 // Without a group, that of the whole cluster since it began.

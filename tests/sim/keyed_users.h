@@ -29,11 +29,21 @@ class KeyedUsers {
  private:
   using Usages = std::map<OwnerId, UsageCounts>;
 
+  // How an attempt differs from the others with its key.
+  struct Variant {
+    uint32_t body = 0;      // changes the id and both digests
+    uint32_t spelling = 0;  // both digests, as a field with its default value does
+    uint32_t salt = 0;      // only the salted digest
+    uint32_t model = 0;     // only the id and the epoch
+  };
+
   struct Key {
     uint64_t hash = 0;
     OwnerId owner = 0;  // shared only with its follow-ups, so that no other's usage hides an error
     Key* parent = nullptr;
     std::set<StreamId> attempts;
+    Variant most;  // of its attempts' numbers
+    std::vector<Variant> sent;
     Micros submitted_at = 0;  // for the last time
     bool was_in_doubt = false;
     std::set<StreamId> denied;       // since then
@@ -57,6 +67,7 @@ class KeyedUsers {
     bool was_erased = false;
     bool was_denied = false;
     size_t tokens = 0;
+    Variant variant;
     Trip trip;
     TakeErasure take_erasure;
   };
@@ -86,7 +97,10 @@ class KeyedUsers {
   const Workload::Sample& sample_of(const Key& key) const;
   Door& any_door();
   void add_key();
+  static StreamId id_of(const Key& key, const Variant& variant);
+  static std::optional<uint32_t> body_of(const Key& key, const StreamId& stream);
   void submit(Key& key);
+  void hang_up_soon(ReaderId reader);
   void read_every_attempt(Key& key);
   void erase(Key& key);
   void erase_owner_of(Key& key, const std::vector<GroupId>& groups, const SendErase& send);
@@ -97,6 +111,7 @@ class KeyedUsers {
   void on_delivered(Call& call, const Delivered& delivered);
   void on_ended(const Call& call, const Ended& ended);
   void on_refused(const Call& call, const Refused& refused);
+  void on_key_reused(const Call& call);
 
   Usages least_usage(std::optional<GroupId> group) const;
   void check_usage(Usages read, Usages least);
@@ -109,6 +124,8 @@ class KeyedUsers {
   Dice& dice_ = cluster_.dice;
   SimNetwork& network_ = cluster_.network;
   const std::set<GroupId>& groups_;
+  // Otherwise epochs differ only when keys move, and nothing but the key links two bodies' attempts.
+  const bool models_differ_ = dice_.one_in(3);
   std::map<NodeId, Door> doors_;
   std::deque<Key> keys_;
   ReaderId readers_ = 0;

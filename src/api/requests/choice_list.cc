@@ -208,8 +208,9 @@ bool ChoiceList::refuse_for_good(const Reading& clients, const ApiError& error) 
   for (size_t i = 0; find_saved_ && i < choices_.size(); ++i) {
     if (opened_.contains(i)) continue;
     ++charge_->searches_left;
-    find_saved_(i, clients, [charge = charge_](std::optional<StreamId> id) {
-      if (id) charge->ids_left_saved.insert(id->to_string());
+    find_saved_(i, clients, [charge = charge_](const ApiResult<std::optional<StreamId>>& id) {
+      if (!id) charge->failed_search = id.error();
+      if (id && *id) charge->ids_left_saved.insert((*id)->to_string());
       if (--charge->searches_left == 0 && charge->send_refusal) std::exchange(charge->send_refusal, {})();
     });
   }

@@ -15,8 +15,7 @@ namespace moehub {
 class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
  public:
   // Gives the id of the stream that an attempt with this key has saved for a choice, and begins nothing.
-  using FindSaved = std::function<void(size_t index, const Reading& clients,
-                                       const std::function<void(std::optional<StreamId>)>& found)>;
+  using FindSaved = std::function<void(size_t index, const Reading& clients, const TakeFoundStream& found)>;
 
   // Makes the readings, one for each choice, share their client, and marks the choices as refusable.
   // `find_saved` is empty without a key.

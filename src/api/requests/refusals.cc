@@ -12,6 +12,14 @@ ApiError interruption(bool acknowledged, const std::string& cause) {
   return resumable_error("outcome_unknown", cause + "; the outcome of this request is unknown");
 }
 
+// OpenAI's SDKs would send it again, as they do after any 409.
+ApiError reused_key(std::string message) {
+  return {.status = 409,
+          .code = "idempotency_key_reused",
+          .message = std::move(message),
+          .headers = {{"X-Should-Retry", "false"}}};
+}
+
 ApiError error_of(const Refused& refused, bool is_new) {
   ApiError error = resumable_error("unavailable", refused.message);
   error.retry_after_s = refused.retry_after_s;
@@ -20,6 +28,8 @@ ApiError error_of(const Refused& refused, bool is_new) {
       return unknown_stream();
     case Refusal::kWrongModel:
       return {409, "wrong_model", refused.message};
+    case Refusal::kKeyReused:
+      return reused_key(refused.message);
     case Refusal::kOverloaded:
       if (refused.never_fits) return {400, "context_length_exceeded", refused.message, "max_tokens"};
       error.status = 429;

@@ -284,7 +284,6 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   const std::string_view key = request.header("idempotency-key");
   const uint64_t schemas_digest = key.empty() ? 0 : digest_of_schemas(*body, request.body);
   const uint64_t digest = key.empty() ? 0 : digest_of_attempt(owner, key, shape, *body);
-  // A mark keeps the salt, since that is how another release finds the stream.
   const uint64_t unsalted = !key.empty() && find_field(*body, "cache_salt") != nullptr
                                 ? digest_of_attempt(owner, key, shape, *body, /*left_out=*/"cache_salt")
                                 : digest;
@@ -314,13 +313,14 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   for (size_t i = 0; i < order->choices.size(); ++i) {
     Submission& choice = order->choices[i];
     const uint64_t without_model = digest_of_choice(digest, i);
-    choice.digest = digest_with_model(without_model, attempt.model);
+    choice.key = {.digest = digest_with_model(without_model, attempt.model),
+                  .epoch = models_->digest(),
+                  .key_hash = hash_of_key(owner, key, i),
+                  .unsalted_digest = digest_with_model(digest_of_choice(unsalted, i), attempt.model)};
     choice.unmarked.digest_without_model = precedent.needs_model_in_digest ? 0 : without_model;
-    choice.key_hash = hash_of_key(owner, key, i);
-    choice.catalogue = models_->digest();
     if (!is_named_by_digest) continue;
     choice.unmarked.ids.push_back(choice.id);
-    choice.id = name_by_digest(choice.id, digest_with_model(digest_of_choice(unsalted, i), attempt.model));
+    choice.id = name_by_digest(choice.id, choice.key.unsalted_digest);
   }
   return order;
 }

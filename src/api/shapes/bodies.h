@@ -22,12 +22,10 @@ struct Submission {
   Request request;
   bool idempotent = false;
   bool streamed = false;
-  // With an Idempotency-Key, these two are as in KeyQuery.
-  uint64_t digest = 0;
+  // With an Idempotency-Key. Its epoch is only the digest of the catalogue that chose its model.
+  KeyMark key;
   UnmarkedClues unmarked;
-  uint64_t key_hash = 0;    // chooses its group
   bool only_joins = false;  // an earlier attempt's stream, since it has no request that could be saved
-  uint32_t catalogue = 0;   // the digest of the one that chose its model
   SourcesRead sources_read;
 };
 

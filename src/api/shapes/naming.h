@@ -29,7 +29,7 @@ std::optional<nlohmann::json> respelt_for_naming(const nlohmann::json& body, Sha
 
 StreamId name_by_digest(const StreamId& id, uint64_t digest);
 
-// Chooses the group, so that all attempts with one key meet there, whatever their bodies.
+// Names the key's one stream and chooses its group, whatever the body.
 uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice);
 
 // For a KeyMark. It is of what the client sent, so no model or version changes it.

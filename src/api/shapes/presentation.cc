@@ -13,11 +13,11 @@ namespace moehub {
 namespace {
 
 constexpr uint8_t kPresentationVersion = 1;
-// The same form, which 0.12.0 and earlier do not take.
-constexpr uint8_t kGuardedVersion = 2;
+// The same form. 0.12.0 takes only the first version, and 0.13.1 only the first two.
+constexpr uint8_t kGuardedVersion = 3;
 
-// 0.13.0 and earlier hand on no `leading_turns`, but do hand on a system message's `answered_call`, unread.
-// So the first that does not lead is saved with this one.
+// 0.13.1 also saved this as the `answered_call` of the first system message that does not lead. A stream
+// that 0.13.0 made from one of those has only this mark.
 constexpr std::string_view kEndsLeadingTurns = "-";
 
 struct PlainTurn {
@@ -92,9 +92,8 @@ std::optional<Saved> decode_saved(const std::string& text) {
   ByteView rest(reinterpret_cast<const uint8_t*>(text.data()), text.size());
   Saved saved;
   const Head& head = saved.head;
-  if (!wire::decode_prefix(rest, saved.head) ||
-      (head.version != kPresentationVersion && head.version != kGuardedVersion) ||
-      head.shape > Shape::kResponse)
+  if (!wire::decode_prefix(rest, saved.head) || head.version < kPresentationVersion ||
+      head.version > kGuardedVersion || head.shape > Shape::kResponse)
     return std::nullopt;
   if (!rest.empty() && !wire::decode_prefix(rest, saved.made_with.emplace())) return std::nullopt;
   if (!rest.empty() && !tagged::decode(rest, saved.tail)) return std::nullopt;
@@ -134,10 +133,6 @@ std::string Presentation::encode_rest(const MadeWith& made_with) const {
     for (const Turn& turn : *turns) tail.details.push_back(turn.details);
   }
   const std::span<const Turn> own = turns ? *turns : std::span<const Turn>();
-  if (leading_turns && *leading_turns < own.size() && own[*leading_turns].role == "system") {
-    tail.details.resize(own.size());
-    tail.details[*leading_turns].answered_call = kEndsLeadingTurns;
-  }
   tail.handed_on = without_copies(handed_on, own);
   if (!source_ages.empty()) tail.source_ages = source_ages;
   const Bytes rest = tagged::encode(tail);

@@ -45,7 +45,7 @@ struct Presentation {
   static std::optional<Presentation> decode(const std::string& saved);
 };
 
-// Makes 0.12.0 refuse to read the stream, where it would word it wrongly.
+// Makes a gateway of 0.13.1 refuse to read the stream, where it would word it wrongly.
 void keep_from_earlier_releases(std::string& saved);
 
 // Empty for a stream that 0.7.0 or earlier saved.

@@ -14,7 +14,7 @@ namespace moehub {
 
 // Whether `known` has gained from `other`, which covers the same ids.
 inline bool merge_into(Erasure& known, const Erasure& other) {
-  const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
+  const bool gains_key = known.key.complete_from(other.key);
   const bool gains =
       gains_key || other.lapses_wall > known.lapses_wall || other.cause < known.cause ||
       other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
@@ -32,7 +32,6 @@ inline bool merge_into(Erasure& known, const Erasure& other) {
   known.follow_ups_before_wall.reset();
   if (end_of_follow_ups < known.end_of_follow_ups()) known.follow_ups_before_wall = end_of_follow_ups;
   known.of_unknown_id |= other.of_unknown_id;
-  if (gains_key) known.key = other.key;
   return gains;
 }
 

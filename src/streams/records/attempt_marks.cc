@@ -23,9 +23,24 @@ constexpr const char* kForgotten = " forgotten";
 
 std::string name_of(OwnerId owner, const char* kind) { return std::to_string(owner) + kind; }
 
+// A row's value. It is in the flat encoding, which cannot grow, so the key's hash is mixed into the row's id.
+// That makes it 0 in the rows of 0.13.1.
+struct StoredAttempt {
+  StreamId id;
+  OwnerId owner = 0;
+  uint64_t digest = 0;
+  uint32_t epoch = 0;
+  uint64_t old_key = 0;
+};
+
+uint64_t folded(const StreamId& id) { return id.high ^ id.low; }
+
 Attempt attempt_in(const LedgerRow& row) {
-  Attempt attempt;
-  return wire::decode(row.value, attempt) ? attempt : Attempt{};
+  StoredAttempt stored;
+  if (!wire::decode(row.value, stored)) return {};
+  return {stored.id,
+          stored.owner,
+          {.digest = stored.digest, .epoch = stored.epoch, .key_hash = row.key.id.high ^ folded(stored.id)}};
 }
 
 template <typename Key>
@@ -65,13 +80,15 @@ void AttemptMarks::on_change(const LedgerRow* before, const LedgerRow* after, Sl
   }
   const Attempt attempt = attempt_in(row);
   if (after != nullptr) {
-    by_digest_.emplace(attempt.mark.digest, slot);
+    by_hash_.emplace(attempt.mark.digest, slot);
+    if (attempt.mark.key_hash != 0) by_hash_.emplace(attempt.mark.key_hash, slot);
     by_id_.emplace(attempt.id, slot);
     counts_[row.key.name] += before == nullptr;
     commit_ = committer_.next_commit();
     return;
   }
-  by_digest_.erase({attempt.mark.digest, slot});
+  by_hash_.erase({attempt.mark.digest, slot});
+  by_hash_.erase({attempt.mark.key_hash, slot});
   by_id_.erase({attempt.id, slot});
   if (--counts_.at(row.key.name) == 0) counts_.erase(row.key.name);
   retired_.push_back(row);
@@ -87,7 +104,8 @@ uint64_t AttemptMarks::first_serial_of(const std::string& name) const {
 
 std::optional<uint64_t> AttemptMarks::keep(const Attempt& attempt, Micros until_wall) {
   const auto& [id, owner, mark] = attempt;
-  for (const LedgerRow& row : rows_with(mark.digest, by_digest_, ledger_)) {
+  for (const LedgerRow& row : rows_with(mark.digest, by_hash_, ledger_)) {
+    if (attempt_in(row).mark.key_hash != mark.key_hash) continue;
     if (attempt_in(row).id == id && static_cast<Micros>(row.version) >= until_wall) return commit_;
   }
   if (const auto joined = counts_.find(name_of(owner, kJoined));
@@ -95,16 +113,18 @@ std::optional<uint64_t> AttemptMarks::keep(const Attempt& attempt, Micros until_
       digest_of_(id).value_or(mark.digest) != mark.digest)
     return std::nullopt;
   // Rounded, so that members write the same row, and a request that waits need not renew it.
-  LedgerRow row{
-      {RowKind::kAttempt, kRecent, version_of(kRecent) + kRecentTurns, {id.high ^ id.low, mark.digest}},
-      static_cast<uint64_t>(later_by(until_wall / time_step_ * time_step_, 2 * time_step_))};
-  wire::encode(attempt, row.value);
+  LedgerRow row{{RowKind::kAttempt,
+                 kRecent,
+                 version_of(kRecent) + kRecentTurns,
+                 {folded(id) ^ mark.key_hash, mark.digest}},
+                static_cast<uint64_t>(later_by(until_wall / time_step_ * time_step_, 2 * time_step_))};
+  wire::encode(StoredAttempt{id, owner, mark.digest, mark.epoch}, row.value);
   ledger_.merge(row);
   return commit_;
 }
 
-std::vector<StreamId> AttemptMarks::ids_with(uint64_t digest) const {
-  std::vector<LedgerRow> rows = rows_with(digest, by_digest_, ledger_);
+std::vector<StreamId> AttemptMarks::ids_with(uint64_t hash) const {
+  std::vector<LedgerRow> rows = rows_with(hash, by_hash_, ledger_);
   std::ranges::sort(rows, std::greater(),
                     [](const LedgerRow& row) { return std::tie(row.version, row.key.id); });
   std::vector<StreamId> ids;
@@ -113,17 +133,21 @@ std::vector<StreamId> AttemptMarks::ids_with(uint64_t digest) const {
   return ids;
 }
 
-std::vector<uint64_t> AttemptMarks::digests_with(const StreamId& id) const {
-  std::vector<uint64_t> digests;
-  for (const LedgerRow& row : rows_with(id, by_id_, ledger_)) digests.push_back(attempt_in(row).mark.digest);
-  return digests;
+std::vector<Attempt> AttemptMarks::like(const StreamId& id, const KeyMark& mark) const {
+  std::vector<Attempt> attempts;
+  for (const std::vector<LedgerRow>& rows :
+       {rows_with(id, by_id_, ledger_), rows_with(mark.digest, by_hash_, ledger_),
+        rows_with(mark.key_hash, by_hash_, ledger_)})
+    std::ranges::transform(rows, std::back_inserter(attempts), attempt_in);
+  return attempts;
 }
 
 KeyMark AttemptMarks::mark_of(const StreamId& id, OwnerId owner) const {
+  KeyMark mark;
   for (const LedgerRow& row : rows_with(id, by_id_, ledger_)) {
-    if (const Attempt attempt = attempt_in(row); attempt.owner == owner) return attempt.mark;
+    if (const Attempt attempt = attempt_in(row); attempt.owner == owner) mark.complete_from(attempt.mark);
   }
-  return {};
+  return mark;
 }
 
 bool AttemptMarks::may_lack_some_of(OwnerId owner, Micros wall) const {

@@ -15,7 +15,7 @@ namespace moehub {
 // row for half a minute, and those two kinds then get one that lasts as long as a stream can.
 class AttemptMarks {
  public:
-  // It is stored in the flat encoding.
+  // Its mark's unsalted digest is not kept.
   struct Attempt {
     StreamId id;
     OwnerId owner = 0;
@@ -32,9 +32,10 @@ class AttemptMarks {
   // Returns the commit after which it is kept until then, or nothing if its owner has no room for it.
   std::optional<uint64_t> keep(const Attempt& attempt, Micros until_wall);
 
-  // The latest first.
-  std::vector<StreamId> ids_with(uint64_t digest) const;
-  std::vector<uint64_t> digests_with(const StreamId& id) const;
+  // By a mark's digest or its key's hash. The latest first.
+  std::vector<StreamId> ids_with(uint64_t hash) const;
+  // Those with that id, digest or key. One may come several times.
+  std::vector<Attempt> like(const StreamId& id, const KeyMark& mark) const;
   // Its digest is 0 if no such attempt is known.
   KeyMark mark_of(const StreamId& id, OwnerId owner) const;
   // It has let marks go early, since too many of the owner's requests did not arrive.
@@ -57,7 +58,7 @@ class AttemptMarks {
   const Clock& clock_;
   const Micros time_step_;
   const DigestOf digest_of_;
-  absl::btree_set<std::pair<uint64_t, Slot>> by_digest_;
+  absl::btree_set<std::pair<uint64_t, Slot>> by_hash_;
   absl::btree_set<std::pair<StreamId, Slot>> by_id_;
   std::map<std::string, size_t> counts_;  // of the parts of each row that has any
   std::vector<LedgerRow> retired_;        // since the last poll

@@ -17,18 +17,21 @@ class KeyIndex {
   void add(const StreamId& id, const KeyMark& mark) {
     if (mark.epoch != 0) ++epochs_[mark.epoch];
     if (mark.digest != 0) ids_.emplace(mark.digest, id);
+    if (mark.key_hash != 0) ids_.emplace(mark.key_hash, id);
     if (mark.old_key != 0) old_keys_.add(mark.old_key);
   }
 
   void remove(const StreamId& id, const KeyMark& mark) {
     if (mark.epoch != 0 && --epochs_.at(mark.epoch) == 0) epochs_.erase(mark.epoch);
     if (mark.digest != 0) ids_.erase(ids_.find({mark.digest, id}));
+    if (mark.key_hash != 0) ids_.erase(ids_.find({mark.key_hash, id}));
     if (mark.old_key != 0) old_keys_.remove(mark.old_key);
   }
 
-  std::vector<StreamId> ids_with(uint64_t digest) const {
+  // By a mark's digest or its key's hash.
+  std::vector<StreamId> ids_with(uint64_t hash) const {
     std::vector<StreamId> ids;
-    for (auto next = ids_.lower_bound({digest, {}}); next != ids_.end() && next->first == digest; ++next)
+    for (auto next = ids_.lower_bound({hash, {}}); next != ids_.end() && next->first == hash; ++next)
       ids.push_back(next->second);
     return ids;
   }

@@ -182,10 +182,7 @@ bool Record::merge_origin(const RecordOrigin& other) {
   }
   changed |= raise(origin.restore, other.restore);
   changed |= raise(origin.counted_before, other.counted_before);
-  if (origin.key.digest == 0 && other.key.digest != 0) {
-    origin.key = other.key;
-    changed = true;
-  }
+  changed |= origin.key.complete_from(other.key);
   for (uint64_t& boot : origin.boots) {
     if (boot == 0 || std::ranges::count(other.boots, boot) > 0) continue;
     boot = 0;

@@ -10,24 +10,29 @@ KeyClaimBook::KeyClaimBook(const Clock& clock, const ReplicaOptions& options)
 // Two majorities of a group share a member, so at most one of two ids gets a majority's claims.
 bool KeyClaimBook::note(const KeyQuery& query) {
   forget_lapsed();
-  const KeyClaim claim{query.digest, query.id.in_group(query.target()), query.claimant};
+  const KeyClaim claim{query.digest, query.id.in_group(query.target()), query.claimant, query.key_hash};
   if (query.withdraws) {
-    claims_.erase(claim);
-    by_id_.erase({claim.id.in_group(0), claim});
+    forget(claim);
+    forget({claim.digest, claim.id, claim.claimant});  // as 0.13.1 passes it on
   }
   if (has_rival(claim)) return false;
   if (!query.withdraws) keep(claim, clock_.now() + claim_life_);
   return true;
 }
 
+std::vector<KeyClaimBook::Name> KeyClaimBook::names_of(const KeyClaim& claim) {
+  std::vector<Name> names{{NameKind::kDigest, {claim.digest}},
+                          {NameKind::kIdInAnyGroup, claim.id.in_group(0)}};
+  if (claim.key_hash != 0) names.emplace_back(NameKind::kKey, StreamId{claim.key_hash});
+  return names;
+}
+
 bool KeyClaimBook::has_rival(const KeyClaim& claim) const {
-  for (auto other = claims_.lower_bound({claim.digest});
-       other != claims_.end() && other->first.digest == claim.digest; ++other) {
-    if (other->first.id != claim.id) return true;
-  }
-  const StreamId id = claim.id.in_group(0);
-  for (auto other = by_id_.lower_bound({id, {}}); other != by_id_.end() && other->first == id; ++other) {
-    if (other->second.id != claim.id) return true;
+  for (const Name& name : names_of(claim)) {
+    for (auto other = by_name_.lower_bound({name, {}}); other != by_name_.end() && other->first == name;
+         ++other) {
+      if (other->second.id != claim.id) return true;
+    }
   }
   return false;
 }
@@ -35,11 +40,17 @@ bool KeyClaimBook::has_rival(const KeyClaim& claim) const {
 void KeyClaimBook::keep(const KeyClaim& claim, Micros until) {
   Micros& lapses_at = claims_[claim];
   lapses_at = std::max(lapses_at, until);
-  by_id_.emplace(claim.id.in_group(0), claim);
+  for (const Name& name : names_of(claim)) by_name_.emplace(name, claim);
+}
+
+void KeyClaimBook::forget(KeyClaim claim) {
+  claims_.erase(claim);
+  for (const Name& name : names_of(claim)) by_name_.erase({name, claim});
 }
 
 bool KeyClaimBook::is_claimed(uint64_t digest, const StreamId& id) const {
-  return std::any_of(claims_.lower_bound({digest, id}), claims_.upper_bound({digest, id, UINT64_MAX}),
+  return std::any_of(claims_.lower_bound({digest, id}),
+                     claims_.upper_bound({digest, id, UINT64_MAX, UINT64_MAX}),
                      [this](const auto& claim) { return claim.second > clock_.now(); });
 }
 
@@ -61,10 +72,8 @@ void KeyClaimBook::forget_lapsed() {
   const Micros now = clock_.now();
   if (now < next_sweep_) return;
   next_sweep_ = now + kSecond;
-  for (auto claim = claims_.begin(); claim != claims_.end();) {
-    const bool has_lapsed = claim->second <= now;
-    if (has_lapsed) by_id_.erase({claim->first.id.in_group(0), claim->first});
-    claim = has_lapsed ? claims_.erase(claim) : std::next(claim);
+  for (auto next = claims_.begin(); next != claims_.end();) {
+    if (const auto& [claim, until] = *next++; until <= now) forget(claim);
   }
 }
 

@@ -15,8 +15,7 @@ class KeyClaimBook {
  public:
   KeyClaimBook(const Clock& clock, const ReplicaOptions& options);
 
-  // Makes or withdraws the query's claim. False if the key is claimed for another id, or its id for another
-  // group: bodies that parse alike, as with another cache_salt, have two digests but must have one stream.
+  // Makes or withdraws the query's claim. False if its key is claimed for another id.
   bool note(const KeyQuery& query);
   bool is_claimed(uint64_t digest, const StreamId& id) const;
   // From a search until its request is saved.
@@ -26,14 +25,20 @@ class KeyClaimBook {
   void adopt(const KeyClaimsHeld& held);
 
  private:
+  enum class NameKind : uint8_t { kKey, kDigest, kIdInAnyGroup };
+  // Claims that share one are for one key. Those of 0.13.1 lack the first kind.
+  using Name = std::pair<NameKind, StreamId>;
+
+  static std::vector<Name> names_of(const KeyClaim& claim);
   bool has_rival(const KeyClaim& claim) const;
+  void forget(KeyClaim claim);
   void keep(const KeyClaim& claim, Micros until);
   void forget_lapsed();
 
   const Clock& clock_;
   const Micros claim_life_;
-  std::map<KeyClaim, Micros> claims_;              // with the time at which each lapses
-  std::set<std::pair<StreamId, KeyClaim>> by_id_;  // the same, by their ids in group 0
+  std::map<KeyClaim, Micros> claims_;  // with the time at which each lapses
+  std::set<std::pair<Name, KeyClaim>> by_name_;
   Micros next_sweep_ = 0;
 };
 

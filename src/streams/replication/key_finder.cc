@@ -18,6 +18,10 @@ bool was_lost_in_a_removal(RecordTable& table, const StreamId& id) {
   return loss && erasure->made_at() <= static_cast<Micros>(loss->version);
 }
 
+KeyMark mark_in(const KeyQuery& query) {
+  return {.digest = query.digest, .epoch = query.epoch, .key_hash = query.key_hash};
+}
+
 }  // namespace
 
 // Two streams mean that one was never acknowledged. If the present id is among them, it was saved because no
@@ -26,6 +30,7 @@ void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   answered |= only(from);
   if (answer.id && (!found || *answer.id == query.id)) found = answer.id;
   joined = std::max(joined, answer.joined);
+  is_taken |= answer.is_taken;
   may_be_unmarked |= answer.may_be_unmarked;
   epochs_differ |= answer.epochs_differ;
   if (!answer.has_rival) without_rival |= only(from);
@@ -43,6 +48,12 @@ KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, Eraser& eraser, co
       targets_(table.ledger()) {}
 
 void KeyFinder::find(KeyQuery query, FindDone done) {
+  // The search that made the claim may still be asking, and would make it again.
+  if (query.withdraws && query.claimant != 0) {
+    searches_.for_each([&](Search& other) {
+      other.query.withdraws |= other.query.claimant == query.claimant && other.query.id == query.id;
+    });
+  }
   searches_.begin({std::move(query)}, [done = std::move(done)](const std::optional<FindOutcome>& outcome) {
     done(outcome.value_or(FindOutcome{}));
   });
@@ -70,9 +81,10 @@ bool KeyFinder::has_lapsed(const StreamId& id, const RecordOrigin& origin,
   if (origin.key.digest == 0 || !is_only_a_candidate(progress)) return false;
   // A claim lasts at least kHoldTime longer than its request's date, though this member may have missed it.
   const Micros life = claims_.is_claimed(origin.key.digest, id) ? claims_.claim_life() : kHoldTime;
-  return origin.request.created_wall < group_.wall() - life &&
-         std::ranges::any_of(
-             targets(), [&](const auto& target) { return target.fact.epoch != origin.key.epoch; });
+  if (origin.request.created_wall >= group_.wall() - life) return false;
+  return !other_ids_of_key(origin.key.key_hash, id).empty() ||
+         std::ranges::any_of(targets(),
+                             [&](const auto& target) { return target.fact.epoch != origin.key.epoch; });
 }
 
 bool KeyFinder::has_lapsed(const StreamId& id) const {
@@ -105,10 +117,15 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   if (mark && (mark->digest == 0 || mark->digest == query.digest ||
                mark->digest == query.unmarked.digest_without_model))
     return query.id;
-  for (const uint64_t digest : {query.digest, query.unmarked.digest_without_model}) {
-    for (const StreamId& id : table_.index().keys().ids_with(digest)) {
+  const KeyIndex& index = table_.index().keys();
+  for (const uint64_t digest : {query.digest, query.unsalted_digest, query.unmarked.digest_without_model}) {
+    for (const StreamId& id : index.ids_with(digest)) {
       if (mark_of(id, query.owner)) return id;
     }
+  }
+  for (const StreamId& id : index.ids_with(query.key_hash)) {
+    const std::optional<KeyMark> salted = mark_of(id, query.owner);
+    if (salted && salted->unsalted_digest == query.unsalted_digest) return id;
   }
   for (const StreamId& id : query.unmarked.ids) {
     // An erasure that a restore took from a log may have no mark at all.
@@ -118,16 +135,33 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   return erased_unseen(query);
 }
 
+std::vector<StreamId> KeyFinder::other_ids_of_key(uint64_t key_hash, const StreamId& id) const {
+  std::vector<StreamId> ids = table_.index().keys().ids_with(key_hash);
+  std::ranges::copy(table_.attempt_marks().ids_with(key_hash), std::back_inserter(ids));
+  std::erase(ids, id);
+  return ids;
+}
+
+bool KeyFinder::is_taken(const KeyQuery& query) const {
+  return std::ranges::any_of(other_ids_of_key(query.key_hash, query.id), [&](const StreamId& id) {
+    return mark_of(id, query.owner) || is_erased_unseen(id, query.owner);
+  });
+}
+
+bool KeyFinder::is_erased_unseen(const StreamId& id, OwnerId owner) const {
+  return table_.erasures().find({id, owner, 0, Erasure::Cause::kErasedUnseen}) != nullptr;
+}
+
 // Its owner has deleted an attempt of which no copy was found. Under the same id, saving it is refused.
 std::optional<StreamId> KeyFinder::erased_unseen(const KeyQuery& query) const {
   const auto is_erased = [&](const StreamId& id) {
-    return id != query.id.in_group(query.target()) &&
-           table_.erasures().find({id, query.owner, 0, Erasure::Cause::kErasedUnseen}) != nullptr;
+    return id != query.id.in_group(query.target()) && is_erased_unseen(id, query.owner);
   };
   std::vector<StreamId> ids = table_.index().keys().ids_with(query.digest);
   std::ranges::copy(table_.attempt_marks().ids_with(query.digest), std::back_inserter(ids));
   ids.push_back(query.id);
-  ids.insert(ids.end(), query.unmarked.ids.begin(), query.unmarked.ids.end());
+  std::ranges::copy_if(query.unmarked.ids, std::back_inserter(ids),
+                       [&](const StreamId& id) { return !mark_of(id, query.owner); });
   const auto erased = std::ranges::find_if(ids, is_erased);
   return erased != ids.end() ? std::optional(*erased) : std::nullopt;
 }
@@ -145,14 +179,11 @@ std::optional<StreamId> KeyFinder::joined_before(const KeyQuery& query) const {
 // Claims go when all who hold them restart. But the group in which an attempt is to be saved has its mark.
 bool KeyFinder::may_have_lost_a_rival(const KeyQuery& query) const {
   if (!may_lack_claims()) return false;
-  const auto is_lost = [&](uint64_t digest, const StreamId& id) {
-    return id != query.id.in_group(query.target()) && !marks_with_claims_.contains({digest, id});
+  const auto is_lost = [&](const AttemptMarks::Attempt& attempt) {
+    return attempt.id != query.id.in_group(query.target()) &&
+           !marks_with_claims_.contains({attempt.mark.digest, attempt.id});
   };
-  const AttemptMarks& marks = table_.attempt_marks();
-  return std::ranges::any_of(marks.ids_with(query.digest),
-                             [&](const StreamId& id) { return is_lost(query.digest, id); }) ||
-         std::ranges::any_of(marks.digests_with(query.id),
-                             [&](uint64_t digest) { return is_lost(digest, query.id); });
+  return std::ranges::any_of(table_.attempt_marks().like(query.id, mark_in(query)), is_lost);
 }
 
 // A member that starts answers only once it has caught up, and by then this has reached it.
@@ -160,9 +191,7 @@ void KeyFinder::pass_claims_on() {
   for (Seat peer = 0; peer < group_.size(); ++peer) {
     const uint64_t session = (group_.live_peers() & only(peer)) != 0 ? group_.session(peer) : 0;
     if (std::exchange(told_in_session_[peer], session) == session || session == 0) continue;
-    KeyClaimsHeld held = claims_.held();
-    held.targets = key_targets_in(table_.ledger(), group_.wall());
-    if (!held.claims.empty() || !held.targets.empty()) group_.send(only(peer), held);
+    if (const KeyClaimsHeld held = claims_.held(); !held.claims.empty()) group_.send(only(peer), held);
   }
 }
 
@@ -181,10 +210,11 @@ void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
     answer.has_rival = true;
   }
   if (!answer.id) answer.joined = joined_before(query);
+  answer.is_taken = !answer.id && !answer.joined && is_taken(query);
   // Its key was free while this group was away, so a stream in another group comes first.
   if (answer.id && was_lost_in_a_removal(table_, *answer.id)) answer.joined = std::exchange(answer.id, {});
   std::optional<uint64_t> commit = 0;
-  if (!answer.id && !query.withdraws) {
+  if (!answer.id && !answer.is_taken && !query.withdraws) {
     const Micros until_wall = later_by(group_.last_expiry_wall(), claims_.claim_life());
     const bool is_kept = targets_.keep(query, until_wall);
     if (query.target() != query.id.group()) {
@@ -195,7 +225,7 @@ void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
       if (may_lack_claims() &&
           std::ranges::count(table_.attempt_marks().ids_with(query.digest), query.id) == 0)
         marks_with_claims_.emplace(query.digest, query.id);
-      commit = table_.attempt_marks().keep({query.id, query.owner, {query.digest, query.epoch}}, until_wall);
+      commit = table_.attempt_marks().keep({query.id, query.owner, mark_in(query)}, until_wall);
       if (!commit) return;
     }
   }
@@ -221,11 +251,6 @@ void KeyFinder::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<KeyClaimsHeld>([this](const KeyClaimsHeld& held) {
     claims_.adopt(held);
     for (const auto& [claim, time_left] : held.claims) marks_with_claims_.emplace(claim.digest, claim.id);
-    // 0.12.0 has these only in memory, and reads none from its ledger.
-    for (const auto& [target, time_left] : held.targets) {
-      const LedgerRow row = row_of(target, later_by(group_.wall(), std::max<Micros>(time_left, 0)));
-      if (table_.ready() && !table_.ledger().find(row.key)) table_.ledger().merge(row);
-    }
   });
 }
 
@@ -245,7 +270,8 @@ Micros KeyFinder::poll() {
   return searches_.poll(ask, [this](const Search& search) -> std::optional<FindOutcome> {
     const bool has_rival = !group_.is_majority(search.without_rival);
     const bool may_yet_win = group_.is_majority(search.without_rival | (group_.alive() & ~search.answered));
-    if (!group_.is_majority(search.answered) || (has_rival && may_yet_win && !search.found))
+    if (!group_.is_majority(search.answered) ||
+        (has_rival && may_yet_win && !search.found && !search.is_taken))
       return std::nullopt;
     return FindOutcome{true,
                        search.found,
@@ -253,7 +279,8 @@ Micros KeyFinder::poll() {
                        search.epochs_differ,
                        has_rival,
                        {search.other_groups.begin(), search.other_groups.end()},
-                       search.joined};
+                       search.joined,
+                       search.is_taken};
   });
 }
 

@@ -16,9 +16,9 @@ namespace moehub {
 
 // Asks a majority whether an earlier attempt with an Idempotency-Key made a stream, under whatever id.
 //
-// A search misses an attempt that only an absent member holds. So once keys have moved, an attempt must reach
-// a majority while its claim keeps other ids out. Afterwards it has *lapsed*: a member that is offered it has
-// it denied.
+// A search misses an attempt that only an absent member holds. So once keys have moved, or its key has been
+// sent under another id, an attempt must reach a majority while its claim keeps other ids out. Afterwards it
+// has *lapsed*: a member that is offered it has it denied.
 class KeyFinder {
  public:
   KeyFinder(ReplicaGroup& group, RecordTable& table, Eraser& eraser, const Clock& clock,
@@ -40,6 +40,7 @@ class KeyFinder {
     MemberSet answered = 0;
     std::optional<StreamId> found;
     std::optional<StreamId> joined;
+    bool is_taken = false;
     bool may_be_unmarked = false;
     bool epochs_differ = false;
     MemberSet without_rival = 0;
@@ -58,6 +59,10 @@ class KeyFinder {
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
+  // Of the key's streams, erasures and attempts in this group.
+  std::vector<StreamId> other_ids_of_key(uint64_t key_hash, const StreamId& id) const;
+  bool is_taken(const KeyQuery& query) const;
+  bool is_erased_unseen(const StreamId& id, OwnerId owner) const;
   bool may_lack_claims() const { return clock_.now() - started_at_ < claims_.claim_life(); }
   bool may_have_lost_a_rival(const KeyQuery& query) const;
   void pass_claims_on();

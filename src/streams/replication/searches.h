@@ -30,6 +30,10 @@ class Searches {
     return found == open_.end() ? nullptr : &found->second.search;
   }
 
+  void for_each(const auto& visit) {
+    for (auto& [number, open] : open_) visit(open.search);
+  }
+
   // Calls ask(number, search) for those that are due. outcome_of(search) is empty until it is settled.
   Micros poll(const auto& ask, const auto& outcome_of) {
     if (open_.empty()) return kNever;

@@ -32,17 +32,19 @@ def append(cluster, text):
     edited.replace(file)
 
 
-def test_every_address_serves_each_model_and_one_key_gets_the_answer_of_each(two):
+def test_every_address_serves_each_model_and_a_key_names_a_request_to_only_one(two):
     for seed, node in enumerate([two.gateway, two.node("c0"), two.node("c3")]):
         assert names_at(node) == NAMES
         for name, folder in folders_of(two).items():
             body = completion(seed, max_tokens=10, model=name)
-            for headers in ({}, {"Idempotency-Key": "one"}):
+            for headers in ({}, {"Idempotency-Key": f"{seed}-{name}"}):
                 answer = node.stream(body, headers=headers).read()
                 assert answer.tokens == two.expected(body, folder)
                 assert {chunk["model"] for chunk in answer.chunks} == {name}
             retried = two.node("c1").stream(body, headers=headers).read()
             assert (retried.stream_id, retried.chunks) == (answer.stream_id, answer.chunks)
+            (other,) = set(NAMES) - {name}
+            assert node.stream(body | {"model": other}, headers=headers).status == 409
             assert f'vllm:generation_tokens_total{{model_name="{name}"}} 0' not in node.get("/metrics").text()
 
 
@@ -100,17 +102,20 @@ def test_aliases_come_with_an_edit_and_last_through_a_restart(start_cluster, tmp
         wait_until(lambda node=node: "late" in names_at(node), "the edit that had to wait")
 
 
-def test_a_key_that_was_used_with_both_models_keeps_both_answers_when_one_takes_the_others_name(
+def test_keys_of_both_models_keep_their_answers_when_one_takes_the_others_name(
     start_cluster,
 ):
     cluster = start_cluster("--gateway", preset=NAMES, coordinators=1)
 
     def answers():
-        bodies = [completion(1, max_tokens=5, model=name) for name in NAMES]
-        keys = [{"Idempotency-Key": str(number)} for number in range(8)]
-        return [cluster.gateway.stream(body, headers=key).read().chunks for body in bodies for key in keys]
+        return [send(name, f"{name}-{number}").read().chunks for name in NAMES for number in range(8)]
+
+    def send(name, key):
+        body = completion(1, max_tokens=5, model=name)
+        return cluster.gateway.stream(body, headers={"Idempotency-Key": key})
 
     before = answers()
+    assert all(before)
     moehub("group", "switch", "--config", cluster.dir / "cluster.toml", "--from", 0, "--to", 1)
     wait_until(lambda: cluster.gateway.get("/v1/models/tiny").json()["root"] == "fernhollow", "the alias")
     assert answers() == before

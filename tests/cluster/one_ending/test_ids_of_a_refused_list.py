@@ -17,9 +17,6 @@ def test_a_retry_names_the_choices_that_outlast_the_others(start_cluster, stream
         assert (retry.status, retry.json()["error"].get("stream_ids", [])) == (404, sorted(ids)), erased
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="salted-retry-of-a-list-still-hides-saved-choices"
-)
 def test_a_retry_with_another_salt_names_them_too(start_cluster):
     (node,) = start_cluster(coordinators=1, workers=2).coordinators
     body, key = completion(1, max_tokens=4, n=3), {"Idempotency-Key": "k"}

@@ -63,8 +63,9 @@ def groups(tmp_path_factory):
 
 def test_every_spelling_of_a_request_joins_one_stream(groups):
     rng = random.Random(1)
-    for key in range(10):
+    for number in range(10):
         for path, body in requests_with(object_of(a=NUMBER, b={"enum": [1, None]})):
+            key = f"{number}{path}"
             spellings = [body, *(respelt(body, rng) for _ in range(4))]
             assert len({id_of(rng.choice(groups.coordinators), path, one, key) for one in spellings}) == 1
 
@@ -83,8 +84,9 @@ def test_every_spelling_of_a_request_joins_one_stream(groups):
     ],
 )
 def test_another_schema_never_gets_the_first_ones_answer(groups, request, first, second):
-    node, key = groups.coordinators[0], request.node.name
+    node = groups.coordinators[0]
     for (path, body), (_, other) in zip(requests_with(first), requests_with(second), strict=True):
+        key = request.node.name + path
         begun = id_of(node, path, body, key)
         refused = post(node, path, other, key)
         assert refused.status == 409 and refused.json()["error"]["code"] == "idempotency_key_reused"
@@ -96,13 +98,15 @@ def test_the_order_within_an_example_is_only_spelling(groups):
     assert len({id_of(groups.coordinators[0], *requests_with(one)[1], "example") for one in schemas}) == 1
 
 
-def test_a_follow_up_is_erased_with_its_own_source_and_not_one_with_the_same_text(groups):
+def test_a_follow_up_never_joins_one_of_another_source_with_the_same_text(groups):
     node = groups.coordinators[0]
     sources = [node.post(RESPONSES, INPUT | {"seed": 3, "ignore_eos": True}).json() for _ in range(2)]
     inputs = [
         [{"type": "item_reference", "id": one["output"][0]["id"]}, *TALK["messages"]] for one in sources
     ]
-    follow_ups = [id_of(node, RESPONSES, INPUT | {"input": items}, "turn") for items in inputs]
+    bodies = [INPUT | {"input": items} for items in inputs]
+    follow_ups = [id_of(node, RESPONSES, body, f"turn-{i}") for i, body in enumerate(bodies)]
+    assert post(node, RESPONSES, bodies[1], "turn-0").status == 409
     assert node.request("DELETE", f"{RESPONSES}/{sources[1]['id']}?follow_ups=erase").status == 200
     assert [node.get(f"{RESPONSES}/{one}").status for one in follow_ups] == [200, 404]
 
@@ -134,12 +138,16 @@ def switch(cluster, *options):
 def test_a_retry_joins_although_the_new_model_would_refuse_it(two_models):
     node = two_models.coordinators[0]
     bodies = [completion(1, 3000, 4, model="tiny", **more) for more in ({}, {"stream": True}, {"n": 2})]
-    before = [post(node, COMPLETIONS, body, "long").text() for body in bodies]
+
+    def answers():
+        return [post(node, COMPLETIONS, body, f"long-{body.get('n')}").text() for body in bodies]
+
+    before = answers()
     erased = id_of(node, COMPLETIONS, bodies[0], "erased")
     assert node.request("DELETE", f"/v1/streams/{erased}").status == 200
     switch(two_models)
     for step in ("on standby", "without workers"):
-        assert [post(node, COMPLETIONS, body, "long").text() for body in bodies] == before, step
+        assert answers() == before, step
         assert post(node, COMPLETIONS, bodies[0], "erased").status == 404
         for body in bodies:
             assert post(node, COMPLETIONS, body, "new").json()["error"]["code"] == "context_length_exceeded"

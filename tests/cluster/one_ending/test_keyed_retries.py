@@ -16,6 +16,13 @@ def send(node, key, **fields):
     return node.stream(completion(1, max_tokens=5) | fields, headers={"Idempotency-Key": str(key)})
 
 
+def outcome(node, key, **fields):
+    """The whole answer or refusal."""
+    answer = send(node, key, **fields)
+    answer.read() if answer.status == 200 else answer.text()
+    return answer
+
+
 def ids_and_tokens(node, keys=KEYS):
     return {key: (answer.stream_id, answer.read().tokens) for key in keys for answer in [send(node, key)]}
 
@@ -126,9 +133,39 @@ def test_equal_prompts_of_one_request_have_streams_of_their_own(shared_cluster):
     assert first == again and len(set(first)) == 3
 
 
-def test_a_key_that_is_used_again_with_another_body_starts_another_stream(shared_cluster):
+def test_a_key_that_is_used_again_with_another_body_is_refused_and_keeps_its_stream(shared_cluster):
     node = shared_cluster.coordinators[0]
-    assert send(node, "reused").read().stream_id != send(node, "reused", store=False).read().stream_id
+    first = send(node, "reused").read().stream_id
+    for erased in (False, True):
+        for other in ({"store": False}, {"max_tokens": 6}, {"n": 2}, {"prompt": "a", "cache_salt": "b"}):
+            refused = send(node, "reused", **other)
+            assert (refused.status, refused.json()["error"]["code"]) == (409, "idempotency_key_reused")
+            assert refused.headers["X-Should-Retry"] == "false"
+        assert outcome(node, "reused").status == (404 if erased else 200)
+        assert erased or node.request("DELETE", f"/v1/streams/{first}").status == 200
+
+
+def test_of_bodies_that_race_with_one_key_only_one_runs(shared_cluster):
+    nodes = shared_cluster.coordinators
+
+    def attempt(node, key, length):
+        return outcome(node, f"race-{key}", max_tokens=length).status
+
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        for key in KEYS:
+            statuses = sorted(pool.map(attempt, nodes, repeat(key), range(1, 9)))
+            assert statuses == [200] + [409] * (len(nodes) - 1)
+
+
+def test_a_body_that_was_refused_leaves_its_key_to_a_corrected_one(start_cluster):
+    # A claim that had to lapse would outlast the stall timeout.
+    settings = ["max_running_streams=1", "queue_timeout_s=1", "stall_timeout_s=10"]
+    node = start_cluster(coordinators=1, workers=2, rtt_ms=5, set=settings).coordinators[0]
+    running = node.stream(completion(1, max_tokens=30_000)).read(1)
+    assert send(node, "k", max_tokens=-1).status == 400
+    assert send(node, "k", max_tokens=6).status == 429
+    assert node.cancel(running.stream_id).status == 200
+    assert send(node, "k").read().done
 
 
 @pytest.mark.parametrize("restored", [False, True])
@@ -203,7 +240,6 @@ def test_another_salt_joins_also_once_keys_have_moved(start_cluster, choices):
     assert [ids(key) for key in range(8)] == first
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/keyed-list-with-another-salt-runs-twice.md")
 def test_another_salt_joins_if_the_url_overrides_store_too(start_cluster):
     node = start_cluster(coordinators=1).coordinators[0]
 
@@ -214,13 +250,18 @@ def test_another_salt_joins_if_the_url_overrides_store_too(start_cluster):
     assert stream_id("", "a") == stream_id("?store=true", "b")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/keyed-list-with-another-salt-runs-twice.md")
 def test_another_salt_joins_after_a_change_of_model(start_cluster, tmp_path):
     cluster = start_cluster(coordinators=1)
-    first = send(cluster.coordinators[0], 0, cache_salt="a").read().stream_id
+    node = cluster.coordinators[0]
+    first, erased = (send(node, key, cache_salt="a").read().stream_id for key in (0, "erased"))
+    assert node.request("DELETE", f"/v1/streams/{erased}").status == 200
     change_model(cluster, tmp_path, cluster.nodes)
     cluster.wait_calm()
-    assert send(cluster.coordinators[0], 0, cache_salt="b").read().stream_id == first
+    for salt in ("b", None):
+        assert send(node, 0, cache_salt=salt).read().stream_id == first
+        assert send(node, "erased", cache_salt=salt).status == 404
+    # The new model may have another default, so this could be another request.
+    assert send(node, 0, top_k=0).status == 409
 
 
 @pytest.mark.xfail(

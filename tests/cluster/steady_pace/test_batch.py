@@ -214,11 +214,9 @@ def test_a_cancelled_request_gets_a_new_stream_once_its_line_is_deleted(start_cl
     cluster = start_cluster(rtt_ms=4)
     batch = Batch(cluster, tmp_path, [completion(1)])
     batch.run()
-    first_key = {"Idempotency-Key": json.loads(batch.out.read_text())["id"][:42] + "-1"}
+    next_key = {"Idempotency-Key": json.loads(batch.out.read_text())["id"][:42] + "-2"}
     body, node = completion(2, max_tokens=1000), cluster.coordinators[0]
-    assert (
-        node.cancel(node.stream(body | {"service_tier": "flex"}, headers=first_key).stream_id).status == 200
-    )
+    assert node.cancel(node.stream(body | {"service_tier": "flex"}, headers=next_key).stream_id).status == 200
     batch.write([body])
     for status in (409, 200):
         batch.out.write_text("")

@@ -95,7 +95,8 @@ TEST_F(ApiLists, AStreamedRetryThatFailsLooksForItsOtherChoicesAndBeginsNone) {
         saved.insert(find.query.id.to_string());
       }
     }
-    EXPECT_EQ(client->response.status, 409);
+    // A final error would hide a choice that may be saved.
+    EXPECT_EQ(client->response.status, second == Second::kOutOfReach ? 503 : 409);
     EXPECT_EQ(client->json()["error"]["stream_ids"], nlohmann::json(saved));
     EXPECT_EQ(control_.count<Submit>(), 0);
     EXPECT_EQ(control_.count<Attach>(), second == Second::kSaved || second == Second::kErased);

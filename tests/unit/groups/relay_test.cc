@@ -1,6 +1,7 @@
 #include "groups/relay.h"
 
-#include <gtest/gtest-spi.h>
+#include <ranges>
+
 #include <gtest/gtest.h>
 
 #include "many_groups.h"
@@ -38,6 +39,10 @@ class RelayTest : public testing::Test, public RelayListener {
       envelope.handle<FindKeyed>([&](const FindKeyed& find) {
         note(Attach{find.reader, find.query.id});
         asked_.back().query = find.query;
+        // A withdrawal can be overtaken by what was sent to another node after it.
+        if (find.query.withdraws && asked_.size() > 1 &&
+            static_cast<int8_t>(asked_.end()[-2].reader - find.reader) > 0)
+          std::swap(asked_.back(), asked_.end()[-2]);
       });
       if (envelope.kind == AreYouThere::kKind) lane_.send(envelope.from, StillHere{});
     }
@@ -68,7 +73,8 @@ class RelayTest : public testing::Test, public RelayListener {
 
   void settle() { network_.run_for(20 * kMillisecond); }
   void begin(StreamOrder request) {
-    relay_.begin_round(trip_ = Trip(std::move(request), {.key_hash = kAway.low, .only_joins = only_joins_}));
+    if (Submit* submit = std::get_if<Submit>(&request)) submit->key.key_hash = kAway.low;
+    relay_.begin_round(trip_ = Trip(std::move(request), {.only_joins = only_joins_}));
     settle();
   }
   template <typename Message>
@@ -101,6 +107,18 @@ class RelayTest : public testing::Test, public RelayListener {
   void expect_asked(MessageKind kind, const StreamId& id) {
     EXPECT_EQ(asked_.back().kind, kind);
     EXPECT_EQ(asked_.back().id, id);
+  }
+  // The groups that have been sent a claim, and no withdrawal of it since.
+  std::set<GroupId> groups_with_a_claim() const {
+    std::set<std::pair<GroupId, uint64_t>> claims;
+    for (const Asked& one : asked_) {
+      if (one.kind != FindKeyed::kKind) continue;
+      const std::pair claim(one.id.group(), one.query.claimant);
+      claims.insert(claim);
+      if (one.query.withdraws) claims.erase(claim);
+    }
+    const auto groups = std::views::keys(claims);
+    return {groups.begin(), groups.end()};
   }
   void crash_group_one() {
     for (const uint32_t number : {3, 4, 5}) network_.crash(coordinator(number));
@@ -195,7 +213,7 @@ TEST_F(RelayTest, AFlexRequestWaitsNoLongerForARivalThanOthersDo) {
   EXPECT_EQ(refusal_, Refusal::kUnavailable);
 }
 
-TEST_F(RelayTest, ADrainingCoordinatorClaimsNoKeyThatItCannotSave) {
+TEST_F(RelayTest, ADrainingCoordinatorLeavesNoClaimOnAKeyThatItCannotSave) {
   GroupTable table = relay_.table();
   table.draining = true;
   network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
@@ -203,7 +221,10 @@ TEST_F(RelayTest, ADrainingCoordinatorClaimsNoKeyThatItCannotSave) {
   share_keys({std::nullopt, KeysHeld{}, KeysHeld{}});
   submit_keyed();
   expect_asked(FindKeyed::kKind, kAway);
-  EXPECT_TRUE(asked_.back().query.withdraws);
+  answer(KeyedFound{});
+  answer(Refused{});
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
+  EXPECT_TRUE(groups_with_a_claim().empty());
 }
 
 TEST_F(RelayTest, TheLaterOfTwoAttemptsWaitsAndJoins) {
@@ -332,10 +353,8 @@ TEST_F(RelayTest, ABodyWithdrawsItsClaimsBeforeItJoinsAnothersStreamWithItsIdInA
   share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
   submit_keyed();
   answer(KeyedFound{});
-  answer_and_await({.joined = kJoined});
-  EXPECT_TRUE(asked_.back().query.withdraws);
-  answer(KeyedFound{});
   answer(KeyedFound{.joined = kJoined});
+  EXPECT_TRUE(groups_with_a_claim().empty());
   expect_asked(Attach::kKind, kJoined);
 }
 
@@ -345,8 +364,65 @@ TEST_F(RelayTest, ARequestThatLeavesDuringItsSearchWithdrawsItsClaim) {
   expect_asked(FindKeyed::kKind, kAway);
   relay_.detach(trip_);
   settle();
-  // This is open: journal/bugs/keyed-requests-get-503-in-a-roll.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(asked_.back().query.withdraws), "withdraws");
+  EXPECT_TRUE(asked_.back().query.withdraws);
+}
+
+TEST_F(RelayTest, WhateverItIsToldARequestKeepsAClaimOnlyIfItMayBeSaved) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    SCOPED_TRACE(trial);
+    asked_.clear();
+    refusal_.reset();
+    submit_keyed();
+    bool may_be_saved = false;
+    for (size_t answered = 0; !refusal_ && answered < asked_.size() && random() % 8 != 0;) {
+      answered = asked_.size();
+      const uint32_t draw = random() % 8;
+      const bool is_search = asked_.back().kind == FindKeyed::kKind;
+      may_be_saved |= !is_search && draw == 1;
+      if (draw == 0) {
+        answer_and_await(Refused{});
+      } else if (is_search) {
+        answer_and_await(KeyedFound{.has_rival = draw == 1, .is_taken = draw == 2});
+      } else if (draw < 5) {
+        answer_and_await(Refused{.why = draw == 1 ? Refusal::kOutcomeUnknown : Refusal::kOverloaded});
+      } else {
+        answer_and_await(TooLate{.wall = lane_.wall()});
+      }
+    }
+    if (!refusal_) {
+      may_be_saved |= asked_.back().kind == Submit::kKind;
+      relay_.detach(trip_);
+      settle();
+    }
+    EXPECT_EQ(groups_with_a_claim(), may_be_saved ? std::set<GroupId>({1, 2}) : std::set<GroupId>());
+  }
+}
+
+TEST_F(RelayTest, AnotherRequestsStreamRefusesAKeyUnlessAnyGroupHasItsOwn) {
+  constexpr StreamId kOwn = StreamId{7, 7}.in_group(2);
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  submit_keyed();
+  answer(KeyedFound{.is_taken = true});
+  answer(KeyedFound{.id = kOwn});
+  expect_asked(Attach::kKind, kOwn);
+  relay_.detach(trip_);
+  settle();
+  submit_keyed();
+  answer(KeyedFound{.has_rival = true, .is_taken = true});
+  answer(KeyedFound{});
+  EXPECT_EQ(refusal_, Refusal::kKeyReused);
+}
+
+TEST_F(RelayTest, AnAttemptThatIsFoundBesideAnotherOfItsKeyIsOnlyRead) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  for (const bool is_taken : {false, true}) {
+    submit_keyed();
+    answer(KeyedFound{.id = kAway, .has_rival = !is_taken, .is_taken = is_taken});
+    expect_asked(Attach::kKind, kAway);
+    relay_.detach(trip_);
+  }
 }
 
 TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasBeenRemoved) {

@@ -309,5 +309,107 @@ TEST_F(KeyClaims, AClaimHoldsUpOnlyItsKeyUnderOtherEpochsAndLapses) {
   EXPECT_THAT(free_to_save_, testing::ElementsAre(2, 2, 4, 3));
 }
 
+// Attempts with one key. The model changes only the id, and the salt only one digest.
+class OneKey : public KeyClaims {
+ protected:
+  static KeyQuery query_of(uint64_t body, uint64_t model = 0, uint64_t salt = 0) {
+    return {.owner = make_request(0, kMaxTokens).owner,
+            .id = {kId.high, kId.low + 10 * body + model},
+            .digest = 100 + 10 * body + salt,
+            .epoch = static_cast<uint32_t>(2 + model),
+            .claimant = 1 + body,
+            .key_hash = 50,
+            .unsalted_digest = 100 + 10 * body};
+  }
+  void save(SimMember& member, const KeyQuery& query) {
+    member->create(query.id, make_request(member->wall(), kMaxTokens), true,
+                   {query.digest, query.epoch, 0, query.key_hash, query.unsalted_digest}, {}, kNever,
+                   /*may_differ=*/true);
+    ASSERT_TRUE(network_.run_until([&] { return member.replica().holds(query.id); }));
+  }
+};
+
+TEST_F(OneKey, ItsStreamIsFoundUnderAnySaltAndModelAndKeepsOtherBodiesOutAlsoOnceErased) {
+  const KeyQuery first = query_of(0, 0, 1);
+  outcome_of(first);
+  save(a_, first);
+  for (const bool is_erased : {false, true}) {
+    if (is_erased) {
+      ASSERT_TRUE(erased(first.owner, kId).saved);
+    }
+    wait();
+    restart_all();
+    for (const uint64_t model : {0, 1}) {
+      for (const uint64_t salt : {0, 1, 2}) {
+        EXPECT_EQ(outcome_of(query_of(0, model, salt)).id, kId);
+        const FindOutcome other = outcome_of(query_of(1, model, salt));
+        EXPECT_TRUE(other.is_taken && !other.id && !other.joined);
+      }
+    }
+  }
+}
+
+TEST_F(OneKey, AStreamThatWasSavedWithoutItsKeysHashIsFoundByASaltedRetry) {
+  begin_stream_with_digest(query_of(0).digest);
+  EXPECT_EQ(outcome_of(query_of(0, 1, 1)).id, kId);
+}
+
+TEST_F(OneKey, AnotherBodyWaitsForAClaimAlsoAcrossRestartsButNotOnceItIsWithdrawn) {
+  KeyQuery first = query_of(0);
+  KeyQuery second = query_of(1);
+  outcome_of(first);
+  EXPECT_TRUE(outcome_of(second).has_rival);
+  first.withdraws = second.withdraws = true;
+  outcome_of(first);
+  EXPECT_FALSE(outcome_of(query_of(1)).has_rival);
+  restart_all();
+  EXPECT_TRUE(outcome_of(first).has_rival);
+  wait(40 * kSecond);
+  const FindOutcome last = outcome_of(first);
+  EXPECT_FALSE(last.has_rival || last.is_taken);
+}
+
+TEST_F(OneKey, AWithdrawalIsNotUndoneByTheSearchThatItOvertakes) {
+  KeyQuery first = query_of(0);
+  first.groups = {1, 0};
+  a_->find_keyed(first, [](const FindOutcome&) {});
+  first.withdraws = true;
+  outcome_of(first);
+  wait();
+  EXPECT_FALSE(outcome_of(query_of(1)).has_rival);
+}
+
+TEST_F(OneKey, ADeletedAttemptThatNeverCameKeepsEveryOtherOut) {
+  const KeyQuery first = query_of(0, 0, 1);
+  outcome_of(first);
+  wait(2 * kClaimLife);
+  ASSERT_TRUE(erased(first.owner, kId).saved);
+  restart_all();
+  EXPECT_TRUE(outcome_of(query_of(0, 1, 2)).is_taken);
+  EXPECT_TRUE(outcome_of(query_of(1)).is_taken);
+}
+
+TEST_F(OneKey, AnAttemptThatOnlyAnAbsentMemberHoldsDoesNotOutliveAnotherBody) {
+  save(c_, query_of(0));
+  network_.isolate(c_.node);
+  for (SimMember* peer : {&a_, &b_}) restart(*peer);
+  wait(kClaimLife);
+  const FindOutcome second = outcome_of(query_of(1));
+  ASSERT_FALSE(second.id || second.has_rival || second.is_taken);
+  network_.heal();
+  wait();
+  EXPECT_EQ(open(c_), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(OneKey, AnAttemptThatWasSavedButNeverChosenIsStillJoinedAfterARefusedBody) {
+  outcome_of(query_of(1));
+  wait(kClaimLife);
+  save(c_, query_of(0));
+  ASSERT_TRUE(network_.run_until([&] { return a_.replica().holds(kId) && b_.replica().holds(kId); }));
+  restart_all();
+  wait(kClaimLife);
+  EXPECT_EQ(outcome_of(query_of(0)).id, kId);
+}
+
 }  // namespace
 }  // namespace moehub

@@ -127,6 +127,10 @@ TEST(StoredValues, Erasure) {
                    "0a04086510661002180320052a060867106818693004380640004801");
 }
 
+TEST(StoredValues, MarkThatNamesItsKey) {
+  expect_stored_as(KeyMark{.key_hash = 1, .unsalted_digest = 2}, "20012802");
+}
+
 TEST(StoredValues, ErasureOfAnUnknownId) {
   expect_stored_as(Erasure{.id = kId, .of_unknown_id = true}, "0a04086510665001");
 }
@@ -196,7 +200,7 @@ TEST(StoredValues, EveryFieldHasACase) {
               ElementsAre(18, 6, 4, 10, 2, 2));
   EXPECT_THAT((field_counts<Framing, Framing::Mark>()), ElementsAre(2, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
-  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 12, 3, 3));
+  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 12, 5, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
               ElementsAre(2, 7, 7, 4, 2));
