@@ -35,6 +35,15 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.node }} returned wrong bytes in the last hour."}
 
+      # A coordinator that restarts knows nothing of a node that stays down, so this looks back.
+      - alert: MoehubBitFlipped
+        expr: >-
+          max by (node) (last_over_time(moehub_node_flipped_bit_timestamp_seconds[1d]) > 0) > time() - 86400
+          or max by (node) (last_over_time(moehub_node_flipped_bit_timestamp_seconds[15d]) > 0)
+          and on (node) moehub_node_state{state="down"}
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} has found a flipped bit in its memory, in the last day or before it went down."}
+
       - alert: MoehubNodeUnhealthy
         expr: moehub_serving == 0 or up{job="moehub"} == 0
         for: 2m

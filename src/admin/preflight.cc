@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include "admin/certificates.h"
+#include "admin/ecc.h"
 #include "admin/measured_plan.h"
 #include "admin/text_table.h"
 #include "api/http/server_tls.h"
@@ -23,6 +24,7 @@
 #include "net/network.h"
 #include "node/data_dir_lock.h"
 #include "node/descriptor_budget.h"
+#include "node/flip_log.h"
 #include "node/link_setup.h"
 #include "node/takeovers.h"
 #include "plan/offers.h"
@@ -49,6 +51,8 @@ class Preflight {
     const bool planned = check_model();
     check_cores();
     check_memory();
+    check_ecc();
+    check_flipped_bits();
     check_disk();
     check_own_folder(self_.data_dir);
     const Result<std::string> secret = read_secret(spec_.config.secret_file);
@@ -135,6 +139,23 @@ class Preflight {
     findings_.push_back({promised <= present ? Level::kOk : Level::kFailure, "memory",
                          fmt::format("there is {} to use here, and this machine's nodes may use {}",
                                      format_bytes(present), format_bytes(promised))});
+  }
+
+  void check_ecc() {
+    const Ecc ecc = ecc_of_this_machine();
+    const char* detail = "unknown, as on any virtual machine; make sure that the host has ECC memory";
+    if (ecc == Ecc::kPresent) detail = "the memory corrects flipped bits";
+    if (ecc == Ecc::kAbsent) detail = "the memory does not correct flipped bits; use ECC memory";
+    findings_.push_back({ecc == Ecc::kAbsent ? Level::kWarning : Level::kOk, "ecc", detail});
+  }
+
+  void check_flipped_bits() {
+    const FlipLog log(self_.data_dir);
+    const std::vector<Micros> flips = log.read().value_or(std::vector<Micros>());
+    if (flips.empty()) return;
+    findings_.push_back({has_three_in_a_day(flips) ? Level::kFailure : Level::kWarning, "flipped bits",
+                         fmt::format("{} lists {}; test this machine's memory, and then delete that file",
+                                     log.path().string(), flips.size())});
   }
 
   void check_disk() {

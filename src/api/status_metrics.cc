@@ -62,6 +62,9 @@ constexpr Source kNodeSources[] = {
     {"/disk_damaged", "moehub_node_disk_damaged",
      "1 while a coordinator's store is damaged and not repaired."},
     {"/disk_damaged_at", "moehub_node_disk_damaged_timestamp_seconds", "When damage was last found, or 0."},
+    {"/flipped_bits", "moehub_node_flipped_bits",
+     "Flipped bits that have stopped the node, as it last told."},
+    {"/flipped_bit_at", "moehub_node_flipped_bit_timestamp_seconds", "When the last was found, or 0."},
     {"/safe_to_stop", "moehub_node_safe_to_stop", "1 if the group can serve without the node."},
 };
 

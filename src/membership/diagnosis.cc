@@ -190,6 +190,11 @@ std::vector<std::string> find_risks(const GroupView& view) {
   for (const Member& member : view.members()) {
     const std::string& name = member.config.name;
     const WorkerState& worker = member.report.worker;
+    if (const uint32_t flips = member.report.facts.flipped_bits; flips > 0) {
+      risks.push_back(fmt::format("{} {} stopped for {} flipped bit{}{}, so its memory may be failing", name,
+                                  member.live ? "has" : "had", flips, flips == 1 ? "" : "s",
+                                  member.live ? "" : " before its last start"));
+    }
     if (!member.live) {
       risks.push_back(name + (member.refusal.empty() ? " is down" : " is refused: " + member.refusal));
       continue;

@@ -53,6 +53,8 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
   for (const PartUse& use : report.worker.load.parts) streams += use.streams;
   const Ledger::Recent recent = ledger.recent(member.id);
   const auto [state, detail] = state_of(member);
+  // Also while it is down, as it stays after too many flips.
+  const NodeFacts& last_told = member.report.facts;
   return {{"name", member.config.name},
           {"role", role_name(member.config.role)},
           {"machine", member.config.machine_name()},
@@ -83,6 +85,8 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"step_us", recent.steps >= 1 ? std::llround(recent.step_us / recent.steps) : 0},
           {"disk_damaged", report.coordinator.disk_damaged},
           {"disk_damaged_at", report.coordinator.damaged_wall / kSecond},
+          {"flipped_bits", member.heard ? Json(last_told.flipped_bits) : Json()},
+          {"flipped_bit_at", member.heard ? Json(last_told.flipped_wall / kSecond) : Json()},
           {"safe_to_stop", view.why_needed(member).empty()}};
 }
 

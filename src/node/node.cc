@@ -13,12 +13,15 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/flipped_bit.h"
 #include "base/parallel.h"
 #include "base/version.h"
 #include "kernels/isa.h"
 #include "model/self_test.h"
 #include "model/span_cache.h"
 #include "node/config_watch.h"
+#include "node/detached.h"
+#include "node/flip_log.h"
 #include "node/key_holders.h"
 #include "node/link_setup.h"
 #include "node/process.h"
@@ -32,6 +35,7 @@ namespace moehub {
 namespace {
 
 constexpr int kLookAtTheFile = SIGUSR1;
+constexpr std::chrono::seconds kUntilAFileHangs{2};
 
 // A killed predecessor can hold the port for a moment after its lock has gone.
 Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options) {
@@ -75,7 +79,7 @@ class Node {
       network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
     config_watch_.read_keys_again(spec_);
-    tell_control_lane(config_watch_.facts(spec_));
+    tell_facts();
     tell_key_holders(spec_.config);
     network_->start();
     const auto watched = watchdog.watch(*network_);
@@ -130,6 +134,7 @@ class Node {
         })
         .and_then([&](DataDirLock lock) {
           lock_ = std::move(lock);
+          count_flipped_bits(FlipLog(self.data_dir));
           return self.role == Role::kCoordinator ? read_takeover(cluster_file_, self.group) : uint64_t{0};
         })
         .and_then([&](uint64_t takeover) {
@@ -158,6 +163,24 @@ class Node {
                                                  : open_worker(spec_, model, *network_, lock_);
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
+  }
+
+  // A worker starts without a disk that hangs or fails.
+  void count_flipped_bits(const FlipLog& log) {
+    handle_flipped_bits([log](std::string_view where) { log.stop(where); });
+    const auto read = start_detached([log] { return log.read(); });
+    if (read.wait_for(kUntilAFileHangs) == std::future_status::timeout) return;
+    if (!read.get())
+      return spdlog::warn("earlier flipped bits are not counted: {}", read.get().error().message);
+    flips_ = *read.get();
+    log.exit_if_too_many(flips_);
+  }
+
+  void tell_facts() {
+    NodeFacts facts = config_watch_.facts(spec_);
+    facts.flipped_bits = flips_.size();
+    facts.flipped_wall = flips_.empty() ? 0 : flips_.back();
+    tell_control_lane(facts);
   }
 
   template <typename Message>
@@ -211,12 +234,12 @@ class Node {
 
   void follow_files(int signal) {
     if (config_watch_.has_changed() || signal == SIGHUP) reload();
-    if (config_watch_.read_keys_again(spec_)) tell_control_lane(config_watch_.facts(spec_));
+    if (config_watch_.read_keys_again(spec_)) tell_facts();
   }
 
   void reload() {
     std::optional<ClusterConfig> config = config_watch_.read_again(spec_, *role_);
-    tell_control_lane(config_watch_.facts(spec_));
+    tell_facts();
     if (!config) return;
     tell_key_holders(*config);
     network_->set_directory(directory_of(*config));
@@ -247,6 +270,7 @@ class Node {
   std::string obstacle_;  // to starting again, as last logged
   NodeSpec spec_;
   DataDirLock lock_;
+  std::vector<Micros> flips_;  // that stopped it before this start
   std::unique_ptr<Network> network_;
   std::unique_ptr<NodeRole> role_;
   std::atomic<bool> drained_ = false;

@@ -104,6 +104,8 @@ struct NodeFacts {
   bool keys_unusable = false;               // no key can be read in that copy
   std::vector<std::string> awaits_restart;  // keys edited there that are not in force
   std::string config_error;                 // why it ignores that file
+  uint32_t flipped_bits = 0;                // how often it has stopped for one, by its data_dir
+  Micros flipped_wall = 0;                  // the last time, or 0
 };
 
 // Likewise, whenever the outcome of dialling `node` changes.

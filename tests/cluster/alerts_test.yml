@@ -14,6 +14,7 @@ tests:
       - {series: 'moehub_node_clock_offset_seconds{node="c1", role="coordinator"}', values: 0.01x20}
       - {series: 'moehub_node_disk_damaged{node="c1"}', values: 0x20}
       - {series: 'moehub_node_disk_damaged_timestamp_seconds{node="c1"}', values: 0x20}
+      - {series: 'moehub_node_flipped_bit_timestamp_seconds{node="w0"}', values: 0x20}
       - {series: 'moehub_api_errors_total{code="stalled"}', values: 4x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.01"}', values: 0+999x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
@@ -33,6 +34,7 @@ tests:
       - {series: 'moehub_node_clock_offset_seconds{node="c1", role="coordinator"}', values: -9x20}
       - {series: 'moehub_node_disk_damaged{node="c1"}', values: 1x20}
       - {series: 'moehub_node_disk_damaged_timestamp_seconds{node="c1"}', values: 60x20}
+      - {series: 'moehub_node_flipped_bit_timestamp_seconds{node="w1"}', values: 60x20}
       - {series: 'moehub_api_errors_total{code="stalled"}', values: 0+1x20}
       - {series: 'moehub_api_errors_total{code="diverged"}', values: 0x15 1x4}
       - {series: 'moehub_api_errors_total{code="overloaded"}', values: 0+60x20}
@@ -40,7 +42,24 @@ tests:
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.1"}', values: 0+1000x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 13}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 14}]}
+
+  - name: flipped bits, of which the coordinator forgets those of a node that stays down
+    interval: 5m
+    input_series:
+      - {series: 'moehub_node_flipped_bit_timestamp_seconds{node="back"}', values: 60x600}
+      - {series: 'moehub_node_state{node="back", state="up"}', values: 1x600}
+      - {series: 'moehub_node_flipped_bit_timestamp_seconds{node="gone"}', values: 60x3 stale}
+      - {series: 'moehub_node_state{node="gone", state="down"}', values: 1x600}
+      - {series: 'moehub_node_flipped_bit_timestamp_seconds{node="mended"}', values: 60x3 0x597}
+      - {series: 'moehub_node_state{node="mended", state="down"}', values: 1x600}
+    promql_expr_test:
+      - expr: 'count by (node) (ALERTS{alertname="MoehubBitFlipped", alertstate="firing"})'
+        eval_time: 23h
+        exp_samples: [{labels: '{node="back"}', value: 1}, {labels: '{node="gone"}', value: 1}]
+      - expr: 'count by (node) (ALERTS{alertname="MoehubBitFlipped", alertstate="firing"})'
+        eval_time: 48h
+        exp_samples: [{labels: '{node="gone"}', value: 1}]
 
   - name: a change left half done
     interval: 1m
