@@ -1,6 +1,6 @@
 # A call with a brace too many was whole without its arguments
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** a tester of clients, a model, on real processes.
 
@@ -8,14 +8,12 @@ Rank 2, partly fixed.
 
 **Cause.** The first closing brace completed the call, and the rest became text.
 
-**Fix.** If a member seems to follow that brace, the call is not whole. In a chat its arguments also gain the comma, so that they are no JSON. A stream saves
-which reading it has.
+**Fix.** If a member or an object follows that brace, the call is not whole, and its arguments gain a comma, so that they are no JSON. What follows the brace is
+[held back until that is known](../deciding-calls.md), so a chat and a response agree. A stream saves which reading it has, and this one begins at store format 7.
 
-**Cost.** Two calls with a comma between them in one of Qwen3's tags count as such a slip.
+**First fix.** It kept 0.13.0's event numbers, so a response's item was only `incomplete`, with shortened arguments that were still JSON. It also missed `{"name": "f"} {"path": "a"}`.
 
-**Left.** A response's item is only `incomplete`, and its shortened arguments are still JSON. They have all been sent by then, so a mark needs one more event,
-which would shift the numbers of a stream that is resumed at 0.13.0. A node of 0.13.0 still shows the call as whole. So does any node if neither a comma nor a
-name follows the brace, as in `{"name": "f"} {"path": "a"}`.
+**Cost.** Two calls in one of Qwen3's tags count as such a slip. So do two in Granite's list with no comma between them.
 
-**Tests.** `test_nor_with_a_brace_too_many_or_a_tag_too_few` in `tests/trained/test_answer_forms.py`, and `AnswerParts.KeepsWhatDoesNotFitACallButReadsEarlierStreamsAsBefore`.
-`test_a_responses_arguments_are_json_just_if_its_call_is_whole` is expected to fail.
+**Tests.** `ToolCallsTest.AChatAndAResponseAgreeOnEveryCallWhateverFollowsItsBrace`, `AnswerParts.AnObjectAfterTheBraceMayBeTheCallsArguments`, and
+`test_a_responses_arguments_are_json_just_if_its_call_is_whole` in `tests/trained/test_answer_forms.py`.

@@ -1,6 +1,6 @@
 # A complete call is broken by a trailing comma
 
-Rank 3, partly fixed.
+Rank 3, fixed.
 
 **Found by** a tester of the fixes to requests and answers, a model, on real processes. 0.13.0 does not have it.
 
@@ -8,10 +8,9 @@ Rank 3, partly fixed.
 
 **Cause.** [The check for a brace too many](call-closed-early-is-whole-without-its-arguments.md) did not wait to see whether a member follows.
 
-**Fix.** A chat waits, and marks the call afterwards if one does.
+**Fix.** The comma is [held back](../deciding-calls.md) until the next character shows whether a member follows. A response closes the call's item only then.
 
-**Left.** A response's item is `incomplete`, though its arguments are whole and valid. The comma is text, so the item must be closed at it, before what follows
-is known. Holding the comma back would shift the numbers of a stream that is resumed at 0.13.0. To call the item `completed` is the older and worse bug.
+**First fix.** Only a chat waited. A response's item was `incomplete`, since holding the comma back would have shifted 0.13.0's event numbers.
 
-**Tests.** `AnswerParts.AStrayWithNothingAfterItLeavesACallWhole` and `AnswerParts.OnlyAChatsCallIsMarkedAndOnlyOnceIfMembersFollow`. `test_a_responses_arguments_are_json_just_if_its_call_is_whole` in
-`tests/trained/test_answer_forms.py` is expected to fail.
+**Tests.** `AnswerParts.AStrayWithNothingAfterItLeavesACallWhole`, `ToolCallsTest.AChatAndAResponseAgreeOnEveryCallWhateverFollowsItsBrace`, and
+`test_a_responses_arguments_are_json_just_if_its_call_is_whole` in `tests/trained/test_answer_forms.py`.

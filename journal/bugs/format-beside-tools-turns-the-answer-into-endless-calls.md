@@ -1,10 +1,10 @@
 # A format beside tools turns the answer into endless calls
 
-Rank 2, open.
+Rank 2, fixed.
 
 **Found by** a tester of clients, a model, on real processes.
 
-**How it shows.** With a tool and an `output_type`, the Agents SDK ran trained Granite's call again on every turn, in 11 of 12 runs.
+**How it showed.** With a tool and an `output_type`, the Agents SDK ran trained Granite's call again on every turn, in 11 of 12 runs.
 
 **Cause.** After the result the model wants to answer in prose, which is masked. Of what remains, `<` is likelier than `{`, though it has a chance of about
 1 in 1,000. Only a call can follow it.
@@ -21,7 +21,8 @@ Rank 2, open.
 
 Either message turns needed calls into made-up answers. The bias chooses rightly, but it holds for every token, so as a default it would change text that has a `<`.
 
-**What would fix it.** Draw "call or not" before masking. No saved grammar can say that, since a mask does not depend on the logits, and a node of 0.13.0 that took
-the stream over would draw another token. So it needs a new store format.
+**Fix.** Where both a call and the value may begin, [the token is first drawn with no mask](../deciding-calls.md). If the grammar forbids it, it is drawn again with calls
+forbidden too. That is saved with the grammar, and begins at store format 7.
 
-**Test.** `test_a_format_does_not_turn_its_answer_into_a_call` in `tests/trained/real_tools.py`, expected to fail.
+**Tests.** `ValueOrCall.AFormatBeginsACallJustWhereTheModelDoesWithoutOne`, `AnswerGrammarTest.TheForkTellsJustWhereACallBegins`, `SplitHeadTest.ARefusedTokenIsDrawnAgainAsInTheReference`,
+`test_a_format_makes_a_call_no_likelier_than_it_is_without_one` in `tests/trained/test_answer_forms.py`, and `test_a_format_does_not_turn_its_answer_into_a_call` in `tests/trained/real_tools.py`.

@@ -1,6 +1,6 @@
 # One turn at 0.13.0 pins a developer's message for good
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** a tester of the fixes to requests and answers, a model, on real processes. It takes two releases.
 
@@ -8,10 +8,6 @@ Rank 2, partly fixed.
 
 **Cause.** [The count of leading messages](truncation-drops-the-developer-message-before-the-question.md) is a field that 0.13.0 does not hand on.
 
-**Fix.** The message is also marked in its `answered_call`, which earlier releases hand on and do not read.
+**Fix.** 0.13.0 can no longer run beside this release, and 0.13.1 hands the count on. 0.13.1 also marked the message in its `answered_call`. That mark is still read, but no longer written.
 
-**Left.** 0.13.0 itself keeps the message in the turns that it parses, until a newer node parses one. A synthetic model's turns are read from its prompt,
-so they carry no mark.
-
-**Tests.** `test_a_developers_message_goes_with_its_question_after_a_turn_at_0_13_0` in `tests/trained/test_answers_in_an_upgrade.py`. Its case that ends at 0.13.0
-is expected to fail.
+**Test.** `test_a_developers_message_goes_with_its_question_at_either_release` in `tests/trained/test_answers_in_an_upgrade.py`.

@@ -82,15 +82,22 @@ Result<Answer> reference_answer(const ReferenceModel& model, const Tokenizer* to
        ++position) {
     Result<std::vector<int32_t>> logits = stream.logits_after(std::span(tokens).first(position));
     if (!logits) return tl::unexpected(logits.error());
-    const auto sample = [&](std::span<int32_t> values) {
-      return plain::sample(values, generation.sampling, position, extras.min_p);
+    const auto draw = [&](bool is_redraw) {
+      const Sampling sampling = is_redraw ? Matcher::for_redraw(generation.sampling) : generation.sampling;
+      const auto sample = [&](std::span<int32_t> values) {
+        return plain::sample(values, sampling, position, extras.min_p);
+      };
+      SteeredStream steered{&extras, tokens, layout.prompt_length()};
+      if (matcher) steered.allowed = matcher->mask_for(is_redraw);
+      std::vector<int32_t> scratch = *logits;
+      std::vector<uint32_t> entry;
+      choice.append_entry(scratch, steered, position, sample, entry);
+      return entry;
     };
-    SteeredStream steered{&extras, tokens, layout.prompt_length()};
-    if (matcher) {
-      matcher->find_allowed();
-      steered.allowed = matcher->allowed();
-    }
-    choice.append_entry(*logits, steered, position, sample, answer.words);
+    if (matcher) matcher->find_allowed();
+    std::vector<uint32_t> entry = draw(/*is_redraw=*/false);
+    if (matcher && matcher->needs_redraw(entry.back())) entry = draw(/*is_redraw=*/true);
+    answer.words.insert(answer.words.end(), entry.begin(), entry.end());
     if (position < layout.prompt_length()) continue;
     tokens.push_back(answer.words.back());
     if (matcher) matcher->push(tokens.back());

@@ -25,18 +25,19 @@ void AnswerParts::push(Token token, const TextPiece& piece) {
   waiting_.push_back({text_made_ += bytes, name});
   read(piece.text);
   if (piece.finish == Finish::kNone) return;
-  end();
+  end(/*is_interrupted=*/piece.finish != Finish::kStop);
   if (bytes == 0) list_.add_silent_ending(begin);
 }
 
 void AnswerParts::cut_short(std::string_view held) {
   read(held);
-  end();
+  end(/*is_interrupted=*/true);
 }
 
-void AnswerParts::end() {
+void AnswerParts::end(bool is_interrupted) {
   if (reader_->is_in_reasoning()) reasoning_tokens_ += waiting_.size();
   waiting_.clear();
+  if (is_interrupted) reader_->interrupt();
   reader_->end();
 }
 

@@ -53,7 +53,7 @@ class AnswerParts {
   };
 
   void read(std::string_view text);
-  void end();
+  void end(bool is_interrupted);
 
   const AnswerFormat format_;
   PartList list_;
@@ -67,7 +67,7 @@ class AnswerParts {
   // Of the last of those.
   size_t bytes_taken_ = 0;
   size_t tokens_taken_ = 0;
-  std::optional<size_t> call_taken_;  // the last, which in a chat can be marked after text has followed
+  std::optional<size_t> call_taken_;  // the last, which Slips::kMarked can mark after text has followed
   size_t call_bytes_taken_ = 0;
 };
 

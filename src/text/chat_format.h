@@ -44,12 +44,13 @@ bool runs_past_calls(const Tokenizer& tokenizer, const TokenLimits& limits);
 struct AnswerFormat {
   // Where the prompt has left off.
   enum class Start : uint8_t { kFresh, kInReasoning, kInText };
-  // What becomes of a call that lost arguments to a brace too many or a tag too few. All give the same
-  // events, so a stream can be resumed at 0.13.0, which knows only the first.
+  // What becomes of a call that lost arguments to a brace too many or a tag too few. New streams have the
+  // last reading, and saved ones keep theirs.
   enum class Slips : uint8_t {
     kUnseen,
-    kSeen,    // it is not whole
-    kMarked,  // and its arguments gain a comma, for which a response would need another event
+    kSeen,     // it is not whole
+    kMarked,   // and its arguments gain a comma, even after text has followed. Only for a chat
+    kAwaited,  // what follows its brace is held back until that is known. It needs store format 7
   };
   struct Marker {
     Token token = 0;

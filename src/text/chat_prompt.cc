@@ -264,12 +264,11 @@ AnswerFormat::Start start_of_answer(const Chat& chat, Ending ending, const Piece
 
 std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& asked, const Pieces& pieces,
                                              const Tokenizer& tokenizer) {
-  AnswerFormat format{
-      .has_think_tags = asked.format.has_think_tags,
-      .shows_one_call = !asked.demands.allows_several_calls,
-      .text_is_json = asked.demands.text.has_value(),
-      .keeps_strays = true,
-      .slips = chat.field == "messages" ? AnswerFormat::Slips::kMarked : AnswerFormat::Slips::kSeen};
+  AnswerFormat format{.has_think_tags = asked.format.has_think_tags,
+                      .shows_one_call = !asked.demands.allows_several_calls,
+                      .text_is_json = asked.demands.text.has_value(),
+                      .keeps_strays = true,
+                      .slips = AnswerFormat::Slips::kAwaited};
   // With no tools on offer, what looks like a call is text. Harmony's markers are no text.
   if (!asked.tools.empty() || asked.format.calls == CallSyntax::kHarmony) format.calls = asked.format.calls;
   if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};

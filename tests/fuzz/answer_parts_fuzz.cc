@@ -67,7 +67,7 @@ void check_answer(uint8_t choice, AnswerFormat::Slips slips, std::string_view an
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   if (size == 0) return 0;
   using enum moehub::AnswerFormat::Slips;
-  for (const auto slips : {kUnseen, kSeen, kMarked})
+  for (const auto slips : {kUnseen, kSeen, kMarked, kAwaited})
     moehub::check_answer(data[0], slips, {data + 1, size - 1});
   return 0;
 }

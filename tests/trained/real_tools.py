@@ -127,9 +127,6 @@ class Item(pydantic.BaseModel):
     units: int
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="format-beside-tools-turns-the-answer-into-endless-calls"
-)
 def test_a_format_does_not_turn_its_answer_into_a_call(cluster):
     chats = client_of(cluster.coordinators[1]).chat.completions
     asked = GREEDY | {"tools": CHAT_TOOLS, "max_tokens": 200}

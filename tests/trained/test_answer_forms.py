@@ -1,5 +1,6 @@
 """A client gets the call and the text that the model wrote."""
 
+import contextlib
 import json
 
 import pytest
@@ -12,8 +13,11 @@ NAMED = {"properties": {"a": TEXT}}
 VALUES = ["3.10", "90210", "true", "null", "[]", "{}", '"b"']
 
 
+@contextlib.contextmanager
 def serving(model):
-    return Cluster(model.path.parent, model=model.path, workers=2, coordinators=1)
+    with Cluster(model.path.parent, model=model.path, workers=2, coordinators=1) as cluster:
+        wait_until(lambda: cluster.coordinators[0].status()["store_format"] >= 7, "the newest store format")
+        yield cluster
 
 
 def choice_of(cluster, body):
@@ -83,8 +87,9 @@ def test_nor_with_a_brace_too_many_or_a_tag_too_few(tmp_path, family, call):
     assert response["output"][0]["status"] == "incomplete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response keeps the events of 0.13.0")
-@pytest.mark.parametrize(("end", "status"), [(",", "completed"), (', "days": 30}}', "incomplete")])
+@pytest.mark.parametrize(
+    ("end", "status"), [(",", "completed"), (', "days": 30}}', "incomplete"), (' {"days": 30}', "incomplete")]
+)
 def test_a_responses_arguments_are_json_just_if_its_call_is_whole(tmp_path, end, status):
     call = '<tool_call>{"name": "f", "arguments": {"a": 1}}' + end + "</tool_call>"
     model = ScriptedModel(tmp_path, "qwen3", [call])
@@ -94,13 +99,30 @@ def test_a_responses_arguments_are_json_just_if_its_call_is_whole(tmp_path, end,
     assert (item["status"], item["arguments"] == '{"a": 1}') == (status, status == "completed")
 
 
+def test_a_format_makes_a_call_no_likelier_than_it_is_without_one(tmp_path):
+    biases = {"So": 100, "<tool_call>": 98.5, "{}": 90}
+    model = ScriptedModel(tmp_path, "qwen3", list(biases))
+    asked = {"messages": MESSAGES, "tools": [{"type": "function", "name": "f"}], "max_tokens": 1}
+    asked |= {
+        "logit_bias": {model.ids[word]: bias for word, bias in biases.items()},
+        "return_token_ids": True,
+    }
+    free = [asked | {"seed": seed} for seed in range(40)]
+    formatted = [body | {"response_format": {"type": "json_object"}} for body in free]
+    with serving(model) as cluster:
+        before, after = (
+            [choice_of(cluster, body)["token_ids"] for body in each] for each in (free, formatted)
+        )
+        assert after == [answer["token_ids"] for answer in cluster.reference(formatted)]
+    call = [model.ids["<tool_call>"]]
+    assert call in before
+    assert after == [call if tokens == call else [model.ids["{}"]] for tokens in before]
+
+
 @pytest.fixture(scope="module")
 def harmony(tmp_path_factory):
     model = ScriptedModel(tmp_path_factory.mktemp("harmony"), "gptoss", ["final", "It is final."])
     with serving(model) as cluster:
-        node = cluster.coordinators[0]
-        probe = {"messages": MESSAGES, "stop": "final", "max_tokens": 1}
-        wait_until(lambda: node.post("/v1/chat/completions", probe).status != 503, "the newest store format")
         yield cluster, model.says("<|channel|>", "final", "<|message|>", "It is final.")
 
 

@@ -11,12 +11,12 @@ from scripted_models import ScriptedModel
 
 pytestmark = REBUILDS
 last_program = test_rolling_upgrade.last_program
-patched_program = test_rolling_upgrade.patched_program
 
 URL = {"type": "string", "format": "uri", "maxLength": 40}
 ITEMS = [URL, URL, {"type": "string", "maxLength": 30}, {"type": "number", "minimum": 0}]
 SCHEMA = {"type": "array", "prefixItems": ITEMS * 3, "minItems": 12, "items": False}
-MENTION = "<tool_call> so <tool_call>f</tool_call>"
+TOOLS = [{"type": "function", "name": "f"}]
+COMMA_TOO_MANY = '<tool_call>{"name": "f", "arguments": {"a": 1}},</tool_call>'
 
 
 def constrained(seed):
@@ -39,9 +39,13 @@ def test_constrained_streams_keep_their_tokens_at_either_release(tmp_path, last_
         assert cluster.finish(begun) == cluster.expected(constrained(2))
 
 
+def status_of_call(response):
+    return response["output"][0]["status"]
+
+
 def test_a_malformed_call_is_read_as_it_began_or_not_at_all(tmp_path, last_program):
-    model = ScriptedModel(tmp_path, "glm4moe", [MENTION], program=last_program)
-    body = {"input": "Hi", "tools": [{"type": "function", "name": "f"}]} | model.says(MENTION)
+    model = ScriptedModel(tmp_path, "qwen3", [COMMA_TOO_MANY], program=last_program)
+    body = {"input": "Hi", "tools": TOOLS} | model.says(COMMA_TOO_MANY)
 
     def events_at(node, response):
         lines = node.get(f"/v1/responses/{response['id']}?stream=true").text().splitlines()
@@ -52,10 +56,14 @@ def test_a_malformed_call_is_read_as_it_began_or_not_at_all(tmp_path, last_progr
     with Cluster(tmp_path, "--gateway", program=last_program, model=model.path, workers=2) as cluster:
         node = cluster.coordinators[0]
         earlier = cluster.gateway.post("/v1/responses", body).json()
-        upgrade(cluster, cluster.workers + cluster.coordinators)
-        wait_until(lambda: min(formats_of(cluster)) >= 6)
-        wait_until(lambda: len(node.post("/v1/responses", body).json()["output"]) == 2, "the newer reading")
-        assert events_at(node, earlier) == events_at(cluster.gateway, earlier)
+        upgrade(cluster, cluster.workers + cluster.coordinators[:2])
+        meanwhile = node.post("/v1/responses", body).json()
+        upgrade(cluster, cluster.coordinators[2:])
+        wait_until(lambda: min(formats_of(cluster)) >= 7)
+        wait_until(lambda: status_of_call(node.post("/v1/responses", body).json()) == "completed")
+        for response in (earlier, meanwhile):
+            assert status_of_call(response) == "incomplete"
+            assert events_at(node, response) == events_at(cluster.gateway, response)
         later = node.post("/v1/responses", body).json()
         if cluster.gateway.get(f"/v1/responses/{later['id']}").status != 503:
             assert events_at(cluster.gateway, later) == events_at(node, later)
@@ -64,18 +72,36 @@ def test_a_malformed_call_is_read_as_it_began_or_not_at_all(tmp_path, last_progr
         assert events_at(cluster.gateway, later) == events_at(node, later)
 
 
-PINNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.13.0 takes it for a leading message")
+def test_a_format_beside_tools_is_drawn_as_it_began(tmp_path, last_program):
+    model = ScriptedModel(tmp_path, "qwen3", ["So", "<tool_call>", "{}"], program=last_program)
+    body = {"messages": [{"role": "user", "content": "Hi"}], "tools": TOOLS, "max_tokens": 8}
+    body |= model.says("So", "<tool_call>", "{}") | {"response_format": {"type": "json_object"}}
+
+    def answer_at(node, **headers):
+        answer = node.post("/v1/chat/completions", body | {"return_token_ids": True}, headers=headers).json()
+        return answer["choices"][0]["token_ids"]
+
+    key = {"Idempotency-Key": "a"}
+    with Cluster(tmp_path, program=last_program, model=model.path, workers=2) as cluster:
+        first, _, last = cluster.coordinators
+        released = answer_at(last, **key)
+        assert released[0] == model.ids["<tool_call>"]
+        upgrade(cluster, cluster.coordinators[:2])
+        assert answer_at(first) == released
+        upgrade(cluster, [last])
+        expected = cluster.expected(body)
+        assert expected[0] == model.ids["{}"]
+        wait_until(lambda: answer_at(first) == expected, "the newer way to draw")
+        assert answer_at(first, **key) == released
 
 
-@pytest.mark.parametrize("last_node", [0, pytest.param(1, marks=PINNED)])
-def test_a_developers_message_goes_with_its_question_after_a_turn_at_0_13_0(
-    tmp_path, patched_program, last_node
-):
-    model = ScriptedModel(tmp_path, "qwen3", ["Yes."], context=2048, program=patched_program)
+@pytest.mark.parametrize("last_node", [0, 1])
+def test_a_developers_message_goes_with_its_question_at_either_release(tmp_path, last_program, last_node):
+    model = ScriptedModel(tmp_path, "qwen3", ["Yes."], context=2048, program=last_program)
     body = model.says("Yes.") | {"truncation": "auto", "max_tokens": 16}
     short, long = ({"role": "user", "content": text} for text in ("Hi", "a" * 1200))
     rule = {"role": "developer", "content": "A passing rule."}
-    with Cluster(tmp_path, program=patched_program, model=model.path, workers=2) as cluster:
+    with Cluster(tmp_path, program=last_program, model=model.path, workers=2) as cluster:
         upgrade(cluster, cluster.coordinators[:1])
         for number, turns in [(0, [long]), (0, [rule, long]), (1, [short]), (last_node, [long])]:
             node = cluster.coordinators[number]

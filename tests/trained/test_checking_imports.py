@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import moehub
+from harness import Cluster, moehub
 from random_checkpoints import write_checkpoint
 
 
@@ -15,6 +15,9 @@ def test_import_warns_of_values_that_saturate(tmp_path, multiplier, warns):
     said = moehub("import", tmp_path / "checkpoint", "--out", tmp_path / "model").stderr
     assert "% of the limit" in said
     assert ("may saturate" in said) == warns
+    body = {"prompt": "Hello", "seed": 1, "max_tokens": 20, "ignore_eos": True, "return_token_ids": True}
+    with Cluster(tmp_path, model=tmp_path / "model", workers=2, coordinators=1) as cluster:
+        assert cluster.coordinators[0].stream(body).read().tokens == cluster.expected(body)
 
 
 @pytest.mark.parametrize(

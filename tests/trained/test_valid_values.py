@@ -125,14 +125,16 @@ def test_a_glm_argument_may_be_a_host_name_or_a_long_text(tmp_path):
         assert answer.status == 200, answer.text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="number-beyond-its-bounds-gains-an-exponent")
-def test_a_number_beyond_its_bounds_gains_no_exponent(tmp_path):
-    model = ScriptedModel(tmp_path, "qwen3", ["8.5"])
+def test_a_number_beyond_its_bounds_becomes_valid_and_a_valid_one_that_begins_alike_is_kept(tmp_path):
+    model = ScriptedModel(tmp_path, "qwen3", ["8.5", "e-06"])
     form = {"type": "json_schema", "schema": {"type": "number", "minimum": 0, "maximum": 5}}
-    body = {"prompt": "a", "max_tokens": 30, "response_format": form} | model.says("8.5")
+    asked = {"prompt": "a", "max_tokens": 30, "response_format": form}
+    bodies = [asked | model.says("8.5"), asked | model.says("8.5", "e-06")]
     with Cluster(tmp_path, model=model.path, workers=2, coordinators=1) as cluster:
-        answer = cluster.coordinators[0].post("/v1/completions", body).json()
-    assert not answer["choices"][0]["text"].startswith("8.5")
+        node = cluster.coordinators[0]
+        texts = [node.post("/v1/completions", body).json()["choices"][0]["text"] for body in bodies]
+        assert texts == [answer["text"] for answer in cluster.reference(bodies)]
+    assert 0 <= json.loads(texts[0]) <= 5 and texts[1] == "8.5e-06"
 
 
 def test_a_value_can_be_written_if_and_only_if_it_is_valid(tmp_path):

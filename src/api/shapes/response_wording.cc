@@ -301,7 +301,7 @@ class ResponseWording final : public Wording {
     const bool is_whole =
         part.kind == Kind::kCall ? part.is_whole_call : !is_last || output.finish == Finish::kStop;
     const bool may_grow = is_last && output.finish == Finish::kNone;
-    json made = item(index, part, is_whole ? "completed" : may_grow ? "in_progress" : "incomplete");
+    json made = item(index, part, may_grow ? "in_progress" : is_whole ? "completed" : "incomplete");
     if (part.kind == Kind::kText) made["content"][0]["logprobs"] = logprobs(part.tokens);
     return made;
   }

@@ -6,9 +6,8 @@
 
 namespace moehub {
 
-// Any group may compute a stream, and 0.12.0 would end it elsewhere if its stop strings skip headers. So they
-// do only once every group has left that release behind, and until then one that can match a header gets a
-// 503.
+// Any group may compute or word a stream, and 0.13.1 draws and reads calls in another way. So a new stream
+// keeps to that way until every group has left that release behind. Call it after naming.
 ApiResult<> fit_to_store_formats(Request& request, const GroupTable& table);
 
 }  // namespace moehub

@@ -45,6 +45,7 @@ Micros TokenMaker::poll() {
   if (context_.layout.splits_head) return std::min(next_mask, draw_at_workers());
   draw_here(to_draw_);
   draw_here(to_score_);
+  draw_here(to_draw_);  // the redraws
   return next_mask;
 }
 
@@ -57,8 +58,9 @@ std::span<const Draw> TokenMaker::draws_for(std::deque<Row>& line, size_t most) 
       continue;
     }
     SteeredStream steered{stream->extras.get(), stream->tokens, stream->prompt_length};
-    if (stream->matcher) steered.allowed = stream->matcher->allowed();
-    draws_.push_back({row->hidden, stream->sampling, row->position, steered});
+    if (stream->matcher) steered.allowed = stream->matcher->mask_for(row->is_redraw);
+    const Sampling sampling = row->is_redraw ? Matcher::for_redraw(stream->sampling) : stream->sampling;
+    draws_.push_back({row->hidden, sampling, row->position, steered});
     ++row;
   }
   return draws_;
@@ -70,8 +72,10 @@ void TokenMaker::draw_here(std::deque<Row>& line) {
   words_.resize(draws_for(line, line.size()).size());
   sampler_.next_tokens(head_, draws_, words_, context_.machine.pool);
   const Micros now = context_.clock.now();
-  for (size_t index = 0; index < line.size(); ++index) hand_over(line[index], sampler_.entry(index), now);
-  line.clear();
+  for (size_t index = 0; index < words_.size(); ++index) {
+    hand_over(line.front(), sampler_.entry(index), now);
+    line.pop_front();
+  }
   send_made();
 }
 
@@ -127,6 +131,11 @@ void TokenMaker::hand_over(const Row& row, std::span<const uint32_t> entry, Micr
   HubStream* stream = streams_.find(row.ticket);
   if (stream == nullptr) return;
   if (entry.empty() || row.position != stream->wanted_row() + 1) return callbacks_.on_rows_lost(*stream, now);
+  if (stream->matcher && !row.is_redraw && row.position >= stream->prompt_length &&
+      stream->matcher->needs_redraw(entry.back())) {
+    to_draw_.emplace_back(row).is_redraw = true;
+    return;
+  }
   // An earlier driver may have saved the start of it.
   for (const uint32_t word : entry.subspan(stream->words % entry.size()))
     made_.tokens.push_back({stream->id, stream->words++, word, Finish::kNone, stream->stamp.driver});

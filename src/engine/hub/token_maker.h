@@ -42,6 +42,7 @@ class TokenMaker {
     uint32_t position = 0;  // of the token that it gives
     Micros queued_at = 0;
     Bytes hidden;
+    bool is_redraw = false;  // as in Matcher
   };
 
   void queue_last_row(const HubStream& stream, ByteView hidden) { queue(stream, stream.confirmed, hidden); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "text/grammar/schema.h"
 #include "text/grammar/token_index.h"
@@ -25,6 +26,17 @@ class AnswerWriter {
     add_end(sketch_.add_state());
     format_.calls == CallSyntax::kHarmony ? add_messages() : add_tagged_answer();
     check_each_schema_has_a_value();
+    return sketch_.finish();
+  }
+  // What an answer with no call may begin with, as far as the first byte that only its value can follow.
+  Grammar write_lead_to_value() {
+    if (format_.calls == CallSyntax::kHarmony) {
+      sketch_.text(add_analysis(), "final", Sketch::kEnd);
+      return sketch_.finish();
+    }
+    const State start = add_start(add_reasoning());
+    for (const Interval bytes : without({{' ', 0xFF}}, {{'<', '<'}}))
+      sketch_.step(start, bytes, Sketch::kEnd);
     return sketch_.finish();
   }
   // The one that was being written.
@@ -131,11 +143,17 @@ class AnswerWriter {
     return format_.has_think_tags && format_.start != AnswerFormat::Start::kInReasoning;
   }
 
-  void add_tagged_answer() {
-    const State reasoned = add_reasoning();
+  // Returns the state in which the value or the calls begin.
+  State add_start(State reasoned) {
     const State start = sketch_.add_state();
     sketch_.skip(reasoned, start);
     if (may_skip_reasoning()) sketch_.skip(add_line_breaks(Sketch::kStart), start);
+    return start;
+  }
+
+  void add_tagged_answer() {
+    const State reasoned = add_reasoning();
+    const State start = add_start(reasoned);
     const State end = sketch_.add_state();
     add_end(end);
     if (demands_.text && !demands_.needs_call) add_by_schema(start, *demands_.text, add_json, end);
@@ -221,17 +239,25 @@ class AnswerWriter {
     return add_marker(to, "<|message|>");
   }
 
-  void add_messages() {
+  void add_free_message(State channel, std::string_view name) {
+    const State body = add_any_text(add_marker(sketch_.text(channel, name), "<|message|>"));
+    sketch_.text(add_marker(add_marker(body, "<|end|>"), "<|start|>"), "assistant", Sketch::kStart);
+  }
+
+  // Returns the state before a channel's name.
+  State add_analysis() {
     const State channel = add_marker(Sketch::kStart, "<|channel|>");
-    const auto add_free_message = [&](std::string_view name) {
-      const State body = add_any_text(add_marker(sketch_.text(channel, name), "<|message|>"));
-      sketch_.text(add_marker(add_marker(body, "<|end|>"), "<|start|>"), "assistant", Sketch::kStart);
-    };
-    add_free_message("analysis");
+    add_free_message(channel, "analysis");
+    return channel;
+  }
+
+  void add_messages() {
+    const State channel = add_analysis();
     if (!demands_.needs_call) {
       const State body = add_json_header(sketch_.text(channel, "final"));
       const State end = demands_.text ? sketch_.add_state() : add_any_text(body);
-      demands_.text ? add_by_schema(body, *demands_.text, add_json, end) : add_free_message("commentary");
+      demands_.text ? add_by_schema(body, *demands_.text, add_json, end)
+                    : add_free_message(channel, "commentary");
       add_end(add_marker(end, "<|return|>"));
     }
     const State called = sketch_.add_state();
@@ -293,6 +319,38 @@ std::string name_of(const Demands& demands, const AnswerFormat& format) {
   return name;
 }
 
+// Follows both grammars together. Wherever only `whole` goes on, a call has begun.
+std::optional<Grammar::Fork> find_fork(const Grammar& whole, const Grammar& lead) {
+  const auto in_lead = [&](uint32_t symbol) -> uint32_t {
+    if (symbol < Grammar::kFirstControl) return symbol;
+    const Token token = whole.controls.at(symbol - Grammar::kFirstControl);
+    return Grammar::kFirstControl + (std::ranges::find(lead.controls, token) - lead.controls.begin());
+  };
+  std::set<uint32_t> undecided;
+  std::set<uint32_t> calling;
+  bool has_value = false;
+  std::set<std::pair<uint32_t, uint32_t>> seen{{0, 0}};
+  for (std::vector waiting(seen.begin(), seen.end()); !waiting.empty();) {
+    const auto [state, lead_state] = waiting.back();
+    waiting.pop_back();
+    undecided.insert(state);
+    for (const Grammar::Edge& edge : whole.edges_of(state)) {
+      for (uint32_t symbol = edge.first; symbol <= edge.last && symbol < Grammar::kFirstOutcome; ++symbol) {
+        const Grammar::Edge* led = lead.find_edge(lead_state, in_lead(symbol));
+        if (led == nullptr) {
+          calling.insert(edge.target);
+        } else if (lead.edges_of(led->target).empty()) {
+          has_value = true;
+        } else if (seen.emplace(edge.target, led->target).second) {
+          waiting.emplace_back(edge.target, led->target);
+        }
+      }
+    }
+  }
+  if (!has_value || calling.empty()) return {};
+  return Grammar::Fork{{undecided.begin(), undecided.end()}, {calling.begin(), calling.end()}};
+}
+
 }  // namespace
 
 std::string Demands::constraining_field() const {
@@ -309,6 +367,17 @@ Parsed<Bytes> answer_grammar(const Demands& demands, const AnswerFormat& format,
   const auto [found, is_new] = known->try_emplace(name_of(demands, format));
   if (is_new) found->second = translate(demands, format, tokenizer, limits);
   return found->second;
+}
+
+Bytes fork_of(ByteView grammar, const AnswerFormat& format) {
+  if (!format.text_is_json || format.calls == CallSyntax::kNone) return {};
+  const std::optional<Grammar> whole = Grammar::decode(grammar, UINT32_MAX);
+  if (!whole) return {};
+  const TokenLimits limits{.eos_token = whole->controls.front()};
+  const Grammar lead = AnswerWriter({}, format, limits).write_lead_to_value();
+  Bytes bytes;
+  wire::encode(wire::Added<Grammar::Fork>{find_fork(*whole, lead)}, bytes);
+  return bytes;
 }
 
 }  // namespace moehub

@@ -6,14 +6,15 @@ namespace moehub {
 
 std::optional<Grammar> Grammar::decode(ByteView bytes, uint32_t vocabulary) {
   Grammar grammar;
-  const auto& [controls, starts, edges] = grammar;
+  const auto& [controls, starts, edges, fork] = grammar;
   const auto is_sound = [&grammar](const Edge& edge) {
     return edge.move == Move::kClose || (edge.move < Move::kClose && edge.target < grammar.states());
   };
   if (!wire::decode(bytes, grammar) || starts.size() < 2 || !std::ranges::is_sorted(starts) ||
       starts.back() != edges.size() || !std::ranges::all_of(edges, is_sound) ||
       controls.size() > kFirstOutcome - kFirstControl || controls.empty() ||
-      std::ranges::max(controls) >= vocabulary) {
+      std::ranges::max(controls) >= vocabulary ||
+      (fork && !(std::ranges::is_sorted(fork->undecided) && std::ranges::is_sorted(fork->calling)))) {
     return {};
   }
   return grammar;

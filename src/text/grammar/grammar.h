@@ -32,6 +32,12 @@ struct Grammar {
     uint32_t target = 0;
   };
 
+  // Where an answer may still become either a value or a call. Both lists of states rise.
+  struct Fork {
+    std::vector<uint32_t> undecided;
+    std::vector<uint32_t> calling;  // a step from those, after which only a call can follow
+  };
+
   // Empty unless it is safe to follow, with a vocabulary of this size.
   static std::optional<Grammar> decode(ByteView bytes, uint32_t vocabulary);
 
@@ -45,6 +51,7 @@ struct Grammar {
   std::vector<Token> controls;  // the tokens that stand for themselves, such as those that end an answer
   std::vector<uint32_t> edge_starts;  // for each state, and one more. An answer starts in state 0
   std::vector<Edge> edges;            // a state's are in rising order
+  wire::Added<Fork> fork{};           // it needs store format 7
 };
 
 }  // namespace moehub

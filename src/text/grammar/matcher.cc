@@ -1,6 +1,8 @@
 #include "text/grammar/matcher.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "base/check.h"
 #include "text/grammar/token_index.h"
@@ -50,6 +52,7 @@ Matcher::Matcher(Grammar grammar, const Tokenizer& tokenizer)
 
 void Matcher::push(Token token) {
   allowed_.clear();
+  without_calls_.clear();
   const auto take = [this](uint32_t symbol) {
     if (position_) position_ = after(*position_, symbol);
   };
@@ -61,6 +64,34 @@ void Matcher::push(Token token) {
 }
 
 size_t Matcher::find_allowed() {
+  without_calls_.clear();
+  shuns_calls_ =
+      position_ && grammar_.fork && std::ranges::binary_search(grammar_.fork->undecided, position_->state);
+  size_t work = find_mask();
+  shuns_calls_ = false;
+  if (!std::exchange(has_shunned_, false)) return work;
+  without_calls_ = allowed_;
+  work += find_mask();
+  if (without_calls_ == allowed_ || std::ranges::none_of(without_calls_, std::identity()))
+    without_calls_.clear();
+  return work;
+}
+
+std::span<const uint64_t> Matcher::mask_for(bool is_redraw) const {
+  if (without_calls_.empty()) return allowed_;
+  return is_redraw ? without_calls_ : std::span<const uint64_t>();
+}
+
+bool Matcher::needs_redraw(Token drawn) const {
+  return !without_calls_.empty() && (allowed_[drawn / 64] >> drawn % 64 & 1) == 0;
+}
+
+Sampling Matcher::for_redraw(Sampling sampling) {
+  sampling.seed = ~sampling.seed;
+  return sampling;
+}
+
+size_t Matcher::find_mask() {
   const TokenIndex& index = tokenizer_.index();
   if (has_strayed()) {
     allowed_ = index.plain_up_to[0];
@@ -82,6 +113,11 @@ size_t Matcher::find_allowed() {
 std::optional<Matcher::Position> Matcher::after(Position position, uint32_t symbol) {
   const Grammar::Edge* edge = grammar_.find_edge(position.state, symbol);
   if (edge == nullptr) return {};
+  if (shuns_calls_ && edge->move == Move::kStep &&
+      std::ranges::binary_search(grammar_.fork->calling, edge->target)) {
+    has_shunned_ = true;
+    return {};
+  }
   if (edge->move == Move::kStep) return Position{edge->target, position.top};
   if (edge->move == Move::kOpen) {
     stack_.push_back(position);

@@ -22,11 +22,19 @@ class Matcher {
   // After a token that was not allowed, none is.
   void push(Token token);
   bool has_strayed() const { return !position_; }
-  // Finds the tokens that may come next. Returns the work: at most a step for each byte of the vocabulary,
+  // Finds the tokens that may come next. Returns the work: at most two steps for each byte of the vocabulary,
   // whatever the grammar.
   size_t find_allowed();
   // A TokenMask. Empty from a push() until find_allowed().
   std::span<const uint64_t> allowed() const { return allowed_; }
+
+  // The mask for a position's draw, which is empty if all tokens take part. A mask would give the chance of
+  // prose to a call. So where both a call and the value may begin, the first draw has none, and a token that
+  // is not allowed is drawn again from those that begin no call.
+  std::span<const uint64_t> mask_for(bool is_redraw) const;
+  bool needs_redraw(Token drawn) const;
+  // With the same seed, the point that is drawn would depend on the token that was refused.
+  static Sampling for_redraw(Sampling sampling);
 
  private:
   struct Position {
@@ -35,6 +43,7 @@ class Matcher {
   };
 
   std::optional<Position> after(Position position, uint32_t symbol);
+  size_t find_mask();
   std::optional<size_t> plain_characters_allowed(const TokenIndex& index) const;
   size_t allow_from(const auto& trie);
 
@@ -44,6 +53,9 @@ class Matcher {
   // Each entry links to the one below it, so trying a token changes none.
   std::vector<Position> stack_{1};
   std::vector<uint64_t> allowed_;
+  std::vector<uint64_t> without_calls_;  // empty unless both a call and something else may begin
+  bool shuns_calls_ = false;             // while that is being found
+  bool has_shunned_ = false;
 };
 
 }  // namespace moehub

@@ -20,6 +20,8 @@ class SyntaxReader {
   virtual void take_text(std::string_view text) = 0;
   // One of the format's markers.
   virtual void take_control(std::string_view name) = 0;
+  // Before end(), if the model had more to write.
+  virtual void interrupt() {}
   virtual void end() = 0;
   virtual bool is_in_reasoning() const = 0;
 };

@@ -27,7 +27,13 @@ class TagReader final : public SyntaxReader {
   }
   void take_control(std::string_view name) override { take_text(name); }
 
+  // More members may have been about to follow.
+  void interrupt() override {
+    if (!after_brace_.empty()) judge_call(true);
+  }
+
   void end() override {
+    if (!after_brace_.empty()) judge_call(false);
     while (call_) {
       call_->end();
       leave_call("");
@@ -46,7 +52,8 @@ class TagReader final : public SyntaxReader {
 
   void take(char byte) {
     const bool is_blank = kBlanks.find(byte) != kBlanks.npos;
-    if (follows_brace_ && !is_blank && byte != '}') check_end_of_call(byte);
+    if (follows_brace_ && format_.slips == Slips::kAwaited) return take_after_brace(byte, is_blank);
+    if (follows_brace_ && !is_blank && byte != '}') check_as_earlier_releases(byte);
     switch (place_) {
       case Place::kOpening:
         if (byte == '\n' && tags_.is_empty()) return;
@@ -74,25 +81,44 @@ class TagReader final : public SyntaxReader {
     }
   }
 
-  // If more members follow, its last brace came too soon.
-  void check_end_of_call(char byte) {
-    const bool is_list = format_.calls == CallSyntax::kList;
+  static bool is_stray(char byte) { return byte == ',' || byte == '"'; }
+
+  bool goes_on_after_stray(char stray, char next) const {
+    return format_.calls == CallSyntax::kList && stray == ',' ? next == '"' : next != '<' && next != ']';
+  }
+
+  // If members or an object follow, the call's last brace came too soon. No other part begins until that is
+  // known, since a response closes the call's item then.
+  void take_after_brace(char byte, bool is_blank) {
+    const bool is_filler = is_blank || byte == '}';
+    if (after_brace_.empty() && is_filler) return;
+    after_brace_ += byte;
+    if (after_brace_.size() == 1) {
+      if (!is_stray(byte)) judge_call(byte == '{');
+    } else if (!is_filler && byte != ',') {
+      may_be_arguments_ = byte == '{' && format_.calls == CallSyntax::kList && after_brace_[0] == ',';
+      judge_call(goes_on_after_stray(after_brace_[0], byte));
+    }
+  }
+
+  // They passed a stray on as text at once, so only a chat's call could wait for what follows.
+  void check_as_earlier_releases(char byte) {
     if (stray_ == 0) {
       stray_ = byte;
       stray_offset_ = offset_;
-      // A stray is text, at which a response must close the call's item. A chat can wait for what follows.
-      const bool is_stray = byte == ',' || byte == '"';
-      const bool waits = format_.slips == Slips::kMarked ? is_stray : is_list && byte == ',';
-      if (!waits) judge_call(is_stray);
+      const bool waits = format_.slips == Slips::kMarked ? is_stray(byte)
+                                                         : format_.calls == CallSyntax::kList && byte == ',';
+      if (!waits) judge_call(is_stray(byte));
     } else if (offset_ > stray_offset_ && byte != ',') {
-      judge_call(is_list && stray_ == ',' ? byte == '"' : byte != '<' && byte != ']');
+      judge_call(goes_on_after_stray(stray_, byte));
     }
   }
 
   void judge_call(bool has_slipped) {
     follows_brace_ = false;
     stray_ = 0;
-    if (has_slipped) list_.break_call(format_.slips == Slips::kMarked ? "," : "");
+    if (has_slipped) list_.break_call(format_.slips >= Slips::kMarked ? "," : "");
+    read_again(std::exchange(after_brace_, {}));
   }
 
   bool find_tag(char byte, std::initializer_list<std::string_view> tags) {
@@ -145,12 +171,14 @@ class TagReader final : public SyntaxReader {
       if (!call_->has_appeared()) unread_ += byte;
       return;
     }
+    if (may_be_arguments_ && !call_->has_appeared()) list_.break_call(",");
     leave_call(step == CallReader::Step::kBroken ? std::string{byte} : "");
   }
 
   // What never became a call is text after all. `rest` was read after it.
   void leave_call(std::string rest) {
     const bool has_appeared = std::exchange(call_, nullptr)->has_appeared();
+    may_be_arguments_ = false;
     place_ = has_appeared ? Place::kAfterCall : Place::kText;
     if (has_appeared) {
       follows_brace_ = format_.slips != Slips::kUnseen && format_.calls != CallSyntax::kPairs;
@@ -179,8 +207,10 @@ class TagReader final : public SyntaxReader {
   std::string line_breaks_;
   bool drops_line_breaks_ = false;
   bool in_json_ = false;
-  bool follows_brace_ = false;  // that ended a call
-  char stray_ = 0;              // the first byte after it
+  bool follows_brace_ = false;     // that ended a call
+  std::string after_brace_;        // held back, from the first stray on
+  bool may_be_arguments_ = false;  // the list's next object, if it turns out to have no name
+  char stray_ = 0;                 // the first byte after that brace, in the earlier readings
   size_t stray_offset_ = 0;
   std::unique_ptr<CallReader> call_;
   std::string unread_;        // the call's text, until it has appeared

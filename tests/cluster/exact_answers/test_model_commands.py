@@ -32,17 +32,28 @@ def test_answers_follow_the_seed_but_not_whether_weights_are_written(model, tmp_
     assert answers(model) == answers(tmp_path / "bare") != answers(tmp_path / "other")
 
 
-@pytest.mark.xfail(reason="a mended grammar allows other tokens", raises=AssertionError, strict=True)
-def test_an_answer_with_a_schema_is_that_of_0_12_0(model):
-    schema = {"name": "a", "schema": {"type": "string", "format": "hostname"}}
-    body = {
-        "prompt": "Hello",
-        "seed": 1,
-        "max_tokens": 8,
-        "response_format": {"type": "json_schema", "json_schema": schema},
-    }
-    answer = json.loads(moehub("reference", "--model", model, input=json.dumps(body), check=False).stdout)
-    assert answer["token_ids"] == [264, 354, 1352, 1121, 1263, 1330, 755, 109]
+FLAG_AND_CHOICE = {"a": {"type": "boolean"}, "b": {"enum": [1, "x"]}}
+
+
+@pytest.mark.parametrize(
+    ("schema", "tokens"),
+    [
+        ({"type": "string", "format": "hostname"}, [264, 354, 1352, 1121, 1263, 1330, 800, 812]),
+        ({"type": "string", "format": "uri"}, [264, 354, 1350, 698, 1429, 1197, 713, 424]),
+        ({"type": "number", "minimum": 0, "maximum": 5}, [56, 104, 48, 57, 58, 2]),
+        ({"type": "string", "pattern": r"^[a-f]{3}-\d+$"}, [264, 104, 1424, 48, 308, 296, 302, 57]),
+        (
+            {"type": "object", "properties": FLAG_AND_CHOICE, "required": ["a", "b"]},
+            [442, 13, 260, 37, 390, 264, 312, 35],
+        ),
+    ],
+)
+def test_an_answer_with_a_schema_is_that_of_0_13_1(model, schema, tokens):
+    """A release that changes one of these must say so in its changelog."""
+    form = {"type": "json_schema", "json_schema": {"name": "a", "schema": schema}}
+    body = {"prompt": "Hello", "seed": 1, "max_tokens": 8, "response_format": form}
+    answer = json.loads(moehub("reference", "--model", model, input=json.dumps(body)).stdout)
+    assert answer["token_ids"] == tokens
 
 
 def test_a_flipped_byte_is_named_and_synth_repairs_it(model):

@@ -239,12 +239,9 @@ INSTANTIATE_TEST_SUITE_P(Families, TaggedAnswer, testing::Values(1));
 
 class HarmonysAnswer : public AnswerForms {};
 
-TEST_P(HarmonysAnswer, StopsAtAHeadersWordOnlyInTheNewerStoreFormat) {
-  const json body{{"input", "hi"}, {"stop", "assistant"}};
+TEST_P(HarmonysAnswer, StopsSkipHeadersEvenInANewGroup) {
   reply(GroupTable{.groups = {{.store_format = 5}}});
-  EXPECT_EQ(call("POST", "/v1/responses", body)->response.status, 503);
-  reply(GroupTable{.groups = {{.store_format = 6}}});
-  call("POST", "/v1/responses", body);
+  call("POST", "/v1/responses", {{"input", "hi"}, {"stop", "assistant"}});
   EXPECT_TRUE(last<Submit>().request.generation.extras.value().framing);
 }
 

@@ -10,27 +10,28 @@
 namespace moehub {
 namespace {
 
-Request with_stop(const std::string& stop) {
-  Request request{.generation = {.stop = {stop}}, .presentation = Presentation().encode()};
-  request.generation.extras = Extras{.framing = Framing()};
-  return request;
+using Slips = AnswerFormat::Slips;
+
+std::string saved_for(Shape shape, const GroupTable& table) {
+  const Presentation presentation{
+      .shape = shape, .format = AnswerFormat{.calls = CallSyntax::kTagged, .slips = Slips::kAwaited}};
+  Request request{.presentation = presentation.encode() + presentation.encode_rest({})};
+  fit_to_store_formats(request, table);
+  return request.presentation;
 }
 
-TEST(StoreFormat, StopsSkipHeadersOnlyOnceEveryGroupDoesSo) {
-  GroupTable table{.groups = {{.store_format = 6}, {.store_format = 5}}};
-  Request request = with_stop("assistant");
-  EXPECT_EQ(fit_to_store_formats(request, table).error().status, 503);
+Slips slips_in(const std::string& saved) { return Presentation::decode(saved).value().format.value().slips; }
 
-  Request other = with_stop("User:");
-  ASSERT_TRUE(fit_to_store_formats(other, table));
-  EXPECT_EQ(other.generation, Generation{.stop = {"User:"}});
-  EXPECT_EQ(other.presentation, Presentation().encode());
-
-  table.groups[1].store_format = 6;
-  ASSERT_TRUE(fit_to_store_formats(request, table));
-  EXPECT_EQ(request.generation, with_stop("assistant").generation);
-  EXPECT_NE(request.presentation[0], Presentation().encode()[0]);
-  EXPECT_TRUE(Presentation::decode(request.presentation));
+TEST(StoreFormat, CallsAreReadAsReleasedUntilEveryGroupHasTheNewerFormat) {
+  for (const auto& [shape, released] :
+       {std::pair{Shape::kChat, Slips::kMarked}, {Shape::kResponse, Slips::kSeen}}) {
+    const std::string earlier = saved_for(shape, {.groups = {{.store_format = 7}, {.store_format = 6}}});
+    const std::string later = saved_for(shape, {.groups = {{.store_format = 7}, {.store_format = 7}}});
+    EXPECT_EQ(slips_in(earlier), released);
+    EXPECT_EQ(slips_in(later), Slips::kAwaited);
+    EXPECT_EQ(earlier[0], Presentation().encode()[0]);
+    EXPECT_NE(later[0], earlier[0]);
+  }
 }
 
 TEST(StoreFormat, NoLaterNewsOrGroupUndoesAnUpgrade) {
@@ -43,26 +44,16 @@ TEST(StoreFormat, NoLaterNewsOrGroupUndoesAnUpgrade) {
       GroupTable table;
       bool all_tell_of_it = true;
       for (GroupId group = 0; group < 2 || random() % 2 == 0; ++group) {
-        table.groups.push_back({.group = group, .store_format = std::array{0U, 5U, 6U, 6U}[random() % 4]});
-        all_tell_of_it &= table.groups.back().store_format == 6;
+        table.groups.push_back({.group = group, .store_format = std::array{0U, 6U, 7U, 7U}[random() % 4]});
+        all_tell_of_it &= table.groups.back().store_format == 7;
       }
       is_upgraded |= all_tell_of_it;
       Census newcomer;
       newcomer.merge(census.facts());
       newcomer.complete(table);
-      Request request = with_stop("assistant");
-      ASSERT_EQ(fit_to_store_formats(request, table).has_value(), is_upgraded) << seed;
+      ASSERT_EQ(slips_in(saved_for(Shape::kResponse, table)) == Slips::kAwaited, is_upgraded) << seed;
       census.note_formats(table);
     }
-  }
-}
-
-TEST(StoreFormat, GlmsAnswersKeepTheReleasedItemsUntilEveryGroupHasTheNewerOne) {
-  const Presentation presentation{.format = AnswerFormat{.calls = CallSyntax::kPairs, .keeps_strays = true}};
-  for (const uint32_t format : {5, 6}) {
-    Request request{.presentation = presentation.encode() + presentation.encode_rest({})};
-    ASSERT_TRUE(fit_to_store_formats(request, {.groups = {{.store_format = format}}}));
-    EXPECT_EQ(Presentation::decode(request.presentation).value().format.value().keeps_strays, format == 6);
   }
 }
 

@@ -1,9 +1,12 @@
 // Reasoning and calls in both APIs: streamed, whole and resumed answers agree.
 
+#include <random>
+
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "support/byte_tokenizer.h"
+#include "text/grammar/grammar.h"
 #include "unit/api/server_fixture.h"
 
 namespace moehub {
@@ -40,6 +43,7 @@ class ToolCallsTest : public ServerFixture {
   void SetUp() override {
     tokenizer_ = ascii_tokenizer();
     start();
+    reply(GroupTable{.groups = {{.store_format = 7}}});
     tokens_ = tokenizer_->encode(kAnswer);
     tokens_.push_back(kEnd);
   }
@@ -195,6 +199,59 @@ TEST_F(ToolCallsTest, AResponseThatIsCutAnywhereAgreesWithItsEvents) {
     EXPECT_EQ(done, response["output"]) << length;
     EXPECT_EQ(events.back()["response"], response);
   }
+}
+
+TEST_F(ToolCallsTest, AChatAndAResponseAgreeOnEveryCallWhateverFollowsItsBrace) {
+  const std::vector<std::string> words{",", "\"",       "}",          " ",  "\n",
+                                       "]", "\"b\": 2", "{\"c\": 3}", "so", "</tool_call>"};
+  std::mt19937 dice(1);
+  for (int round = 0; round < 200; ++round) {
+    std::string answer;
+    for (size_t calls = 1 + dice() % 2; calls > 0; --calls) {
+      answer += R"(<tool_call>{"name": "stock", "arguments": {"sku": 1}})";
+      for (size_t count = dice() % 4; count > 0; --count) answer += words[dice() % words.size()];
+    }
+    SCOPED_TRACE(answer);
+    tokens_ = tokenizer_->encode(answer);
+    tokens_.push_back(kEnd);
+    control_.clear();
+    const json choice = answered("chat/completions", {})->json()["choices"][0];
+    const json& calls = choice["message"]["tool_calls"];
+    const std::vector<json> events = answered("responses", {{"stream", true}})->events();
+    json done = json::array();
+    size_t seen = 0;
+    bool all_are_whole = true;
+    for (const json& event : std::span(events).first(events.size() - 1)) {
+      if (event["type"] != "response.output_item.done") continue;
+      const json& item = done.emplace_back(event["item"]);
+      if (item["type"] != "function_call") continue;
+      ASSERT_EQ(item["arguments"], calls.at(seen++)["function"]["arguments"]);
+      ASSERT_EQ(item["status"] == "completed", json::accept(item["arguments"].get<std::string>()));
+      all_are_whole &= item["status"] == "completed";
+    }
+    ASSERT_EQ(seen, calls.size());
+    ASSERT_EQ(choice["finish_reason"] == "tool_calls", all_are_whole);
+    ASSERT_EQ(done, events.end()[-2]["response"]["output"]);
+  }
+}
+
+TEST_F(ToolCallsTest, AKeyedFormatBesideToolsKeepsItsIdAndSeedInEitherStoreFormat) {
+  const json body = json::parse(R"({"input": "hi", "tools": [{"type": "function", "name": "stock"}],
+                                    "text": {"format": {"type": "json_object"}}})");
+  std::vector<Submit> submits;
+  for (const uint32_t format : {6, 7}) {
+    control_.clear();
+    reply(GroupTable{.groups = {{.store_format = format}}});
+    call("POST", "/v1/responses", body, {{"idempotency-key", "a"}});
+    submits.push_back(accept());
+    finish_with(submits.back().reader, {kEnd}, Finish::kStop);
+    const Request& request = submits.back().request;
+    EXPECT_EQ(Grammar::decode(request.generation.extras.value().grammar, UINT32_MAX).value().fork.has_value(),
+              format == 7);
+    EXPECT_TRUE(request.prompt_is_dated);
+  }
+  EXPECT_EQ(submits[0].id, submits[1].id);
+  EXPECT_EQ(submits[0].request.generation.sampling, submits[1].request.generation.sampling);
 }
 
 TEST_F(ToolCallsTest, AFollowUpIsTheSameHoweverItNamesTheEarlierTurn) {

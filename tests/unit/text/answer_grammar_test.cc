@@ -129,6 +129,45 @@ TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
   EXPECT_GE(seen_[Kind::kCall], calls == CallSyntax::kNone ? 0 : 50);
 }
 
+TEST_P(AnswerGrammarTest, TheForkTellsJustWhereACallBegins) {
+  const CallSyntax calls = GetParam();
+  std::mt19937 dice(1);
+  for (int round = 0; round < 32 && !HasFailure(); ++round) {
+    const auto bit = [round](int place) { return (round >> place & 1) != 0; };
+    const auto tokenizer = tokenizer_with_tags(bit(0));
+    Demands demands{.text = bit(1) ? schema_with("boxes") : Demands::Schema{"any", jinja::from_json("{}")},
+                    .needs_call = bit(2) && calls != CallSyntax::kNone};
+    if (calls != CallSyntax::kNone) demands.tools = {{"get", schema_with("sku")}};
+    AnswerFormat format{
+        .calls = calls, .has_think_tags = bit(3) && calls != CallSyntax::kHarmony, .text_is_json = true};
+    if (format.has_think_tags && bit(4)) format.start = AnswerFormat::Start::kInReasoning;
+    format.markers = markers_of(calls, format.has_think_tags, *tokenizer);
+    Bytes bytes = answer_grammar(demands, format, *tokenizer, kLimits).value();
+    const Bytes fork = fork_of(bytes, format);
+    ASSERT_EQ(fork.empty(), demands.needs_call || demands.tools.empty()) << round;
+    if (fork.empty()) continue;
+    const Grammar unforked = Grammar::decode(bytes, 300).value();
+    bytes.insert(bytes.end(), fork.begin(), fork.end());
+    const Grammar grammar = Grammar::decode(bytes, 300).value();
+    const Grammar no_calls =
+        Grammar::decode(answer_grammar({.text = demands.text}, format, *tokenizer, kLimits).value(), 300)
+            .value();
+    for (int walk = 0; walk < 20; ++walk) {
+      Matcher matcher(grammar, *tokenizer);
+      Matcher with(unforked, *tokenizer);
+      Matcher without(no_calls, *tokenizer);
+      for (const Token token : random_walk(grammar, *tokenizer, dice, 100)) {
+        ASSERT_EQ(allowed_by(matcher), allowed_by(with));
+        const bool is_open = !allowed_by(without).empty() && allowed_by(without) != allowed_by(with);
+        ASSERT_EQ(matcher.mask_for(false).empty(), is_open) << round;
+        ASSERT_TRUE(std::ranges::equal(matcher.mask_for(true), (is_open ? without : with).allowed()))
+            << round;
+        for (Matcher* each : {&matcher, &with, &without}) each->push(token);
+      }
+    }
+  }
+}
+
 TEST(AnswerGrammar, TextBesideAStrictToolMayBeAnythingThatIsNotReasoning) {
   const auto tokenizer = tokenizer_with_tags(false);
   const Parsed<Bytes> bytes =

@@ -23,7 +23,7 @@ AnswerFormat format_of(CallSyntax calls, Start start = Start::kFresh) {
     format.markers.push_back({static_cast<Token>(format.markers.size()), name});
   format.text_parameters = {{"note", "text"}, {"note", "title", true}};
   format.keeps_strays = true;
-  format.slips = AnswerFormat::Slips::kMarked;
+  format.slips = AnswerFormat::Slips::kAwaited;
   return format;
 }
 
@@ -139,18 +139,40 @@ TEST(AnswerParts, AStrayWithNothingAfterItLeavesACallWhole) {
   }
 }
 
-TEST(AnswerParts, OnlyAChatsCallIsMarkedAndOnlyOnceIfMembersFollow) {
+TEST(AnswerParts, EachSavedReadingTreatsMembersAfterTheBraceAsItDid) {
   using Slips = AnswerFormat::Slips;
   const std::string answer =
       R"(<tool_call>{"name": "f", "arguments": {"a": 1}}, "b": 2}, "c": 3}}</tool_call>)";
   for (const CallSyntax syntax : {CallSyntax::kTagged, CallSyntax::kList}) {
     for (const auto& [slips, call] : {std::pair{Slips::kUnseen, R"(call f {"a": 1})"},
                                       {Slips::kSeen, R"(cut f {"a": 1})"},
-                                      {Slips::kMarked, R"(cut f {"a": 1},)"}}) {
+                                      {Slips::kMarked, R"(cut f {"a": 1},)"},
+                                      {Slips::kAwaited, R"(cut f {"a": 1},)"}}) {
       AnswerFormat format = format_of(syntax);
       format.slips = slips;
       EXPECT_EQ(read(format, answer).at(0), call);
     }
+  }
+}
+
+TEST(AnswerParts, AnObjectAfterTheBraceMayBeTheCallsArguments) {
+  const std::string call = R"(<tool_call>{"name": "f"})";
+  expect_all(format_of(CallSyntax::kTagged),
+             {{call + R"( {"path": "a"}</tool_call>)", {"cut f {},", R"({"path": "a"}</tool_call>)"}},
+              {call + R"(</tool_call>{"path": "a"})", {"call f {}", R"({"path": "a"})"}}});
+  expect_all(format_of(CallSyntax::kList),
+             {{call + R"({"path": "a"}])", {"cut f {},", R"({"path": "a"}])"}},
+              {call + R"(, {"path": "a"}])", {"cut f {},", R"(, {"path": "a"}])"}},
+              {call + R"(, {"arguments": {}, "name": "g"}])", {"call f {}", "call g {}"}},
+              {call + R"(, {"argu)", {"call f {}", R"(, {"argu)"}}});
+}
+
+TEST(AnswerParts, ACallThatIsCutOffAfterAStrayIsNotWhole) {
+  for (const Finish finish : {Finish::kStop, Finish::kLength}) {
+    AnswerParts parts(format_of(CallSyntax::kTagged));
+    parts.push(kPlain, {R"(<tool_call>{"name": "f"},)", finish});
+    EXPECT_EQ(parts.parts().at(0).is_whole_call, finish == Finish::kStop);
+    EXPECT_EQ(parts.parts().at(1).text, ",");
   }
 }
 
@@ -340,7 +362,10 @@ TEST(AnswerParts, AnyRunOfMarkersReadsAlikeHoweverItIsCut) {
   for (int round = 0; round < 4000; ++round) {
     std::string answer;
     for (size_t count = dice() % 16; count > 0; --count) answer += words[dice() % words.size()];
-    read(format_of(static_cast<CallSyntax>(1 + round % 4)), answer);
+    AnswerFormat format = format_of(static_cast<CallSyntax>(1 + round % 4));
+    read(format, answer);
+    format.slips = AnswerFormat::Slips::kMarked;
+    read(format, answer);
   }
 }
 
