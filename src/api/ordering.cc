@@ -299,9 +299,8 @@ ApiResult<Origin::Next> ApiServer::Ordering::on_opened(const Request& saved) {
                                    : !cannot_begin && saved.model_fingerprint == model_fingerprint;
   const KeyedAttempt::Match match = attempt->match(saved);
   if (match == KeyedAttempt::Match::kOtherSchemas)
-    return refuse(
-        409, "idempotency_key_reused",
-        "this Idempotency-Key was first sent with other schemas or settings for tools; send a new key");
+    return tl::unexpected(reused_key(
+        "this Idempotency-Key was first sent with other schemas or settings for tools; send a new key"));
   if (is_by_its_model) return Next::kRead;
   if (match == KeyedAttempt::Match::kMayBeOtherModels &&
       !std::exchange(precedent.needs_model_in_digest, true))
