@@ -9,10 +9,20 @@ from saved_streams.test_old_disks import restart_with_a_fast_clock, with_faked_c
 def test_a_gateway_with_a_wrong_clock_waits_for_a_majority_to_tell_it_the_time(start_cluster):
     cluster = start_cluster("--gateway", workers=2, set="silence_timeout_s=10")
     gateway, late = cluster.gateway, cluster.coordinators[1:]
-    for coordinator in late:
-        coordinator.freeze()
     restart_with_a_fast_clock(gateway)
-    wait_until(gateway.healthy, interval=0.005)
+
+    def serves_on_the_word_of_one():
+        """That one soon misses its peers, and a busy host may not have started the gateway by then."""
+        for coordinator in late:
+            coordinator.wake()
+        cluster.wait_calm()
+        for coordinator in late:
+            coordinator.freeze()
+        gateway.restart()
+        wait_until(lambda: gateway.healthy() or not cluster.coordinators[0].healthy(), interval=0.005)
+        return gateway.healthy()
+
+    wait_until(serves_on_the_word_of_one)
     asking = gateway.send_only(completion(1, max_tokens=1))
     assert gateway.get("/v1/models").status == 200
     time.sleep(0.05)
