@@ -59,7 +59,11 @@ function(moehub_folder name)
     target_include_directories(${name}_test PRIVATE tests)
     # The C library first, or GoogleTest would get the regcomp of Oniguruma, which takes other flags.
     target_link_libraries(${name}_test -l:libc.so.6 moehub_${name} GTest::gmock GTest::gtest_main rapidcheck)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    # The longest programs take minutes on one core.
+    foreach(shard RANGE 7)
+      add_test(NAME ${name}_${shard} COMMAND ${name}_test --gtest_brief=1)
+      set_tests_properties(${name}_${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+    endforeach()
   endif()
 endfunction()
 

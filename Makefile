@@ -2,17 +2,21 @@
 
 VENV ?= .venv
 JOBS ?= $(shell nproc)
-# A test's cluster keeps several cores busy.
-CLUSTERS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# Most tests' clusters wait more than they compute.
+CLUSTERS ?= $(shell echo $$((($(JOBS) * 3 + 3) / 4)))
 FUZZ_SECONDS ?= 600
 PREFIX ?= /usr/local
 CHECKPOINT ?= ibm-granite/granite-3.1-1b-a400m-instruct
 # NumPy's threads would spin on every core in each of pytest's processes, and starve the clusters.
-PYTEST = OPENBLAS_NUM_THREADS=1 $(VENV)/bin/pytest --numprocesses $(CLUSTERS) $(PYTEST_FLAGS)
+PYTEST = OPENBLAS_NUM_THREADS=1 $(VENV)/bin/pytest $(PYTEST_FLAGS)
+SIDE_BY_SIDE = --numprocesses $(CLUSTERS) --dist worksteal
 CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
 # $(call build,FOLDER,TARGET,CMAKE OPTIONS)
 build = { test -f $1/build.ninja || cmake -G Ninja -B $1 $3; } && cmake --build $1 --parallel $(JOBS) --target $2
+# $(call pytest_in_turns,FOLDER). Exit code 5 says that PYTEST_FLAGS picked no test of that turn.
+pytest_in_turns = { $(PYTEST) $(SIDE_BY_SIDE) -m 'not alone and not rebuilds' $1 || test $$? = 5; } && \
+	{ $(PYTEST) -m alone $1 || test $$? = 5; }
 
 .PHONY: moehub demo chat test test-real-model test-rebuilds sanitize sanitize-address sanitize-thread fuzz lint format \
 	package install clean build-tools test-tools dev-tools
@@ -30,26 +34,28 @@ chat: moehub $(VENV)/installed
 test: test-tools
 	$(call build,build,all)
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure
-	$(PYTEST) tests
+	$(call pytest_in_turns,tests)
 
 test-real-model: moehub $(VENV)/installed
 	$(VENV)/bin/pytest -rs tests/trained/real_*.py
 
 # Apart from the other tests, whose clusters these builds would starve.
-test-rebuilds: test-tools
-	MOEHUB_TEST_REBUILDS=1 $(VENV)/bin/pytest tests/cluster/operator_tools/test_package.py -k install_from_a_clone
-	MOEHUB_TEST_REBUILDS=1 $(VENV)/bin/pytest tests/cluster/availability/test_rolling_upgrade.py \
-		tests/cluster/availability/test_groups_in_an_upgrade.py tests/cluster/saved_streams/test_marks_in_an_upgrade.py \
-		tests/cluster/saved_streams/test_replaced_machines.py tests/trained/test_answers_in_an_upgrade.py
+test-rebuilds: moehub test-tools
+	$(VENV)/bin/python tests/cluster/last_release.py
+	$(VENV)/bin/python tests/cluster/next_release.py
+	$(PYTEST) -m rebuilds tests/cluster/operator_tools/test_package.py
+	$(PYTEST) $(SIDE_BY_SIDE) -m rebuilds --ignore tests/cluster/operator_tools/test_package.py tests
 
 sanitize: sanitize-address sanitize-thread
 
 sanitize-address: SANITIZERS = address,undefined
 sanitize-thread: SANITIZERS = thread
+# A sanitizer multiplies each cluster's work.
+sanitize-address sanitize-thread: CLUSTERS = $(shell echo $$((($(JOBS) + 3) / 4)))
 sanitize-address sanitize-thread: sanitize-%: test-tools
 	$(call build,build-$*,moehub,-DMOEHUB_SANITIZE=$(SANITIZERS))
-	MOEHUB=build-$*/moehub TSAN_OPTIONS=suppressions=$(CURDIR)/tests/cluster/tsan_suppressions.txt \
-		$(PYTEST) tests/cluster
+	export MOEHUB=build-$*/moehub TSAN_OPTIONS=suppressions=$(CURDIR)/tests/cluster/tsan_suppressions.txt; \
+		$(call pytest_in_turns,tests/cluster)
 
 fuzz: dev-tools
 	$(call build,build-fuzz,fuzzers,-DCMAKE_CXX_COMPILER=clang++-19 -DMOEHUB_FUZZ=ON)

@@ -31,3 +31,7 @@ for 20 ms a second, 200 ms in 5 s or 1 s in 5. Without one it passes with one to
 
 **Last review,** by another model. The test is stricter than its original for workers, wake-ups and later bursts. It is laxer in the first 2 s, which may take 150 ms
 where 3 s could take 90, and a coordinator on a host with costly wake-ups can pass at 4 to 5% of a core. It stays, since the original failed healthy nodes.
+
+**The original limit is back.** The refused run had seven other clusters beside it, and the test now runs alone. Every node must again stay under 3% of a core in the first 3 s, and also in the next 10.
+The limits on wake-ups and on work stay, so it is stricter than both earlier forms. On a virtual Xeon with 95 us a wake-up, coordinators used 1.5% even beside builds.
+The host in the table above would leave little room. If it fails there, cut the control lane's 140 wake-ups a second: about ten timers each wake it by themselves.

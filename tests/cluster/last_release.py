@@ -1,20 +1,38 @@
-"""Builds the release that rolls to this one from the repository's history."""
+"""Builds the release that rolls to this one from the repository's history, once on each machine."""
 
+import os
+import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
-import pytest
 from harness import REPOSITORY
 
 COMMIT = "4f246f8c74366c0208f4597266886aac5e10e7c1"
+FOLDER = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "moehub" / COMMIT
 
 
-def build(tmp_path_factory, commit=COMMIT):
-    if subprocess.run(["git", "cat-file", "-e", commit], cwd=REPOSITORY).returncode:
-        pytest.skip("that release is not in this checkout's history: `git fetch --unshallow` gets it")
-    folder = tmp_path_factory.getbasetemp() / commit
-    if not folder.exists():
-        folder.mkdir()
-        sources = subprocess.check_output(["git", "archive", commit], cwd=REPOSITORY)
-        subprocess.run(["tar", "-x"], cwd=folder, input=sources, check=True)
-    subprocess.run(["make", "moehub"], cwd=folder, check=True)
-    return folder / "build/moehub"
+def build_program(sources, folder):
+    """Keeps only the program and its libraries. The folder appears whole or not at all."""
+    subprocess.run(["make", "moehub"], cwd=sources, check=True)
+    draft = folder.with_suffix(".draft")
+    shutil.copytree(sources / "build/lib", draft / "lib", dirs_exist_ok=True)
+    for name in ("moehub", "delay_relay"):
+        shutil.copy(sources / "build" / name, draft)
+    draft.rename(folder)
+
+
+def program():
+    if not FOLDER.exists():
+        archive = subprocess.run(
+            ["git", "archive", COMMIT], cwd=REPOSITORY, stdout=subprocess.PIPE, check=False
+        )
+        assert archive.returncode == 0, "the last release is missing: `git fetch --unshallow` gets it"
+        with tempfile.TemporaryDirectory() as sources:
+            subprocess.run(["tar", "-x"], cwd=sources, input=archive.stdout, check=True)
+            build_program(Path(sources), FOLDER)
+    return FOLDER / "moehub"
+
+
+if __name__ == "__main__":
+    print(program())

@@ -2,10 +2,13 @@
 
 import re
 import shutil
-import subprocess
+import tempfile
+from pathlib import Path
 
 from harness import REPOSITORY
+from last_release import build_program
 
+FOLDER = REPOSITORY / "build/next-release"
 STORED_MARK = "stored-by-the-next-release"
 
 
@@ -39,9 +42,17 @@ def changed_sources():
     return sources
 
 
-def build_in(folder):
-    shutil.copytree(REPOSITORY, folder, ignore=shutil.ignore_patterns(".*", "build", "build-*", "dist"))
-    for name, source in changed_sources().items():
-        (folder / name).write_text(source)
-    subprocess.run(["make", "moehub"], cwd=folder, check=True)
-    return folder / "build/moehub"
+def program():
+    if not FOLDER.exists():
+        with tempfile.TemporaryDirectory() as sources:
+            left_out = shutil.ignore_patterns(".*", "build", "build-*", "dist")
+            shutil.copytree(REPOSITORY, sources, ignore=left_out, dirs_exist_ok=True)
+            for name, source in changed_sources().items():
+                Path(sources, name).write_text(source)
+            build_program(Path(sources), FOLDER)
+    return FOLDER / "moehub"
+
+
+if __name__ == "__main__":
+    shutil.rmtree(FOLDER, ignore_errors=True)
+    print(program())

@@ -65,6 +65,7 @@ def test_clients_cannot_take_the_stores_descriptors(start_cluster, many_sockets)
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer keeps freed memory")
+@pytest.mark.alone
 def test_unfinished_bodies_share_one_bound(start_cluster, many_sockets):
     node = start_cluster(coordinators=1).coordinators[0]
     before = node.private_bytes()

@@ -13,10 +13,7 @@ from harness import MOEHUB, PATIENCE, completion, moehub, wait_until
 from stock_users import Users
 
 LENGTH = 200
-REBUILDS = pytest.mark.skipif(
-    not os.environ.get("MOEHUB_TEST_REBUILDS"),
-    reason="it builds everything again, so only `make test-rebuilds` runs it",
-)
+REBUILDS = pytest.mark.rebuilds
 EACH_LAYOUT = pytest.mark.parametrize(("layout", "groups"), [("spans", 2), ("per-layer", 1), ("mixed", 1)])
 
 
@@ -62,13 +59,13 @@ def formats_of(cluster):
 
 
 @pytest.fixture(scope="module")
-def next_program(tmp_path_factory):
-    return os.environ.get("MOEHUB_NEXT") or next_release.build_in(tmp_path_factory.mktemp("next") / "moehub")
+def next_program():
+    return os.environ.get("MOEHUB_NEXT") or next_release.program()
 
 
 @pytest.fixture(scope="module")
-def last_program(tmp_path_factory):
-    return os.environ.get("MOEHUB_LAST") or last_release.build(tmp_path_factory)
+def last_program():
+    return os.environ.get("MOEHUB_LAST") or last_release.program()
 
 
 def test_the_next_releases_changes_still_apply():

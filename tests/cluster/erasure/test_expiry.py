@@ -70,6 +70,7 @@ def test_an_expired_stream_is_not_read_as_a_frozen_majority_wakes(start_cluster)
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer holds on to freed memory")
+@pytest.mark.alone
 def test_memory_and_disk_level_off(start_cluster):
     """Records are padded with noise, so that keeping them would stand out from the store's own buffers."""
     cluster = start_cluster(set=["retention_s=5"])

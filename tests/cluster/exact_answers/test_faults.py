@@ -149,6 +149,7 @@ def test_a_background_stream_is_adopted_when_its_coordinator_dies(start_cluster)
     assert cluster.finish(stream) == cluster.expected(body)
 
 
+@pytest.mark.alone
 def test_a_wiped_coordinator_catches_up_on_10000_streams_and_then_idles(cluster):
     first, second, third = cluster.coordinators
     oldest = first.stream(completion(1)).read()

@@ -1,6 +1,5 @@
 """What users install: the .deb, and `make install` in a fresh clone."""
 
-import os
 import re
 import shutil
 import subprocess
@@ -26,8 +25,6 @@ def unpack_the_deb(folder):
 
 
 def install_from_a_clone(folder):
-    if not os.environ.get("MOEHUB_TEST_REBUILDS"):
-        pytest.skip("it builds everything again, so only `make test-rebuilds` runs it")
     # A repository of its own, so that the clone has the files under test even if they are not committed.
     git = ["git", "--git-dir", folder / "origin", "--work-tree", REPOSITORY]
     run("git", "init", "--bare", folder / "origin")
@@ -39,7 +36,9 @@ def install_from_a_clone(folder):
     return folder / "prefix"
 
 
-@pytest.fixture(scope="module", params=[unpack_the_deb, install_from_a_clone])
+@pytest.fixture(
+    scope="module", params=[unpack_the_deb, pytest.param(install_from_a_clone, marks=pytest.mark.rebuilds)]
+)
 def prefix(request, tmp_path_factory):
     return request.param(tmp_path_factory.mktemp("package"))
 

@@ -115,18 +115,19 @@ def cpu_seconds_per_wake_up(seconds):
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer multiplies CPU time")
+@pytest.mark.alone
 def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
-    """Most of a heartbeat's cost is the host's, so wake-ups are counted, and only the rest is timed."""
+    """No node takes 3% of a core. Most of that is the host's price for waking, so the rest is timed too."""
     most_wake_ups_per_s = {"coordinator": 200, "worker": 40}
     larger_cost = 1.5  # of a node's wake-up, which also encrypts and finds more of its caches cold
     assert_answers(shared_cluster)
     began = time.monotonic()
     after_answers = {node: node.cpu_seconds() for node in shared_cluster.nodes}
-    time.sleep(2)  # for the hubs to go quiet and the stores to flush
+    time.sleep(3)
     for node, cpu_seconds in after_answers.items():
         share = (node.cpu_seconds() - cpu_seconds) / (time.monotonic() - began)
         print(f"{node} settles with {share:.2%}")
-        assert share < 0.075, node
+        assert share < 0.03, node
 
     began = time.monotonic()
     before = {node: (wake_ups_by_thread(node), node.cpu_seconds()) for node in shared_cluster.nodes}
@@ -138,9 +139,8 @@ def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
         work = total - wake_ups * charge * larger_cost
         seconds = time.monotonic() - began
         print(f"{node}: {wake_ups / seconds:.0f} wake-ups/s of {charge * 1e6:.0f} us, {work / seconds:+.2%}")
-        # The charge is only an estimate, so it gets more slack where the total is small anyway.
-        most_work = 0.01 if total < 0.03 * seconds else 0.005
-        if wake_ups > most_wake_ups_per_s[node.role] * seconds or work > most_work * seconds:
+        wakes_too_often = wake_ups > most_wake_ups_per_s[node.role] * seconds
+        if wakes_too_often or total > 0.03 * seconds or work > 0.01 * seconds:
             busy.append(node)
     assert not busy
 
@@ -202,6 +202,7 @@ def test_a_worker_added_to_the_file_joins_and_a_broken_file_is_ignored(cluster):
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer multiplies memory")
+@pytest.mark.alone
 def test_each_worker_loads_only_its_share(start_cluster):
     cluster = start_cluster(preset="medium", workers=15)
     expert_bytes = 48 * 128 * 3 * 256 * 128

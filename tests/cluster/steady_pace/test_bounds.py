@@ -128,6 +128,7 @@ def test_unread_answers_take_only_their_keys_share(keyed, front, sockets, asked)
 
 
 @pytest.mark.parametrize("through_gateway", [False, True])
+@pytest.mark.alone
 def test_many_choices_take_only_their_keys_share(start_cluster, sockets, through_gateway):
     settings = [f"max_readers_mib={ROOM_MIB}", "queue_timeout_s=3600"]
     cluster = start_cluster("--keys", "--gateway", workers=2, set=settings)
