@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include <fmt/ranges.h>
+#include <fmt/chrono.h>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/files.h"
@@ -14,7 +14,6 @@
 #include "node/old_usage_files.h"
 #include "node/process.h"
 #include "streams/store/backup.h"
-#include "streams/store/spare_names.h"
 
 namespace moehub {
 namespace {
@@ -43,8 +42,7 @@ class WorkingCopy {
     if (lock_) fs::remove_all(records_, ignored);
   }
 
-  // Returns the number of streams.
-  Result<uint64_t> make_and_check(const ClusterConfig& config, const NodeConfig& node) {
+  Result<BackupContents> make_and_check(const ClusterConfig& config, const NodeConfig& node) {
     return check_no_restore_is_unfinished(backup_).and_then([&] { return make(); }).and_then([&] {
       return check_backup(records_, options_of(config, node), node.id(), node.group)
           .map_error([&](const Error& error) {
@@ -80,23 +78,6 @@ Result<> restore_cluster_note(const fs::path& backup, const fs::path& folder,
   return write_cluster_note(folder, restored);
 }
 
-Result<> check_logs_of(const std::vector<NodeId>& members, std::string_view who,
-                       const std::vector<NodeId>& at_backup, const ClusterLogs& logs, Micros backup_wall) {
-  std::vector<std::string> whole;
-  for (const auto& [name, chain] : logs.chains) {
-    const bool joined_later = std::ranges::count(at_backup, node_id_of(name)) == 0;
-    if (std::ranges::count(members, node_id_of(name)) > 0 &&
-        logs.is_whole_since(name, backup_wall, joined_later))
-      whole.push_back(name);
-  }
-  // So many have one in common with any majority.
-  const size_t needed = (members.size() + 1) / 2;
-  if (whole.size() >= needed) return {};
-  return fail(
-      fmt::format("{} of the {}' logs must go back to the backup without a gap, but those that do are {}",
-                  needed, who, whole));
-}
-
 }  // namespace
 
 Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const NodeConfig& node,
@@ -125,42 +106,35 @@ Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const N
   return vouched;
 }
 
-Result<> check_logs(const ClusterConfig& config, const NodeConfig& node, const fs::path& backup,
-                    const ClusterLogs& logs) {
-  // A copy of the cluster that was given its own secret looks the same.
-  if (!logs.later_marks.empty()) {
-    return fail(fmt::format(
-        "the logs go on under a later secret; if that was this cluster's, add --former-mark {:08x}",
-        *logs.later_marks.begin()));
-  }
-  return read_cluster_note(backup).and_then([&](const std::optional<ClusterNote>& note) -> Result<> {
-    if (!note) return {};
-    const std::vector<NodeId> now = options_of(config, node).members;
-    std::vector<NodeId> then = members_that_wrote(backup / kRecords);
-    if (then.empty()) then = now;
-    return check_logs_of(now, "coordinators", then, logs, note->wall).and_then([&] {
-      return check_logs_of(then, "backup's coordinators", then, logs, note->wall);
-    });
-  });
+Result<> check_choice(BackupStreams choice, const BackupContents& contents) {
+  if (choice != BackupStreams::kMustHaveExpired || contents.last_expiry_wall <= SystemClock().wall())
+    return {};
+  return fail(fmt::format(
+      "the backup has streams that last until {:%F %T} UTC, and nothing can show that none was erased since. "
+      "Add --without-streams to restore all the rest, or --accept-undone-erasures to restore them too",
+      fmt::gmtime(std::time_t{contents.last_expiry_wall / kSecond})));
 }
 
-Result<uint64_t> check_data_folder(const ClusterConfig& config, const NodeConfig& node,
-                                   const fs::path& backup) {
+Result<BackupContents> check_data_folder(const ClusterConfig& config, const NodeConfig& node,
+                                         const fs::path& backup) {
   return WorkingCopy(backup).make_and_check(config, node);
 }
 
 Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config, const NodeConfig& node,
                                                     const fs::path& backup, const ClusterLogs& logs,
-                                                    MergeTerms terms) {
+                                                    RestoreChoices choices) {
   WorkingCopy copy(backup);
-  if (const auto checked = copy.make_and_check(config, node); !checked)
-    return tl::unexpected(checked.error());
+  const Result<> checked =
+      copy.make_and_check(config, node).and_then(std::bind_front(check_choice, choices.streams));
+  if (!checked) return tl::unexpected(checked.error());
   const fs::path folder = node.data_dir;
   const Result<Descriptor> lock = lock_folder(folder);
   if (!lock) return tl::unexpected(lock.error());
   const fs::path aside = folder / fmt::format("damaged-{}", SystemClock().wall() / kSecond);
-  terms.wall = SystemClock().wall();
-  terms.on_beginning = [&] { return write_file_atomically(folder / kUnfinishedRestore, "", 0600); };
+  const MergeTerms terms{
+      .accept_loss = choices.accept_loss,
+      .with_streams = choices.streams == BackupStreams::kRestored,
+      .on_beginning = [&] { return write_file_atomically(folder / kUnfinishedRestore, "", 0600); }};
   Logged logged = static_cast<const Logged&>(logs);
   for (const auto& [name, row] : logs.openings) {
     const NodeConfig* author = config.find(name);

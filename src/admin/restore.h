@@ -19,19 +19,27 @@ Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const N
                                             const std::filesystem::path& backup,
                                             std::set<ClusterMark> vouched);
 
-// Fails if the logs show that they may lack something that a majority logged after the backup.
-Result<> check_logs(const ClusterConfig& config, const NodeConfig& node, const std::filesystem::path& backup,
-                    const ClusterLogs& logs);
+// Fails unless it is whole, and that coordinator's.
+Result<BackupContents> check_data_folder(const ClusterConfig& config, const NodeConfig& node,
+                                         const std::filesystem::path& backup);
 
-// The number of streams in it. Fails unless it is whole, and that coordinator's.
-Result<uint64_t> check_data_folder(const ClusterConfig& config, const NodeConfig& node,
-                                   const std::filesystem::path& backup);
+// What becomes of the backup's streams. Any of them may have been erased since, whatever the logs say.
+enum class BackupStreams : uint8_t { kMustHaveExpired, kLeftOut, kRestored };
+
+struct RestoreChoices {
+  BackupStreams streams = BackupStreams::kMustHaveExpired;
+  bool accept_loss = false;  // as in MergeTerms
+};
+
+// Fails if the operator has yet to choose what becomes of some stream.
+Result<> check_choice(BackupStreams choice, const BackupContents& contents);
 
 // Adds the backup to whatever the stopped coordinator's own folder still holds. If that was damaged, it
 // returns where a copy of it was put.
 Result<std::optional<std::filesystem::path>> restore_data_folder(const ClusterConfig& config,
                                                                  const NodeConfig& node,
                                                                  const std::filesystem::path& backup,
-                                                                 const ClusterLogs& logs, MergeTerms terms);
+                                                                 const ClusterLogs& logs,
+                                                                 RestoreChoices choices);
 
 }  // namespace moehub

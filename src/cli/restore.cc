@@ -25,16 +25,23 @@ struct RestoreArguments {
   std::string name;
   std::string from;
   bool check = false;
+  bool dry_run = false;
   bool logs = false;
+  bool without_streams = false;
   bool accept_undone_erasures = false;
   bool accept_loss = false;
   bool accept_unmarked_backup = false;
   std::vector<std::string> former_marks;
+
+  BackupStreams streams() const {
+    if (without_streams) return BackupStreams::kLeftOut;
+    return accept_undone_erasures ? BackupStreams::kRestored : BackupStreams::kMustHaveExpired;
+  }
 };
 
 constexpr const char* kUnmarked =
-    "this backup is from before store format 6, so nothing shows which cluster it is of, nor whether the "
-    "logs go back to it; make sure of both, and restore it with --accept-unmarked-backup";
+    "this backup is from before store format 6, so nothing shows which cluster it is of; make sure that it "
+    "is this one's, and restore it with --accept-unmarked-backup";
 
 // check_cluster() deals with a mark that is damaged.
 bool is_unmarked(const fs::path& backup) {
@@ -98,8 +105,16 @@ Result<ClusterLogs> read_given_logs(const std::set<ClusterMark>& marks) {
   // std::cin reads through stdio, and takes its errors for the end.
   if (std::ferror(stdin) != 0) return fail("the logs could not be read to their end");
   if (!logs) return logs;
-  fmt::print("the logs have {} lines on erasures, {} on cancels and {} on keys\n", logs->erasures.size(),
-             logs->cancels.size(), logs->rows.size());
+  // A copy of the cluster that was given its own secret looks the same.
+  if (!logs->later_marks.empty()) {
+    return fail(fmt::format(
+        "the logs go on under a later secret; if that was this cluster's, add --former-mark {:08x}, and "
+        "otherwise take that cluster's lines out",
+        *logs->later_marks.begin()));
+  }
+  fmt::print("the logs have {} lines on erasures and {} on keys\n", logs->erasures.size(), logs->rows.size());
+  if (logs->unmarked_lines > 0)
+    fmt::print("left out {} lines that do not say which cluster they are of\n", logs->unmarked_lines);
   for (const auto& [mark, lines] : logs->other_clusters_lines)
     fmt::print("left out {} lines of a cluster with another secret, whose mark is {:08x}\n", lines, mark);
   return logs;
@@ -107,27 +122,25 @@ Result<ClusterLogs> read_given_logs(const std::set<ClusterMark>& marks) {
 
 Result<> restore(const ClusterConfig& config, const NodeConfig& node, const RestoreArguments& arguments,
                  const std::set<ClusterMark>& marks) {
-  if (is_unmarked(arguments.from) && !arguments.accept_unmarked_backup) return fail(kUnmarked);
   const Result<ClusterLogs> logs = arguments.logs ? read_given_logs(marks) : ClusterLogs{{}, marks};
   if (!logs) return tl::unexpected(logs.error());
-  const Result<> whole =
-      arguments.logs ? check_logs(config, node, arguments.from, *logs) : fail("there are no logs");
-  if (!whole && !arguments.accept_undone_erasures) {
-    return fail(
-        whole.error().message +
-        ". A stream that was erased or cancelled after the backup would come back, and so would a revoked "
-        "key, "
-        "unless a disk that is left knows better. Give the coordinators' logs on standard input with --logs, "
-        "or add --accept-undone-erasures if there are no more");
-  }
   return as_the_service(arguments.from, node.data_dir, [&](const fs::path& backup) {
-    return restore_data_folder(config, node, backup, *logs,
-                               {arguments.accept_loss, arguments.accept_undone_erasures})
+    return restore_data_folder(config, node, backup, *logs, {arguments.streams(), arguments.accept_loss})
         .map([&](const auto& aside) {
           if (aside)
             fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());
-          fmt::print("{} now has the backup's streams\n", node.name);
+          fmt::print("{} now has the backup's usage, keys and erasures, {} its streams\n", node.name,
+                     arguments.accept_undone_erasures ? "and" : "but none of");
         });
+  });
+}
+
+Result<> check(const ClusterConfig& config, const NodeConfig& node, const RestoreArguments& arguments) {
+  return as_the_service(arguments.from, arguments.from, [&](const fs::path& backup) {
+    return check_data_folder(config, node, backup).and_then([&](const BackupContents& contents) {
+      fmt::print("the backup of {} is whole, and holds {} streams\n", node.name, contents.streams);
+      return arguments.dry_run ? check_choice(arguments.streams(), contents) : Result<>();
+    });
   });
 }
 
@@ -143,14 +156,13 @@ Result<> check_or_restore(const ClusterConfig& config, const RestoreArguments& a
     former.insert(std::stoul(mark, nullptr, 16));
   }
   return check_cluster(config, *node, arguments.from, former)
-      .and_then([&](const std::set<ClusterMark>& marks) {
-        if (!arguments.check) return restore(config, *node, arguments, marks);
-        return as_the_service(arguments.from, arguments.from, [&](const fs::path& backup) {
-          return check_data_folder(config, *node, backup).map([&](uint64_t streams) {
-            fmt::print("the backup of {} is whole, and holds {} streams\n", node->name, streams);
-            if (is_unmarked(backup) && !arguments.accept_unmarked_backup) fmt::print("{}\n", kUnmarked);
-          });
-        });
+      .and_then([&](const std::set<ClusterMark>& marks) -> Result<> {
+        if (is_unmarked(arguments.from) && !arguments.accept_unmarked_backup) {
+          if (!arguments.check) return fail(kUnmarked);
+          fmt::print("{}\n", kUnmarked);
+        }
+        if (arguments.check || arguments.dry_run) return check(config, *node, arguments);
+        return restore(config, *node, arguments, marks);
       });
 }
 
@@ -162,14 +174,19 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--name", arguments->name, "The coordinator that the backup came from")->required();
   app.add_option("--from", arguments->from, "The unpacked backup")->required()->check(CLI::ExistingDirectory);
   app.add_flag("--check", arguments->check, "Only check that the backup is whole, and that coordinator's");
-  app.add_flag(
-      "--logs", arguments->logs,
-      "Read the coordinators' logs on standard input, and keep their erasures, cancels and revocations");
-  // Off, since erased text comes back. Turn it on only if no log is left. See
-  // journal/bugs/known-6-restore-undoes-erasure-and-cancel.md.
-  app.add_flag(
-      "--accept-undone-erasures", arguments->accept_undone_erasures,
-      "Restore without --logs, though that undoes the erasures, cancels and revocations that no disk has");
+  app.add_flag("--dry-run", arguments->dry_run,
+               "Only check the backup, and fail if a restore of it needs another option");
+  app.add_flag("--logs", arguments->logs,
+               "Read the coordinators' logs on standard input, and keep their erasures and revocations");
+  CLI::Option* without_streams =
+      app.add_flag("--without-streams", arguments->without_streams,
+                   "Restore usage, keys and erasures, but no stream of the backup");
+  // Off, since erased text can come back. Turn it on if the streams matter more than that. See
+  // journal/a-restore-fences-the-past.md.
+  app.add_flag("--accept-undone-erasures", arguments->accept_undone_erasures,
+               "Restore the backup's streams, though that undoes later cancels, and erasures that no disk or "
+               "log has")
+      ->excludes(without_streams);
   app.add_flag("--accept-loss", arguments->accept_loss,
                "Give up what the coordinator's own disk cannot read");
   app.add_flag("--accept-unmarked-backup", arguments->accept_unmarked_backup,
@@ -187,7 +204,7 @@ CommandAction declare(CLI::App& app) {
   };
 }
 
-const Command kRestore("restore", "Add a backup's streams to a stopped coordinator's folder", declare);
+const Command kRestore("restore", "Add a backup to a stopped coordinator's folder", declare);
 
 }  // namespace
 }  // namespace moehub

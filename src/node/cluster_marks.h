@@ -4,16 +4,16 @@
 // and a note in each coordinator's folder lists those that it has run under.
 
 #include <filesystem>
-#include <memory>
 #include <optional>
+#include <string>
 
+#include "base/result.h"
 #include "streams/erasure/erasure_log.h"
-#include "streams/replica.h"
 
 namespace moehub {
 
 struct ClusterNote {
-  Micros wall = 0;                 // the folder was in use then
+  Micros wall = 0;                 // when it was written
   std::vector<ClusterMark> marks;  // the latest comes last
 
   void add(ClusterMark mark);
@@ -21,12 +21,11 @@ struct ClusterNote {
 
 ClusterMark cluster_mark_of(const std::string& secret);
 
-// Empty if the folder is new, or an earlier release could still use it.
+// Empty if the folder is new, or from before store format 6.
 Result<std::optional<ClusterNote>> read_cluster_note(const std::filesystem::path& data_dir);
 Result<> write_cluster_note(const std::filesystem::path& data_dir, const ClusterNote& note);
 
-// Keeps the note, and has this process's lines for a restore marked.
-std::unique_ptr<Actor> make_cluster_marker(const std::filesystem::path& data_dir, bool folder_is_new,
-                                           ClusterMark mark, const Replica& replica, const Clock& clock);
+// Adds the mark to the folder's note, and to this process's lines for a restore.
+void mark_folder_and_log(const std::filesystem::path& data_dir, ClusterMark mark, Micros wall);
 
 }  // namespace moehub

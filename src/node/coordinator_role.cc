@@ -98,9 +98,7 @@ class CoordinatorRole final : public NodeRole {
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
     control_.emplace(spec_, clock_, control, *store_);
-    cluster_marker_ = make_cluster_marker(spec_.self().data_dir, folder_is_new_, cluster_mark_,
-                                          control_->coordinator().replica(), clock_);
-    control.add(*cluster_marker_);
+    mark_folder_and_log(spec_.self().data_dir, cluster_mark_, clock_.wall());
     std::vector<OldUsage> old_usage = read_old_usage(spec_.self().data_dir, spec_.self().name);
     key_host_ = make_key_host(control_->coordinator(), control_->membership(), old_usage);
     control.add(key_keeper_.emplace(api_->key_facts(), *key_host_, table_of(spec_.config, spec_.self().group),
@@ -132,7 +130,6 @@ class CoordinatorRole final : public NodeRole {
   }
 
   const NodeSpec& spec_;
-  const bool folder_is_new_ = is_absent(std::filesystem::path(spec_.self().data_dir) / "records");
   ClusterMark cluster_mark_ = 0;
   const std::shared_ptr<const Tokenizer> tokenizer_;
   ModelShelf shelf_;
@@ -143,7 +140,6 @@ class CoordinatorRole final : public NodeRole {
   std::unique_ptr<ApiService> api_;
   LaneHost* control_lane_ = nullptr;
   std::optional<ControlActors> control_;
-  std::unique_ptr<Actor> cluster_marker_;
   std::unique_ptr<KeyHost> key_host_;
   std::unique_ptr<DebtBook> debt_book_;
   std::optional<KeyKeeper> key_keeper_;

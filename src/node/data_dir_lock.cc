@@ -26,10 +26,9 @@ Result<Descriptor> lock_data_dir(const NodeConfig& node) {
 
 Result<> check_no_restore_is_unfinished(const std::filesystem::path& data_dir) {
   if (std::error_code ignored; !std::filesystem::exists(data_dir / kUnfinishedRestore, ignored)) return {};
-  return fail(
-      fmt::format("a restore into {} was cut short, so it may lack streams and cancels; run that restore "
-                  "again, or delete its file {} if an earlier release has done so",
-                  data_dir.string(), kUnfinishedRestore));
+  return fail(fmt::format(
+      "a restore into {} was cut short, so it may lack streams and erasures; run that restore again",
+      data_dir.string()));
 }
 
 Result<DataDirLock> DataDirLock::take(const NodeConfig& node) {

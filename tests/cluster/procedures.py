@@ -16,6 +16,7 @@ sudo() { if [ "$1" = systemctl ]; then echo "$*" >&8; read -r _ <&9; else "$@"; 
 ssh() {
   if [ "$1" = -n ]; then "${@:3}" </dev/null; else "${@:2}" && { [ ! -f /dev/stdin ] || cat >/dev/null; }; fi
 }
+push() { :; }
 journalctl() { unit=${*: -1}; cat "$LOGS/up/logs/${unit#*@}.log" "$LOGS/${unit#*@}"-*.log || true; }
 exec 8>&1 9<&0
 """

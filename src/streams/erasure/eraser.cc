@@ -20,13 +20,6 @@ void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
   }
 }
 
-// A restore notices that a line is missing before a restart only if the store had named it.
-uint64_t commit_that_names_last_line(ReplicaGroup& group, const Committer& committer) {
-  group.note_last_log_line();
-  if (group.has_stored_last_log_line()) return 0;
-  return group.standing_changed() ? committer.next_commit() : committer.commits() + 1;
-}
-
 }  // namespace
 
 Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const ReaderLeases& leases, const Clock& clock,
@@ -221,7 +214,6 @@ void Eraser::on_erasures(Seat from, const Erasures& erasures) {
   };
   // The log of the member that runs the job may be lost with its disk.
   if (std::ranges::none_of(owed_, is_repeat)) log_for_a_restore(erasures.erasures, erasures.sums_up);
-  commit = std::max(commit, commit_that_names_last_line(group_, table_.committer()));
   owed_.push_back(
       {from, group_.session(from), commit, {erasures.job, erasures.end}, leases_.hold_back_until()});
 }
@@ -275,7 +267,6 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
     if (!begin_storing(job)) return EraseOutcome{.limit = job.outcome.limit};
     job.held_back_until = leases_.hold_back_until();
     log_for_a_restore(job.erasures, true);
-    job.own_commit = std::max(job.own_commit, commit_that_names_last_line(group_, table_.committer()));
   }
   // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
   // disk since then has got them back by merging.

@@ -44,8 +44,8 @@ class LogReader {
   // False if it cannot be read.
   bool take_line(const std::string& line, bool has_line_end) {
     const auto has = [&](const char* text) { return line.find(text) != std::string::npos; };
-    if (!has("erased stream") && !has("cancelled stream") && !has("saved stream") && !has("ledger row") &&
-        !has("cluster marks") && !has("erasure made") && !has("\\u00"))
+    if (!has("erased stream") && !has("ledger row") && !has("cluster marks") && !has("erasure made") &&
+        !has("\\u00"))
       return true;
     const Entries entries = entries_in(line);
     may_be_torn_ = !has_line_end && entries == Entries{line} && !line.ends_with('"');
@@ -62,27 +62,25 @@ class LogReader {
   ClusterLogs logs_of(std::set<ClusterMark> marks) {
     for (size_t known = 0; std::exchange(known, marks.size()) < marks.size();) {
       for (const auto& [mark, part] : by_mark_) {
-        if (mark && marks.contains(*mark)) marks.insert(part.marks.begin(), part.marks.end());
+        if (marks.contains(mark)) marks.insert(part.marks.begin(), part.marks.end());
       }
     }
     ClusterLogs logs;
+    logs.unmarked_lines = unmarked_.lines;
     for (auto& [mark, part] : by_mark_) {
-      if (mark && !marks.contains(*mark)) {
-        for (const auto& [name, chain] : part.chains) logs.other_clusters_lines[*mark] += chain.size();
+      if (!marks.contains(mark)) {
+        logs.other_clusters_lines[mark] = part.lines;
         if (std::ranges::any_of(part.marks, [&](ClusterMark one) { return marks.contains(one); }))
-          logs.later_marks.insert(*mark);
+          logs.later_marks.insert(mark);
         continue;
       }
       std::ranges::move(part.erasures, std::back_inserter(logs.erasures));
-      std::ranges::move(part.cancels, std::back_inserter(logs.cancels));
-      std::ranges::move(part.lengths, std::back_inserter(logs.lengths));
       std::ranges::move(part.rows, std::back_inserter(logs.rows));
       logs.openings.merge(part.openings);
-      for (auto& [name, chain] : part.chains) logs.chains[name].merge(chain);
     }
     for (Erasure& erasure : logs.erasures) {
       if (const auto made = made_walls_.find({erasure.id, erasure.lapses_wall}); made != made_walls_.end())
-        erasure.made_wall = made->second;
+        erasure.made_wall = erasure.made_wall == kNever ? made->second : erasure.made_wall;
     }
     logs.marks = std::move(marks);
     return logs;
@@ -90,6 +88,10 @@ class LogReader {
 
  private:
   using Place = std::string::const_iterator;
+
+  struct Part : ClusterLogs {
+    size_t lines = 0;
+  };
 
   // The lines in the strings of a collector's JSON, or else the line itself.
   Entries entries_in(const std::string& line) const {
@@ -127,31 +129,21 @@ class LogReader {
 
   bool take_message(const std::string& coordinator, Place first, Place last) {
     std::smatch parts;
-    // Every form ends with the groups of end_. Without them, nothing shows that a last number is whole.
+    // Every form ends with the group of end_. Without that, nothing shows that a last number is whole.
     const auto is_marked = [&] { return parts[parts.size() - 1].matched; };
     const auto has_form = [&](const std::regex& form) {
       return std::regex_search(first, last, parts, form, std::regex_constants::match_continuous) &&
              (is_marked() || !may_be_torn_);
     };
     const auto its_cluster = [&]() -> ClusterLogs& {
-      const size_t mark = parts.size() - 3;
-      if (!is_marked()) return by_mark_[std::nullopt];
-      ClusterLogs& logs = by_mark_[std::stoul(parts[mark], nullptr, 16)];
-      const bool link_is_whole = parts[mark + 2] == "0" || parts.length(mark + 2) >= parts.length(mark + 1);
-      if (link_is_whole) logs.chains[coordinator][std::stoll(parts[mark + 1])] = std::stoll(parts[mark + 2]);
-      return logs;
+      Part& part = is_marked() ? by_mark_[std::stoul(parts[parts.size() - 1], nullptr, 16)] : unmarked_;
+      ++part.lines;
+      return part;
     };
     if (has_form(marks_)) {
       std::istringstream list(parts[1]);
-      for (std::string mark; std::getline(list, mark, ',');)
-        its_cluster().marks.insert(std::stoul(mark, nullptr, 16));
-      return true;
-    }
-    if (has_form(with_length_)) {
-      (parts[1] == "saved" ? its_cluster().lengths : its_cluster().cancels)
-          .push_back({StreamId::parse(parts.str(2)).value_or(StreamId()), std::stoll(parts[3]),
-                      static_cast<uint32_t>(std::stoul(parts[4])),
-                      parts[5].matched ? std::stoull(parts[5]) : 0});
+      std::set<ClusterMark>& marks = its_cluster().marks;
+      for (std::string mark; std::getline(list, mark, ',');) marks.insert(std::stoul(mark, nullptr, 16));
       return true;
     }
     if (has_form(erased_)) {
@@ -160,12 +152,12 @@ class LogReader {
       const OwnerId owner = std::stoull(parts[2], nullptr, 16);
       const Micros wall = std::stoll(parts[3]);
       const Cause cause = parts[4] == "yes" ? Cause::kErased : Cause::kErasedUnseen;
-      its_cluster().erasures.push_back(id ? Erasure{*id, owner, wall, cause}
-                                          : Erasure::of_owner(owner, wall));
-      its_cluster().erasures.back().with_follow_ups = parts[5].matched;
+      Erasure erasure = id ? Erasure{*id, owner, wall, cause} : Erasure::of_owner(owner, wall);
+      erasure.with_follow_ups = parts[5].matched;
       const auto number = [&](size_t part) { return std::stoull(parts[part], nullptr, 16); };
-      if (parts[6].matched)
-        its_cluster().erasures.back().key = {number(6), static_cast<uint32_t>(number(7)), number(8)};
+      if (parts[6].matched) erasure.key = {number(6), static_cast<uint32_t>(number(7)), number(8)};
+      if (parts[9].matched) erasure.made_wall = std::stoll(parts[9]);
+      its_cluster().erasures.push_back(erasure);
       return true;
     }
     if (has_form(made_)) {
@@ -192,35 +184,27 @@ class LogReader {
   const std::regex head_{
       R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} (\S{1,256}) (?:trace|debug|info|warning|error|critical): )"};
   const std::regex start_{
-      R"((?:(?:erased|cancelled|saved) stream|ledger row|cluster marks|erasure made)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
-  // Of the line, or of a collector's quoted field.
-  const std::string end_ = R"((?: cluster=([\da-f]{8}) at=(\d{1,18}) after=(\d{1,18}))?)"
+      R"((?:erased stream|ledger row|cluster marks|erasure made)(?:=|\\{1,8}(?:=|u003[dD]|x3[dD])))"};
+  // Of the line, or of a collector's quoted field. The two times are in the lines of 0.13.0 and 0.13.1.
+  const std::string end_ = R"((?: cluster=([\da-f]{8})(?: at=\d{1,18} after=\d{1,18})?)?)"
                            R"((?:\s{0,64}$|(?:\\r)?(?:\\n)?"(?:\s{0,64}(?:[,}]|$)|\s{1,64}[\w.-]{1,256}=)))";
   const std::regex only_end_{end_};
   const std::regex erased_{
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
-      R"(( follow_ups=yes)?(?: key_mark=([\da-f]{1,16})-([\da-f]{1,8})-([\da-f]{1,16}))?)" +
+      R"(( follow_ups=yes)?(?: key_mark=([\da-f]{1,16})-([\da-f]{1,8})-([\da-f]{1,16}))?)"
+      R"((?: made=(\d{1,18}))?)" +
       end_};
+  // 0.13.1 gave an erasure's date a line of its own, with no mark.
   const std::regex made_{R"(erasure made=(\d{1,18}) stream=([\da-f]{32}) before=(\d{1,18}))" + end_};
-  const std::regex with_length_{
-      R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9})(?: restore=(\d{1,18}))?)" +
-      end_};
   const std::regex row_{"ledger row="};
   const std::regex marks_{R"(cluster marks=((?:[\da-f]{8},){0,200}[\da-f]{8}))" + end_};
-  std::map<std::optional<ClusterMark>, ClusterLogs> by_mark_;
+  std::map<ClusterMark, Part> by_mark_;
+  Part unmarked_;
   std::map<std::pair<StreamId, Micros>, Micros> made_walls_;  // by an erasure's id and lapse
   bool may_be_torn_ = false;                                  // the present line
 };
 
 }  // namespace
-
-bool ClusterLogs::is_whole_since(const std::string& coordinator, Micros wall, bool joined_later) const {
-  const std::map<Micros, Micros>& chain = chains.at(coordinator);
-  const auto [first, before_first] = *chain.begin();
-  return (before_first == 0 && !joined_later ? first : before_first) <= wall &&
-         std::ranges::all_of(
-             chain, [&](const auto& line) { return line.second <= wall || chain.contains(line.second); });
-}
 
 Result<ClusterLogs> read_logs(std::istream& log, std::set<ClusterMark> marks) {
   LogReader reader;
@@ -230,10 +214,10 @@ Result<ClusterLogs> read_logs(std::istream& log, std::set<ClusterMark> marks) {
     // UTF-16 has these between its letters, and so can a log after a power cut.
     std::erase(line, '\0');
     if (reader.take_line(line, !log.eof())) continue;
-    return fail(fmt::format(
-        "line {} of the logs seems to tell of an erasure, a cancel or a key, but cannot be read; give "
-        "it as the coordinator wrote it, with its date, or take it out",
-        number));
+    return fail(
+        fmt::format("line {} of the logs seems to tell of an erasure or a key, but cannot be read; give "
+                    "it as the coordinator wrote it, with its date, or take it out",
+                    number));
   }
   if (log.bad()) return fail(fmt::format("the logs cannot be read after line {}", number));
   return reader.logs_of(std::move(marks));

@@ -14,19 +14,14 @@ struct ClusterLogs : Logged {
   std::set<ClusterMark> marks;
   std::map<ClusterMark, size_t> other_clusters_lines;
   std::set<ClusterMark> later_marks;  // of those, the ones that came after one of `marks`
-  // For each coordinator, the time of each of its lines, and that of the line before it or 0.
-  std::map<std::string, std::map<Micros, Micros>> chains;
+  size_t unmarked_lines = 0;          // of 0.12.0 or earlier, which may be any cluster's
   // For each coordinator, the orders that opened its group. These rows name no group.
   std::multimap<std::string, LedgerRow> openings;
-
-  // Whether that coordinator's lines go back to `wall`, or to its first start if it joined later, with none
-  // missing between them.
-  bool is_whole_since(const std::string& coordinator, Micros wall, bool joined_later = false) const;
 };
 
-// From coordinators' logs, with or without what a collector adds. Lines on other things are skipped, and so
-// are those with a mark that is not among `marks`, nor said to have come before one of them. It fails, and
-// names the line, if one seems to be for a restore but cannot be read.
-Result<ClusterLogs> read_logs(std::istream& log, std::set<ClusterMark> marks = {});
+// From coordinators' logs, with or without what a collector adds. Lines on other things are skipped. A line
+// counts only if its mark is among `marks`, or is said to have come before one of them. Fails, and names the
+// line, if one seems to be for a restore but cannot be read.
+Result<ClusterLogs> read_logs(std::istream& log, std::set<ClusterMark> marks);
 
 }  // namespace moehub

@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "streams/erasure/erasure_log.h"
 #include "streams/erasure/follow_up_finder.h"
 #include "streams/replication/quorum.h"
 
@@ -28,8 +27,6 @@ constexpr Micros kBallotTime = 100 * kMillisecond;
 constexpr Micros kSlowestCommit = 5 * kSecond;
 constexpr uint32_t kMostDoublings = 4;
 constexpr size_t kBallotsPerMessage = 1024;
-// A line for each token would crowd the erasures out of a log.
-constexpr uint32_t kTokensPerLoggedLength = 32;
 
 bool wants_vote(const Record& record) {
   const bool called = record.calling != Finish::kNone || record.progress.wanted != Finish::kNone;
@@ -45,14 +42,6 @@ void forget_pace_of_finished_vote(Record& record, const ReplicaGroup& group) {
   record.ballots_seen = 0;
   record.writing_vote_since = kNever;
   record.vote_at = 0;
-}
-
-// A restore stops every member, so only a stream that has outlived them all can have had a cancel undone.
-void log_length_if_restorable(const Record& record, const ReplicaGroup& group) {
-  const std::vector<uint64_t> running = group.boots();
-  const auto still_runs = [&](uint64_t boot) { return boot != 0 && std::ranges::count(running, boot) > 0; };
-  if (std::ranges::none_of(record.origin.boots, still_runs))
-    log_saved_length({record.id, record.origin.request.created_wall, record.progress.saved});
 }
 
 bool needs_answers(const Record& record) {
@@ -165,11 +154,6 @@ void ReportExchange::review(Record& record) {
   const uint32_t saved_in_doubt = record.saved_in_doubt;
   if (const auto ending = tally(record, group_)) {
     table_.end(record, *ending);
-    if (ending->reason == Finish::kCancelled) {
-      log_cancel({record.id, record.origin.request.created_wall, ending->length, record.origin.restore});
-    } else {
-      log_length_if_restorable(record, group_);
-    }
     return announce(record);
   }
   if (record.saved_in_doubt > std::max(saved_in_doubt, record.progress.saved)) {
@@ -178,13 +162,6 @@ void ReportExchange::review(Record& record) {
   }
   const bool progressed = record.progress.saved > saved;
   if (progressed) announce(record);
-  // It runs on, so no cancel from before its restore stands.
-  if (progressed && record.origin.restore != 0 && !record.origin.cancelled_at &&
-      !std::exchange(record.restore_logged, true))
-    log_saved_length(
-        {record.id, record.origin.request.created_wall, record.progress.saved, record.origin.restore});
-  if (record.progress.saved / kTokensPerLoggedLength > saved / kTokensPerLoggedLength)
-    log_length_if_restorable(record, group_);
   if (record.origin.cancelled_at) record.calling = Finish::kCancelled;
   if (wants_vote(record)) {
     vote(record);

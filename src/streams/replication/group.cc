@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "streams/erasure/erasure_log.h"
+#include "protocol/ledger.h"
 
 namespace moehub {
 namespace {
@@ -233,7 +233,6 @@ Micros ReplicaGroup::poll(const Condition& condition) {
   if (!started_) return kNever;
   const Micros now = clock_.now();
   update_alive(now);
-  note_last_log_line();
   const bool to_all = now >= heartbeat_at_ || condition.can_write != condition_.can_write;
   if (to_all) {
     heartbeat_at_ = now + kHeartbeat;
@@ -441,16 +440,7 @@ Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   return kept ? Trust::kSaves : Trust::kNone;
 }
 
-void ReplicaGroup::note_last_log_line() {
-  Micros& noted = standing_.provenance->logged_wall;
-  const Micros last = continue_log_after(noted);
-  if (std::exchange(noted, last) == last) return;
-  standing_changed_ = true;
-  counter_with_last_line_ = standing_.write_counters[self_] + 1;
-}
-
 const Standing& ReplicaGroup::begin_commit() {
-  note_last_log_line();
   committing_counter_ = ++standing_.write_counters[self_];
   standing_changed_ = false;
   return awaits_former_group() ? former_standing_ : standing_;

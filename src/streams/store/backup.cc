@@ -5,8 +5,6 @@
 
 #include <fmt/core.h>
 
-#include "base/answer_layout.h"
-#include "protocol/driving.h"
 #include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_restore.h"
 #include "streams/records/record_table.h"
@@ -194,21 +192,24 @@ Result<> merge_records(StoppedMember& target, std::vector<Erasure> erasures, std
   });
 }
 
-// The greater tenure stands, so the backup's streams would pass for ones that no erasure has missed.
+// The greater tenure stands, so the folder's own streams would pass for ones that no erasure has missed.
 Result<> check_tenure(const fs::path& backup, const Logged& logged, StoppedMember& target,
                       const ReplicaOptions& options, NodeId self) {
-  LedgerRow latest = row_of_tenure(tenure_in(target.table().ledger()));
+  RecordTable& own = target.table();
+  LedgerRow latest = row_of_tenure(1);
   for (const LedgerRow& row : logged.rows) {
     if (row.key == latest.key) merge_into(latest, row);
   }
-  if (latest.version == 1 || latest.version % 2 == 0) return {};
+  const auto is_outlived = [&](RecordTable& table) {
+    return std::max<uint64_t>(1, tenure_in(table.ledger())) < latest.version && latest.version % 2 != 0;
+  };
+  if (!is_outlived(own) || (own.in_memory().empty() && own.ended_count() == 0)) return {};
   StoppedMember source(options, self);
   return open_backup(source, backup).and_then([&]() -> Result<> {
-    if (tenure_in(source.table().ledger()) >= latest.version) return {};
+    if (!is_outlived(source.table())) return {};
     return fail(
-        "this group was forgotten or removed after the backup, and has served again since. Streams that were "
-        "erased meanwhile would come back, and no log has those erasures; --accept-undone-erasures restores "
-        "it all the same");
+        "this coordinator's folder is from before its group was forgotten or removed, and the group has "
+        "served again since. Streams that were erased meanwhile would come back, so empty that folder first");
   });
 }
 
@@ -253,28 +254,9 @@ Result<> take_names(const fs::path& backup, StoppedMember& target, const Replica
       });
 }
 
-// Leaves out those that their streams ran past, or that a restore undid since it did not know of them.
-std::vector<LoggedCancel> cancels_that_stood(const Logged& logged) {
-  std::map<std::pair<StreamId, Micros>, LoggedLength> furthest;
-  for (const LoggedLength& saved : logged.lengths) {
-    LoggedLength& known = furthest[{saved.id, saved.created_wall}];
-    known.length = std::max(known.length, saved.length);
-    known.restore = std::max(known.restore, saved.restore);
-  }
-  std::vector<LoggedCancel> cancels = logged.cancels;
-  std::erase_if(cancels, [&](const LoggedCancel& one) {
-    const LoggedLength& known = furthest[{one.id, one.created_wall}];
-    return one.length < known.length || one.restore < known.restore;
-  });
-  return cancels;
-}
-
-// Two restores of one backup know nothing of each other, so only the logs or the time can order them.
-void number_restored_records(RecordTable& table, const Logged& logged) {
-  uint64_t number = SystemClock().wall();
-  for (const auto* lines : {&logged.cancels, &logged.lengths}) {
-    for (const LoggedCancel& line : *lines) number = std::max(number, line.restore + 1);
-  }
+// So a later restore can tell a copy that may have run past its backup's ending from one that merely lags.
+void number_restored_records(RecordTable& table) {
+  const uint64_t number = SystemClock().wall();
   for (const auto& [id, record] : table.in_memory()) {
     if (record->ended() || record->dropped) continue;
     record->origin.restore = std::max(number, record->origin.restore + 1);
@@ -282,55 +264,12 @@ void number_restored_records(RecordTable& table, const Logged& logged) {
   }
 }
 
-// Ending it now would cut tokens that were delivered, so it is cancelled again once those are computed again.
-void note_cancel(RecordTable& table, const LoggedCancel& cancel, size_t length_in_backup) {
-  Record* record = table.find(cancel.id);
-  if (record == nullptr || record->ended() || record->dropped) return;
-  // No driver gets this far past what is saved. So an earlier restore undid this cancel, and nobody knows how
-  // many tokens were delivered after the backup.
-  const AnswerLayout layout(record->origin.request.generation);
-  if (layout.shown_tokens_in(length_in_backup) > layout.shown_tokens_in(cancel.length) + kRunAhead) return;
-  RecordOrigin& origin = record->origin;
-  if (cancel.created_wall < origin.request.created_wall ||
-      cancel.created_wall >= origin.request.deadline_wall)
-    return;
-  // If it was a retry that was cancelled, this copy must not give way to a peer's that missed the cancel.
-  origin.request.created_wall = cancel.created_wall;
-  // An ending that saved tokens overruled is logged again, at a greater length.
-  origin.cancelled_at = std::max(origin.cancelled_at.value_or(0), cancel.length);
-  table.touch(*record, Rewrite::kAll);
-}
-
-}  // namespace
-
-Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
-                              GroupId group) {
-  uint64_t records = 0;
-  const auto count = [&](const auto& /*erasures*/, const auto& copies) -> Result<> {
-    for (const RecordCopy& copy : copies) {
-      if (copy.id.group() != group) return fail(fmt::format("it holds streams of group {}", copy.id.group()));
-    }
-    records += copies.size();
-    return {};
-  };
-  StoppedMember source(options, self);
-  return open_backup(source, backup)
-      .and_then([&] { return read_records(source, count); })
-      .and_then([&] { return check_ledger(source.table(), group); })
-      .map([&] { return records; });
-}
-
-Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
-                      const Logged& logged, const ReplicaOptions& options, NodeId self,
-                      const MergeTerms& terms) {
-  // Until the salvage is done the folder is as it was, so each try may replace the last one's copy.
-  const fs::path unfinished_aside = aside.parent_path() / "damaged-unfinished";
-  StoppedMember target(options, self);
-  ReplicaOptions source_options = options;
-  StoppedMember source(source_options, self);
-  std::map<std::pair<StreamId, Micros>, size_t> lengths_in_backup;
+Result<> merge_erasures_and_streams(StoppedMember& source, const Logged& logged, StoppedMember& target,
+                                    const MergeTerms& terms) {
+  const ErasureDater dater(source.table());
+  const std::vector<Erasure> logged_erasures = dater.dated(logged.erasures);
   std::map<std::pair<StreamId, OwnerId>, Micros> erased_at;
-  for (const Erasure& erasure : logged.erasures) {
+  for (const Erasure& erasure : logged_erasures) {
     Micros& wall = erased_at[{erasure.id, erasure.owner}];
     wall = std::max(wall, erasure.made_at());
   }
@@ -342,20 +281,51 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
            copy.origin.request.created_wall < std::min(erased->second, held->created_wall);
   };
   const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
-    for (const RecordCopy& copy : copies) {
-      if (was_erased_before_retry(copy)) target.table().tally().charge(copy.id, copy.origin, copy.progress);
+    for (RecordCopy& copy : std::exchange(copies, {})) {
+      if (terms.with_streams && !was_erased_before_retry(copy)) {
+        copies.push_back(std::move(copy));
+      } else {
+        target.table().tally().charge(copy.id, copy.origin, copy.progress);
+      }
     }
-    std::erase_if(copies, was_erased_before_retry);
-    for (const RecordCopy& copy : copies) {
-      if (copy.progress.ending == Finish::kNone)
-        lengths_in_backup[{copy.id, copy.origin.request.created_wall}] = copy.progress.tokens.size();
-    }
-    return merge_records(target, erasures, std::move(copies), terms.wall);
+    return merge_records(target, dater.dated(erasures), std::move(copies), terms.wall);
   };
+  return merge_records(target, logged_erasures, {}, terms.wall).and_then([&] {
+    return read_records(source, take);
+  });
+}
+
+}  // namespace
+
+Result<BackupContents> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
+                                    GroupId group) {
+  BackupContents contents;
+  const auto count = [&](const auto& /*erasures*/, const auto& copies) -> Result<> {
+    for (const RecordCopy& copy : copies) {
+      if (copy.id.group() != group) return fail(fmt::format("it holds streams of group {}", copy.id.group()));
+      contents.last_expiry_wall = std::max(contents.last_expiry_wall, expiry_of(copy.origin, copy.progress));
+    }
+    contents.streams += copies.size();
+    return {};
+  };
+  StoppedMember source(options, self);
+  return open_backup(source, backup)
+      .and_then([&] { return read_records(source, count); })
+      .and_then([&] { return check_ledger(source.table(), group); })
+      .map([&] { return contents; });
+}
+
+Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
+                      const Logged& logged, const ReplicaOptions& options, NodeId self,
+                      const MergeTerms& terms) {
+  // Until the salvage is done the folder is as it was, so each try may replace the last one's copy.
+  const fs::path unfinished_aside = aside.parent_path() / "damaged-unfinished";
+  StoppedMember target(options, self);
+  ReplicaOptions source_options = options;
+  StoppedMember source(source_options, self);
   return target.open(folder)
       .and_then([&] {
-        return terms.accept_undone_erasures ? Result<>()
-                                            : check_tenure(backup, logged, target, options, self);
+        return terms.with_streams ? Result<>() : check_tenure(backup, logged, target, options, self);
       })
       .and_then([&] {
         if (target.table().damage().empty()) return target.condition().and_then(terms.on_beginning);
@@ -370,18 +340,15 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
         return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(folder); });
       })
       .and_then([&] { return target.begin_restore(); })
-      .and_then([&] { return merge_records(target, logged.erasures, {}, terms.wall); })
       .and_then([&] {
         if (const auto& old = target.table().old_retention()) source_options.retention = old->retention;
         return open_backup(source, backup);
       })
       .and_then([&] { return share_old_retention(source, target); })
       .and_then([&] { return merge_ledger(source, logged, target); })
-      .and_then([&] { return read_records(source, take); })
+      .and_then([&] { return merge_erasures_and_streams(source, logged, target, terms); })
       .and_then([&] {
-        for (const LoggedCancel& cancel : cancels_that_stood(logged))
-          note_cancel(target.table(), cancel, lengths_in_backup[{cancel.id, cancel.created_wall}]);
-        number_restored_records(target.table(), logged);
+        number_restored_records(target.table());
         return target.commit();
       })
       .map([&] {

@@ -1,5 +1,6 @@
 #include "streams/store/two_histories.h"
 
+#include "streams/ledger/usage_rows.h"
 #include "streams/records/record_table.h"
 #include "streams/store/disk_format.h"
 
@@ -19,6 +20,10 @@ bool is_one_answer(const RecordCopy& one, const RecordCopy& other) {
 RecordProgress only_tokens_of(RecordProgress progress) {
   const auto length = static_cast<uint32_t>(progress.tokens.size());
   return {.tokens = std::move(progress.tokens), .complete = progress.complete, .saved = length};
+}
+
+bool is_of_one_id(const Erasure& erasure) {
+  return erasure.is_of_a_record() || erasure.cause == Erasure::Cause::kErasedUnseen;
 }
 
 bool spare_follow_ups_from(Micros created_wall, Erasure& erasure) {
@@ -63,6 +68,28 @@ std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, M
   return backed_up;
 }
 
+ErasureDater::ErasureDater(RecordTable& backup) : backup_(backup) {
+  for (RecordChanges page{.more = true}; page.more;) {
+    page = backup.changes_after(page.through, {});
+    for (const RecordSummary& summary : page.summaries)
+      last_created_wall_ = std::max(last_created_wall_, summary.created_wall);
+  }
+  for (const LedgerRow& row : backup.ledger().rows_of(RowKind::kUsage)) {
+    if (row.key.serial != 0) last_created_wall_ = std::max(last_created_wall_, charge_in(row).created_wall);
+  }
+}
+
+std::vector<Erasure> ErasureDater::dated(std::vector<Erasure> erasures) const {
+  for (Erasure& erasure : erasures) {
+    if (!is_of_one_id(erasure) || erasure.made_at() != kNever) continue;
+    // An erasure outlasts every copy that there was, so such a copy is of a retry.
+    const std::optional<EndedEntry> held = backup_.entry_held(erasure.id);
+    const bool holds_retry = held && held->last_expiry_wall > erasure.lapses_wall;
+    erasure.made_wall = holds_retry ? held->created_wall : later_by(last_created_wall_, 1);
+  }
+  return erasures;
+}
+
 std::vector<Erasure> erasures_that_name(const RecordCopy& copy, const HeldErasures& erasures) {
   std::vector<Erasure> found;
   for (const Erasure& like :
@@ -73,9 +100,8 @@ std::vector<Erasure> erasures_that_name(const RecordCopy& copy, const HeldErasur
 }
 
 bool spare_later_stream(const RecordCopy& held, Erasure& erasure) {
-  const bool is_of_one_id = erasure.is_of_a_record() || erasure.cause == Erasure::Cause::kErasedUnseen;
   // The oldest formats saved no lifetimes to go by.
-  if (!is_of_one_id || !held.origin.keyed || is_of_old_format(held.origin.key)) return false;
+  if (!is_of_one_id(erasure) || !held.origin.keyed || is_of_old_format(held.origin.key)) return false;
   const Micros created_wall = held.origin.request.created_wall;
   // One without a date still outlasts every copy that there was, by a margin that may not be today's.
   const bool came_later =

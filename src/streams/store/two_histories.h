@@ -20,6 +20,19 @@ inline auto place_in_time(const RecordCopy& copy) {
 // that. Empty if it must stay out.
 std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, Micros wall);
 
+// An erasure with no date would cover every retry that an emptied group has served. So a restore takes one of
+// the backup or the logs to be about the streams that the backup knows of, and about no later one.
+class ErasureDater {
+ public:
+  explicit ErasureDater(RecordTable& backup);
+
+  std::vector<Erasure> dated(std::vector<Erasure> erasures) const;
+
+ private:
+  RecordTable& backup_;
+  Micros last_created_wall_ = 0;  // of the streams that it holds or has charged
+};
+
 // Those that may cover the copy by its id.
 std::vector<Erasure> erasures_that_name(const RecordCopy& copy, const HeldErasures& erasures);
 

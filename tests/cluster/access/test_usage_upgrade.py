@@ -97,9 +97,8 @@ def test_an_old_backup_adds_nothing_that_is_counted_and_brings_back_what_is_lost
             "c0",
             "--from",
             cluster.dir / "backup",
-            "--logs",
+            "--accept-undone-erasures",
             "--accept-unmarked-backup",
-            input="",
         )
 
     upgraded.start()

@@ -165,6 +165,7 @@ def test_a_restore_and_a_later_group_get_a_removed_groups_usage(namesakes, tmp_p
         "--from",
         backup,
         "--logs",
+        "--without-streams",
     ]
     moehub(*restore, input=logs)
     heir.restart()

@@ -10,7 +10,8 @@ from harness import completion, moehub, wait_until
 from procedures import commands_of, follow
 
 BACK_UP, RESTORE = commands_of("backup.md")
-NO_LOGS = "journalctl() { return 1; }\nRESTORE_OPTIONS=--accept-undone-erasures\n"
+NO_LOGS = "journalctl() { return 1; }\n"
+WITH_STREAMS = "--accept-undone-erasures"
 LONG = completion(2, max_tokens=600)
 
 
@@ -33,8 +34,8 @@ class Operator:
             lines = [line for line in lines if "moehub drain" not in line]
         self.follow(fault + "\n" + "".join(lines), succeeds)
 
-    def restore(self, succeeds=True, logs=False):
-        self.follow(RESTORE if logs else NO_LOGS + RESTORE, succeeds)
+    def restore(self, succeeds=True, logs=False, option=WITH_STREAMS):
+        self.follow(f"RESTORE_OPTIONS={option}\n{'' if logs else NO_LOGS}{RESTORE}", succeeds)
 
     def lose_disks(self, *names):
         """Stops every coordinator first, so that none is refilled."""
@@ -221,18 +222,46 @@ def test_a_restore_keeps_the_erasures_that_only_the_logs_know(group):
     assert first.resume(kept.stream_id).status == 404
 
 
-def test_a_log_whose_transfer_broke_off_does_not_pass_for_whole(lone):
+def test_a_restore_shows_no_stream_of_the_backup_unasked(group):
+    first = group.cluster.coordinators[0]
+    erased, kept = (first.stream(completion(seed)).read() for seed in (1, 2))
+    unfinished = first.stream(LONG).read(30)
+    unfinished.close()
+    group.back_up()
+    erase(first, erased)
+    group.lose_disks("c0", "c1", "c2")
+    for node in group.cluster.coordinators:
+        node.restart()
+    group.cluster.wait_calm()
+    later = first.stream(completion(3)).read()
+
+    pids = [node.pid for node in group.cluster.serving()]
+    group.restore(succeeds=False, logs=True, option="")
+    assert [node.pid for node in group.cluster.serving()] == pids
+
+    group.restore(option="--without-streams")
+    for node in group.cluster.coordinators:
+        assert {node.resume(one.stream_id).status for one in (erased, kept, unfinished)} == {404}
+        assert node.resume(later.stream_id).read().chunks == later.chunks
+    usage = first.get("/usage").json()["keys"]["(no key)"]
+    assert usage["requests"] == 4
+    assert usage["completion_tokens"] >= sum(len(one.tokens) for one in (erased, kept, unfinished, later))
+
+    group.restore(logs=True)
+    assert first.resume(kept.stream_id).read().chunks == kept.chunks
+    assert first.resume(erased.stream_id).status == 404
+    assert first.get("/usage").json()["keys"]["(no key)"]["requests"] == 4
+
+
+def test_a_backup_whose_streams_have_expired_needs_no_option(start_cluster, tmp_path):
+    lone = Operator(start_cluster(coordinators=1, workers=2, set="retention_s=5"), tmp_path, "c0")
     stream = lone.node.stream(completion(1)).read()
     lone.back_up()
-    erase(lone.node, stream)
-    wait_until(lambda: "erased stream=" in lone.cluster.logs(), "the log")
+    wait_until(lambda: lone.node.resume(stream.stream_id).status == 404, "the expiry")
     lone.lose_disks("c0")
-    broken_off = (
-        """journalctl() { sed '/erasure made=/,$d' "$LOGS"/up/logs/c0.log "$LOGS"/c0-*.log; return 255; }"""
-    )
-    # The first run must fail, and the second has the whole log.
-    lone.follow(f"set +e\n(\n{broken_off}\n{RESTORE}\n)\n[ $? != 0 ] || exit 1\n{RESTORE}", succeeds=True)
+    lone.restore(option="")
     assert lone.node.resume(stream.stream_id).status == 404
+    assert lone.node.get("/usage").json()["keys"]["(no key)"]["completion_tokens"] == len(stream.tokens)
 
 
 def test_a_restore_keeps_a_delete_of_an_expired_stream(start_cluster, tmp_path):
@@ -250,95 +279,25 @@ def test_a_restore_keeps_a_delete_of_an_expired_stream(start_cluster, tmp_path):
     assert first.resume(stream.stream_id).status == 404
 
 
-@pytest.mark.parametrize(
-    "logs",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(reason="nothing that is left knows of it", strict=True)),
-    ],
-)
-def test_a_restore_keeps_a_cancel_whose_every_disk_is_lost(group, logs):
-    first = group.cluster.coordinators[0]
-    cancelled = first.stream(LONG | {"max_tokens": 3000}).read(3)
-    cancelled.close()
-    group.back_up()
-    first.resume(cancelled.stream_id).read(100).close()
-    assert first.cancel(cancelled.stream_id).status == 200
-    tokens = first.resume(cancelled.stream_id).read().tokens
-    wait_until(lambda: "cancelled stream=" in group.cluster.logs(1000), "the log")
-    group.lose_disks("c0", "c1", "c2")
-    group.restore(logs=logs)
-    again = first.resume(cancelled.stream_id).read(len(tokens) + 1)
-    again.close()
-    assert again.error and again.tokens == tokens
-
-
-def cancelled_after_the_backup(group, while_down=()):
-    """The stream's id and tokens."""
-    first = group.cluster.coordinators[0]
-    stream = first.stream(LONG | {"max_tokens": 3000}).read(3)
+@pytest.mark.parametrize("survivor", [False, True])
+def test_a_cancel_that_no_disk_has_cuts_no_token(group, survivor):
+    first, _, last = group.cluster.coordinators
+    request = LONG | {"max_tokens": 3000}
+    stream = first.stream(request).read(3)
     stream.close()
     group.back_up()
-    for node in while_down:
-        node.kill()
+    if survivor:
+        last.kill()
     first.resume(stream.stream_id).read(100).close()
     assert first.cancel(stream.stream_id).status == 200
-    wait_until(lambda: "cancelled stream=" in group.cluster.logs(1000), "the log")
-    return stream.stream_id, first.resume(stream.stream_id).read().tokens
-
-
-def test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore(group):
-    stream_id, tokens = cancelled_after_the_backup(group)
-    group.lose_disks("c0", "c1", "c2")
-    group.restore(logs=True)
-
-    def cancel():
-        """It gets 503 until the tokens have been computed again."""
-        answer = group.cluster.coordinators[0].cancel(stream_id)
-        return answer.status != 503 and answer.json()
-
-    assert wait_until(cancel, "the cancel")["length"] == len(tokens)
-
-
-def test_a_restore_without_logs_is_refused_unless_the_operator_accepts_what_it_undoes(lone, tmp_path):
-    stream = lone.node.stream(completion(1)).read()
-    lone.node.kill()
-    backup = shutil.copytree(lone.node.data_dir, tmp_path / "backup")
-    shutil.rmtree(lone.node.data_dir)
-    command = ["restore", "--config", lone.cluster.dir / "cluster.toml", "--name", "c0", "--from", backup]
-
-    refused = moehub(*command, check=False)
-    assert refused.returncode != 0 and "--logs" in refused.stderr
-    assert not lone.node.data_dir.exists()
-    moehub(*command, "--accept-undone-erasures")
-    lone.node.restart()
-    lone.cluster.wait_calm()
-    assert lone.node.resume(stream.stream_id).read().chunks == stream.chunks
-
-
-def test_an_old_cancel_cuts_no_stream_that_ran_on_after_an_earlier_restore(group):
-    stream_id, tokens = cancelled_after_the_backup(group)
-    first = group.cluster.coordinators[0]
-    group.lose_disks("c0", "c1", "c2")
-    group.restore(logs=False)
-    ran_on = first.resume(stream_id).read(len(tokens) + 100)
-    ran_on.close()
-    assert len(ran_on.tokens) > len(tokens)
-    group.lose_disks("c0", "c1", "c2")
-    group.restore(logs=True)
-    again = first.resume(stream_id).read(len(ran_on.tokens))
-    again.close()
-    assert again.tokens == ran_on.tokens
-
-
-def test_a_logged_cancel_reaches_a_coordinator_whose_disk_survived(group):
-    last = group.cluster.coordinators[2]
-    stream_id, tokens = cancelled_after_the_backup(group, while_down=[last])
-    group.lose_disks("c0", "c1")
-    group.restore(logs=True)
-    again = last.resume(stream_id).read(len(tokens) + 1)
-    again.close()
-    assert again.error and again.tokens == tokens
+    delivered = first.resume(stream.stream_id).read().tokens
+    for _ in range(2):
+        group.lose_disks("c0", "c1", *([] if survivor else ["c2"]))
+        group.restore(logs=True)
+        again = last.resume(stream.stream_id).read(len(delivered) + 50)
+        again.close()
+        assert len(again.tokens) > len(delivered) and again.tokens[: len(delivered)] == delivered
+        delivered = again.tokens
 
 
 def test_linked_folders_are_backed_up_and_restored(lone, tmp_path_factory):

@@ -8,6 +8,8 @@ import socket
 import pytest
 from harness import completion, moehub, wait_until
 
+WITH_STREAMS = "--accept-undone-erasures"
+
 
 class Lone:
     """A lone coordinator with one stream, which is in its backup."""
@@ -34,6 +36,12 @@ class Lone:
     def erase_all(self):
         moehub("erase", "(keyless)", "--dir", self.cluster.dir)
         wait_until(lambda: "erased stream=all" in self.log(), "the log")
+
+    def change_secret(self, secret):
+        (self.cluster.dir / "secret").write_text(secret)
+        for node in self.cluster.nodes:
+            node.restart()
+        self.cluster.wait_calm()
 
     def lose_disk(self):
         self.node.kill()
@@ -64,19 +72,19 @@ def test_another_clusters_backup_is_refused_and_its_log_lines_are_left_out(ours,
     other.erase_all()
     theirs = other.back_up("with-the-erasure")
     ours.lose_disk()
-    for option in ("--check", "--accept-undone-erasures"):
+    for option in ("--check", WITH_STREAMS):
         assert "another secret" in ours.refusal(option, backup=theirs)
-    assert "left out" in ours.restore("--logs", input=other.log() + ours.log()).stdout
+    assert "left out" in ours.restore("--logs", WITH_STREAMS, input=other.log() + ours.log()).stdout
     assert ours.has_the_stream()
 
 
-@pytest.mark.xfail(reason="nothing in such a line names its cluster", raises=AssertionError, strict=True)
 def test_another_clusters_log_lines_of_0_12_erase_nothing(ours, start_cluster):
     other = Lone(start_cluster(coordinators=1, workers=2))
     other.erase_all()
     lines = re.findall(r"(?m)^(.*erased stream=all.*) cluster=", other.log())
     ours.lose_disk()
-    ours.restore("--logs", input="".join(f"{line}\n" for line in lines) + ours.log())
+    logs = "".join(f"{line}\n" for line in lines) + ours.log()
+    assert f"left out {len(lines)} lines" in ours.restore("--logs", WITH_STREAMS, input=logs).stdout
     assert ours.has_the_stream()
 
 
@@ -84,19 +92,24 @@ def test_a_backup_that_names_no_cluster_is_taken_only_on_the_operators_word(ours
     (ours.backup / "cluster-marks").unlink()
     ours.lose_disk()
     assert "--accept-unmarked-backup" in ours.restore("--check").stdout
-    for option in ("--logs", "--accept-undone-erasures"):
+    for option in ("--dry-run", "--without-streams", WITH_STREAMS):
         assert "--accept-unmarked-backup" in ours.refusal(option, input=ours.log())
         assert not any(ours.node.data_dir.iterdir())
-    ours.restore("--logs", "--accept-unmarked-backup", input=ours.log())
+    ours.restore("--logs", WITH_STREAMS, "--accept-unmarked-backup", input=ours.log())
     assert ours.has_the_stream()
 
 
-@pytest.mark.xfail(reason="they look like whole logs of an earlier crash", raises=AssertionError, strict=True)
-def test_logs_that_have_lost_their_ends_undo_no_erasure(ours):
-    without_the_end = ours.log()
+def test_no_log_however_whole_brings_a_stream_back(ours):
     ours.erase_all()
     ours.lose_disk()
-    ours.restore("--logs", input=without_the_end[: without_the_end.rindex("\n") + 1], check=False)
+    lines = ours.log().splitlines(keepends=True)
+    for end in range(len(lines) + 1):
+        refusal = ours.refusal("--logs", input="".join(lines[:end]))
+        assert "--without-streams" in refusal and WITH_STREAMS in refusal
+        assert not any(ours.node.data_dir.iterdir())
+    assert "excludes" in ours.refusal("--without-streams", WITH_STREAMS)
+    without_the_end = "".join(line for line in lines if "erased stream" not in line)
+    ours.restore("--logs", "--without-streams", input=without_the_end)
     assert not ours.has_the_stream()
 
 
@@ -120,45 +133,45 @@ def test_a_group_that_was_opened_after_its_backup_stays_open(ours):
     ours.lose_disk()
     for author, state in (("c9", "closed"), ("c0", "open")):
         logs = ours.log().replace(" c0 info: ", f" {author} info: ")
-        ours.restore("--logs", "--accept-undone-erasures", backup=closed, input=logs)
+        ours.restore("--logs", WITH_STREAMS, backup=closed, input=logs)
         ours.node.restart()
         assert order() == state
         ours.node.kill()
 
 
 def test_backups_and_logs_outlast_changes_of_the_secret(ours):
-    def change_secret(letter):
-        (ours.cluster.dir / "secret").write_text(letter * 32)
-        for node in ours.cluster.nodes:
-            node.restart()
-        ours.cluster.wait_calm()
-
-    change_secret("a")
+    ours.change_secret("a" * 32)
     ours.erase_all()
-    change_secret("b")
+    ours.change_secret("b" * 32)
     wait_until(lambda: ours.restore("--check", check=False).returncode == 0, "the note")
     ours.lose_disk()
     option = ours.refusal("--check").split()[-2:]
-    ours.restore("--logs", *option, input=ours.log())
+    ours.restore("--logs", WITH_STREAMS, *option, input=ours.log())
     assert not ours.has_the_stream()
 
 
-def test_logs_that_are_empty_rotated_or_have_a_gap_are_refused(ours):
+def test_lines_under_a_later_secret_are_not_left_out_unasked(ours):
+    secret = ours.cluster.dir / "secret"
+    first = secret.read_text()
+    ours.change_secret("b" * 32)
     ours.erase_all()
-    assert (
-        ours.node.request("DELETE", f"/v1/streams/{ours.node.stream(completion(2)).read().stream_id}").status
-        == 200
-    )
-    wait_until(lambda: "found=yes" in ours.log().split("stream=all")[-1], "the log")
-    before_the_restart = ours.log()
-    ours.start()
     ours.lose_disk()
-    with_a_gap = "".join(line for line in ours.log().splitlines(keepends=True) if "stream=all" not in line)
-    for part in ("", ours.log().removeprefix(before_the_restart), with_a_gap):
-        assert "--accept-undone-erasures" in ours.refusal("--logs", input=part)
-        assert not any(ours.node.data_dir.iterdir())
-    ours.restore("--logs", input=ours.log())
+    secret.write_text(first)
+    refusal = ours.refusal("--logs", WITH_STREAMS, input=ours.log())
+    hint = re.search(r"later secret.* (--former-mark) (\w{8})", refusal)
+    ours.restore("--logs", WITH_STREAMS, *hint.groups(), input=ours.log())
+    for worker in ours.cluster.workers:
+        worker.restart()
     assert not ours.has_the_stream()
+
+
+def test_a_backup_whose_mark_is_damaged_is_restored_only_on_the_operators_word(ours):
+    note = ours.backup / "cluster-marks"
+    note.write_text("9" + note.read_text()[1:])
+    ours.lose_disk()
+    hint = re.search(r"is damaged.* (--former-mark) (\w{8})", ours.refusal(WITH_STREAMS))
+    ours.restore(WITH_STREAMS, *hint.groups())
+    assert ours.has_the_stream()
 
 
 def test_a_read_error_is_not_the_end_of_the_logs(ours):
@@ -174,4 +187,4 @@ def test_a_restore_that_cannot_sync_fails(ours, tmp_path):
     ours.node.restart_with_library("int syncfs(int file) { return -1; }", tmp_path / "fault.so")
     ours.node.kill()
     faulty = os.environ | dict(word.split("=", 1) for word in ours.node.argv[1:3])
-    assert "cannot sync" in ours.refusal("--logs", input=ours.log(), env=faulty)
+    assert "cannot sync" in ours.refusal(WITH_STREAMS, env=faulty)

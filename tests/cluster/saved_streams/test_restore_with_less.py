@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from harness import PATIENCE, completion, moehub, wait_until
 from procedures import commands_of, follow
 
@@ -13,6 +14,7 @@ DEAD_HOST = (
 
 def run(cluster, commands, folder, coordinators="c0@here c1@here c2@here", succeeds=True):
     variables = {"NODE": "c1", "HOST": "here", "DATA": str(cluster.dir), "COORDINATORS": coordinators}
+    variables["RESTORE_OPTIONS"] = "--accept-undone-erasures"
     follow(cluster, commands, folder, succeeds, MOEHUB_CONFIG=str(cluster.dir / "cluster.toml"), **variables)
 
 
@@ -64,7 +66,8 @@ def test_a_dead_host_stops_no_coordinator_and_can_be_left_out(start_cluster, tmp
     assert node.resume(kept.stream_id).read().chunks == kept.chunks
 
 
-def test_only_the_logs_know_what_was_taken_from_keys(start_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("witness", ["logs", "first host"])
+def test_what_was_taken_from_keys_stays_taken(start_cluster, tmp_path, monkeypatch, witness):
     cluster = start_cluster("--keys", workers=2)
     monkeypatch.setenv("MOEHUB_API_KEY", cluster.api_key)
     cluster.wait_calm()
@@ -76,8 +79,11 @@ def test_only_the_logs_know_what_was_taken_from_keys(start_cluster, tmp_path, mo
     moehub("key", "revoke", "--file", file, "a")
     moehub("key", "set", "--file", file, "b", "--no-admin")
     lose_disks(cluster)
+    shutil.copy(file, tmp_path / "keys.toml")
     file.write_text(as_backed_up)
-    run(cluster, RESTORE, tmp_path)
+    run(cluster, "push() { echo NOT UPDATED: here; }\n" + RESTORE, tmp_path, succeeds=False)
+    without_logs = f'journalctl() {{ return 1; }}\npush() {{ cp keys.toml "{file}"; }}\n'
+    run(cluster, RESTORE if witness == "logs" else without_logs + RESTORE, tmp_path)
     cluster.wait_calm()
     for node in cluster.coordinators:
         assert node.get("/v1/models", key=revoked).status == 401

@@ -17,12 +17,13 @@ namespace moehub {
 namespace {
 
 constexpr Micros kWall = 1767323045678000;
+const std::string kMark = " cluster=00000000";
 
 TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
-  const std::string told = "erased stream=all owner=00000000000000ff before=1767323045678000";
+  const std::string told = "erased stream=all owner=00000000000000ff before=1767323045678000" + kMark;
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   std::istringstream log(start + "admin request \"" + start + told + "\"\n" + start + told + "\n");
-  const std::vector<Erasure> erasures = read_logs(log).value().erasures;
+  const std::vector<Erasure> erasures = read_logs(log, {0}).value().erasures;
   ASSERT_EQ(erasures.size(), 1);
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
   EXPECT_EQ(erasures[0].owner, 255);
@@ -31,10 +32,10 @@ TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
 
 TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
-  const std::string line = start + "erased stream=all owner=00000000000000ff before=1767323045678000";
+  const std::string line = start + "erased stream=all owner=00000000000000ff before=1767323045678000" + kMark;
   const auto count_in = [](const std::string& text) {
     std::istringstream log(text + "\n");
-    return std::ranges::count(read_logs(log).value().erasures, kWall, &Erasure::before_wall);
+    return std::ranges::count(read_logs(log, {0}).value().erasures, kWall, &Erasure::before_wall);
   };
   const std::string syslog = "Jan 02 03:04:05 host moehub[12]: ";
   EXPECT_EQ(count_in(line + "\r"), 1);
@@ -71,32 +72,29 @@ std::vector<std::string> collected(const std::string& text) {
 TEST(ErasureLog, IsReadWholeHoweverLongOrEscapedItsLinesAre) {
   const CapturedLog written;
   log_erasure({{1, 2}, 3, kWall});
-  log_cancel({{1, 2}, 3, 4});
-  log_saved_length({{1, 2}, 3, 4});
   log_ledger_row({.key = {RowKind::kKeyFact, "a"}, .value = Bytes(100'000, 7)});
   for (int form = 0; const std::string& text : collected(written.text())) {
     SCOPED_TRACE(form++);
     std::istringstream log(text);
-    const Logged read = read_logs(log).value();
-    for (const size_t count :
-         {read.erasures.size(), read.cancels.size(), read.lengths.size(), read.rows.size()})
-      EXPECT_EQ(count, 1);
+    const Logged read = read_logs(log, {0}).value();
+    EXPECT_EQ(read.erasures.size(), 1);
+    EXPECT_EQ(read.rows.size(), 1);
   }
 }
 
 TEST(ErasureLog, ALineThatCannotBeReadIsNamed) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
-  const std::string told = "erased stream=all owner=00000000000000ff before=1767323045678000";
+  const std::string told = "erased stream=all owner=00000000000000ff before=1767323045678000" + kMark;
   const std::string line = start + told;
   const std::string quoting = start + "finished request_id=\"" + line + "\"";
   for (const std::string& text :
        {told, start + "erased stream=all own", start + "ledger row=0a0", start + "ledger row=0a05",
-        start + "cancelled stream=12", line + " and more", line + "\" from key",
+        start + "erasure made=12", line + " and more", line + "\" from key",
         fmt::format("{}serv{}", start, line), "msg=\"" + boost::replace_all_copy(line, "=", "\\=") + "\"",
         fmt::format(R"({{"log":"{0}"}}{{"log":"{0}"}})", line),
         nlohmann::json{{"id", line}, {"log", quoting}}.dump()}) {
     std::istringstream log(fmt::format("{}\n{}\n{}\n", line, quoting, text));
-    const Result<Logged> read = read_logs(log);
+    const Result<Logged> read = read_logs(log, {0});
     ASSERT_FALSE(read) << text;
     EXPECT_TRUE(read.error().message.starts_with("line 3 ")) << read.error().message;
   }
@@ -105,8 +103,8 @@ TEST(ErasureLog, ALineThatCannotBeReadIsNamed) {
 TEST(ErasureLog, SaysWhetherFollowUpsWereErasedToo) {
   const std::string line = "2026-01-02 03:04:05.678 c0 info: erased stream=" + StreamId{1, 2}.to_string() +
                            " owner=00000000000000ff before=1767323045678000 found=no";
-  std::istringstream log(line + "\n" + line + " follow_ups=yes\n");
-  const std::vector<Erasure> erasures = read_logs(log).value().erasures;
+  std::istringstream log(line + kMark + "\n" + line + " follow_ups=yes" + kMark + "\n");
+  const std::vector<Erasure> erasures = read_logs(log, {0}).value().erasures;
   ASSERT_EQ(erasures.size(), 2);
   EXPECT_FALSE(erasures[0].with_follow_ups);
   EXPECT_TRUE(erasures[1].with_follow_ups);
@@ -119,21 +117,31 @@ TEST(ErasureLog, HasTheMarkByWhichARetryFindsAnErasureUnderAnotherId) {
   EXPECT_EQ(log.read().erasures.at(0).key, mark);
 }
 
-TEST(ErasureLog, AKeyedErasureHasALineForTheLastReleaseUntilLinesAreMarked) {
-  const CapturedLog log;
-  log_erasure({.id = {1, 2}, .owner = 3, .lapses_wall = kWall, .key = {.digest = 4}});
-  EXPECT_NE(log.text().find("found=yes\n"), std::string::npos);
+TEST(ErasureLog, HasAnErasureAndItsDateInOneLine) {
+  for (const Micros made_wall : {kWall - 1, kNever}) {
+    const CapturedLog log;
+    log_erasure(
+        {.id = {1, 2}, .owner = 3, .lapses_wall = kWall, .key = {.digest = 4}, .made_wall = made_wall});
+    EXPECT_EQ(std::ranges::count(log.text(), '\n'), 1);
+    EXPECT_EQ(log.read().erasures.at(0).made_wall, made_wall);
+  }
 }
 
-TEST(ErasureLog, HasCancelsToo) {
-  const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
-  const std::string told = "cancelled stream=" + StreamId{1, 2}.to_string() + " created=34 length=56";
-  std::istringstream log(start + "admin request \"" + start + told + "\"\n" + start + told + "\n");
-  const std::vector<LoggedCancel> cancels = read_logs(log).value().cancels;
-  ASSERT_EQ(cancels.size(), 1);
-  EXPECT_EQ(cancels[0].id, (StreamId{1, 2}));
-  EXPECT_EQ(cancels[0].created_wall, 34);
-  EXPECT_EQ(cancels[0].length, 56);
+TEST(ErasureLog, ReadsTheLinesOfEarlierReleasesThatNameTheirCluster) {
+  const std::string stream = "stream=" + StreamId{1, 2}.to_string();
+  const std::string erased = fmt::format("erased {} owner={:016x} before={} found=yes", stream, 3, kWall);
+  const std::string end = kMark + " at=1767323045678001 after=0";
+  std::string text;
+  for (const std::string& message :
+       {"cluster marks=00000000" + end, fmt::format("erasure made=77 {} before={}", stream, kWall),
+        erased + " key_mark=4-5-6" + end, "cancelled " + stream + " created=34 length=56 restore=7" + end,
+        "saved " + stream + " created=34 length=64" + end, erased})
+    text += "2026-01-02 03:04:05.678 c0 info: " + message + "\n";
+  const ClusterLogs logs = read_own_logs(text).value();
+  ASSERT_EQ(logs.erasures.size(), 1);
+  EXPECT_EQ(logs.erasures[0].key, (KeyMark{4, 5, 6}));
+  EXPECT_EQ(logs.erasures[0].made_wall, 77);
+  EXPECT_EQ(logs.unmarked_lines, 1);
 }
 
 TEST(ErasureLog, HasRowsOfTheLedgerToo) {
@@ -153,17 +161,16 @@ TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
   EXPECT_EQ(log.read().erasures.size(), 1);
 }
 
-std::string marked_line(const std::string& message, ClusterMark mark, Micros at, Micros after) {
-  return fmt::format("2026-01-02 03:04:05.678 c0 info: {} cluster={:08x} at={} after={}\n", message, mark, at,
-                     after);
+std::string marked_line(const std::string& message, ClusterMark mark) {
+  return fmt::format("2026-01-02 03:04:05.678 c0 info: {} cluster={:08x}\n", message, mark);
 }
 
 TEST(ErasureLog, CountsOnlyLinesOfThisSecretAndOfThoseBeforeIt) {
-  std::string text = marked_line("cluster marks=00000002,00000003", 3, 1, 0) +
-                     marked_line("cluster marks=00000001,00000002", 2, 1, 0) +
-                     marked_line("cluster marks=00000003,00000004", 4, 1, 0);
+  std::string text = marked_line("cluster marks=00000002,00000003", 3) +
+                     marked_line("cluster marks=00000001,00000002", 2) +
+                     marked_line("cluster marks=00000003,00000004", 4);
   for (ClusterMark mark = 1; mark <= 5; ++mark)
-    text += marked_line(fmt::format("erased stream=all owner={:016x} before=1", mark), mark, 2, 1);
+    text += marked_line(fmt::format("erased stream=all owner={:016x} before=1", mark), mark);
   std::istringstream log(text);
   const ClusterLogs logs = read_logs(log, {3}).value();
   ASSERT_EQ(logs.erasures.size(), 3);
@@ -171,42 +178,29 @@ TEST(ErasureLog, CountsOnlyLinesOfThisSecretAndOfThoseBeforeIt) {
   EXPECT_EQ(logs.other_clusters_lines, (std::map<ClusterMark, size_t>{{4, 2}, {5, 1}}));
 }
 
-TEST(ErasureLog, IsNotWholeIfALineSinceTheBackupIsMissingBeforeTheLast) {
-  constexpr Micros kLines = 7;
-  constexpr Micros kBackup = 3;
-  for (uint32_t missing = 0; missing < 1U << (kLines - 1); ++missing) {
-    std::string text;
-    for (Micros at = 1; at <= kLines; ++at) {
-      if ((missing >> (at - 1) & 1) == 0) text += marked_line("cluster marks=00000001", 1, at, at - 1);
-    }
-    std::istringstream log(text);
-    EXPECT_EQ(read_logs(log, {1}).value().is_whole_since("c0", kBackup), missing >> kBackup == 0) << text;
-  }
-}
-
 // A tear that leaves no line end has the next line follow at once, or ends the log.
 TEST(ErasureLog, NoTearHidesAWholeLineOrChangesWhatOneSays) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   const std::string id = StreamId{1, 2}.to_string();
   const auto erasure_of = [&](OwnerId owner) {
-    return fmt::format("{}erased stream={} owner={:016x} before={} found=no follow_ups=yes", start, id, owner,
-                       kWall);
+    return fmt::format("{}erased stream={} owner={:016x} before={} found=no follow_ups=yes made={}{}", start,
+                       id, owner, kWall, kWall, kMark);
   };
   constexpr OwnerId kTorn = 1;
   constexpr OwnerId kWhole = 2;
   constexpr OwnerId kForged = 3;
   const auto check = [&](const std::string& text, bool has_whole_line) {
     std::istringstream log(text);
-    const Result<Logged> read = read_logs(log);
+    const Result<Logged> read = read_logs(log, {0});
     if (!read) return;
     EXPECT_EQ(std::ranges::count(read->erasures, kWhole, &Erasure::owner), has_whole_line) << text;
     for (const Erasure& one : read->erasures)
-      EXPECT_TRUE(one.owner != kForged && one.lapses_wall == kWall && one.with_follow_ups) << text;
-    for (const LoggedCancel& one : read->cancels) EXPECT_TRUE(one.length == 123 && one.restore == 45) << text;
+      EXPECT_TRUE(one.owner != kForged && one.lapses_wall == kWall && one.made_wall == kWall &&
+                  one.with_follow_ups)
+          << text;
   };
   for (const std::string& line :
-       {erasure_of(kTorn),
-        fmt::format("{} cluster=00000001 at={} after={}", erasure_of(kTorn), kWall, kWall - 1),
+       {erasure_of(kTorn), fmt::format("{} at={} after={}", erasure_of(kTorn), kWall, kWall - 1),
         fmt::format("{}cancelled stream={} created={} length=123 restore=45", start, id, kWall),
         fmt::format("{}finished key={:?} request_id={:?}", start, "a\"\\", erasure_of(kForged))}) {
     for (size_t size = 0; size < line.size() && !HasFailure(); ++size) {
@@ -223,11 +217,7 @@ TEST(ErasureLog, ATornTimeIsNoticedEvenIfACollectorEndsItsLine) {
   for (Micros torn = kWall / 10; torn > 0; torn /= 10) {
     std::istringstream unmarked(
         fmt::format("2026-01-02 03:04:05.678 c0 info: erased stream=all owner={:016x} before={}\n", 1, torn));
-    EXPECT_FALSE(read_logs(unmarked));
-    std::istringstream marked(marked_line("cluster marks=00000001", 1, kWall - 2, 0) +
-                              marked_line("cluster marks=00000001", 1, kWall + 1, torn) +
-                              marked_line("cluster marks=00000001", 1, kWall + 2, kWall + 1));
-    EXPECT_FALSE(read_logs(marked, {1}).value().is_whole_since("c0", kWall - 1));
+    EXPECT_FALSE(read_logs(unmarked, {0}));
   }
 }
 
@@ -254,10 +244,7 @@ TEST(ErasureLog, NoOtherLinePushesAnErasureOutOfALogThatIsHeldUp) {
       std::make_shared<spdlog::async_logger>("", sink, queue, spdlog::async_overflow_policy::overrun_oldest));
   for (int round = 0; round < 3; ++round) {
     log_erasure({{1, 2}, 3, kWall});
-    for (int line = 0; line < 10000; ++line) {
-      spdlog::info("finished");
-      log_cancel({});
-    }
+    for (int line = 0; line < 20000; ++line) spdlog::info("finished");
   }
   sink->let_go.set_value();
   EXPECT_EQ(sink->has_three_erasures.get_future().wait_for(std::chrono::seconds(20)),

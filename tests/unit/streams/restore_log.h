@@ -9,6 +9,12 @@
 
 namespace moehub {
 
+// The tests' process has this mark, since it has logged no other.
+inline Result<ClusterLogs> read_own_logs(const std::string& text) {
+  std::istringstream lines(text);
+  return read_logs(lines, {0});
+}
+
 // What is logged while it exists, as a restore would be given it.
 class CapturedLog {
  public:
@@ -21,10 +27,7 @@ class CapturedLog {
   ~CapturedLog() { spdlog::set_default_logger(usual_); }
 
   std::string text() const { return text_.str(); }
-  Logged read() const {
-    std::istringstream lines(text_.str());
-    return read_logs(lines).value();
-  }
+  Logged read() const { return read_own_logs(text()).value(); }
 
  private:
   const std::shared_ptr<spdlog::logger> usual_ = spdlog::default_logger();

@@ -35,12 +35,13 @@ inline DiskContents fill_folder(const std::filesystem::path& folder, const DiskC
 
 // The member must be stopped.
 inline void restore(SimMember& member, const DiskContents& backup, const Logged& logged = {},
-                    Micros wall = SimNetwork::kWallAtStart) {
+                    Micros wall = SimNetwork::kWallAtStart, bool with_streams = true) {
   const TempDir dir;
   fill_folder(dir.path() / "backup", backup);
   fill_folder(dir.path() / "own", member.disk.contents);
-  const Result<> merged = merge_backup(dir.path() / "backup", dir.path() / "own", dir.path() / "aside",
-                                       logged, member.options(), member.node, {.wall = wall});
+  const Result<> merged =
+      merge_backup(dir.path() / "backup", dir.path() / "own", dir.path() / "aside", logged, member.options(),
+                   member.node, {.with_streams = with_streams, .wall = wall});
   ASSERT_TRUE(merged) << merged.error().message;
   member.disk.contents = fill_folder(dir.path() / "own", {});
 }

@@ -1,6 +1,6 @@
 // A backup has a keyed stream. Then every disk is lost, and the empty group serves a retry of that key.
 
-#include <gtest/gtest-spi.h>
+#include <regex>
 
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restore_log.h"
@@ -20,7 +20,7 @@ class TwoHistories : public GroupFixture {
  protected:
   static constexpr Micros kRetention = 60 * kSecond;
 
-  TwoHistories() : GroupFixture({.retention = kRetention}) {}
+  explicit TwoHistories(Micros retention = kRetention) : GroupFixture({.retention = retention}) {}
 
   void serve(Serving run) {
     create(b_, kId, true);
@@ -53,6 +53,16 @@ class TwoHistories : public GroupFixture {
       if (onto_empty_disk) a_.disk.contents.clear();
       restore(a_, backup_, {}, wall);
     });
+  }
+
+  void remove_dates_from_backup() {
+    for (auto& [key, value] : backup_) {
+      if (!key.starts_with(key_of(KeyKind::kErased))) continue;
+      Erasure erasure;
+      ASSERT_TRUE(decode_entry({key, value}, erasure));
+      erasure.made_wall = kNever;
+      value = tagged::encode(erasure);
+    }
   }
 
   void expect_everywhere(uint32_t length, Finish finish) {
@@ -94,6 +104,105 @@ INSTANTIATE_TEST_SUITE_P(
                                      Serving{10, Fate::kCancelled}, Serving{70, Fate::kCancelled},
                                      Serving{100, Fate::kFinished}),
                      testing::Bool(), testing::Bool()));
+
+enum class Deletion : uint8_t { kNone, kBeforeBackup, kAfterBackup };
+enum class Holders : uint8_t { kNone, kAll, kOnlyPeers };
+
+// Before the loss, a keyed stream has a follow-up and a bystander. Afterwards its retry, which is too
+// short-lived to outlast an erasure, gets a follow-up too.
+class AnyTwoHistoriesAndLogs : public TwoHistories,
+                               public testing::WithParamInterface<std::tuple<Deletion, Holders, bool>> {
+ protected:
+  static constexpr Micros kShortLife = 1000 * kSecond;
+  static constexpr StreamId kOldFollowUp{2, 2};
+  static constexpr StreamId kBystander{3, 3};
+  static constexpr StreamId kNewFollowUp{4, 4};
+
+  AnyTwoHistoriesAndLogs() : TwoHistories(kShortLife) {}
+
+  void acknowledge(const StreamId& id, uint32_t length, std::vector<StreamId> sources = {}) {
+    Request request = make_request(b_->wall(), kMaxTokens);
+    if (!backup_.empty()) request.deadline_wall = request.created_wall + kShortLife;
+    request.sources = std::move(sources);
+    b_->create(id, request, id == kId);
+    wait();
+    drive(b_, length, id);
+    wait();
+  }
+
+  // Returns the log.
+  std::string live_first_history(Deletion deletion) {
+    acknowledge(kId, 40);
+    acknowledge(kBystander, 20);
+    acknowledge(kOldFollowUp, 30, {kId});
+    backup_ = a_.disk.contents;
+    const CapturedLog log;
+    if (deletion == Deletion::kNone) {
+      cancel(b_);
+    } else {
+      b_->erase(0, kId, [](EraseOutcome) {});
+      wait();
+      b_->erase_follow_ups(0, {kId}, [](EraseOutcome) {});
+      wait();
+    }
+    if (deletion == Deletion::kBeforeBackup) backup_ = a_.disk.contents;
+    return log.text();
+  }
+
+  // 0 if it cannot be read.
+  void expect_length(const StreamId& id, uint32_t length) {
+    for (const auto& member : members_) {
+      const bool opens = !open(*member, id);
+      wait(200 * kMillisecond);
+      EXPECT_EQ(opens ? saved(*member, id) : 0, length) << id.to_string();
+      EXPECT_EQ(opens, length > 0) << id.to_string();
+    }
+  }
+};
+
+TEST_P(AnyTwoHistoriesAndLogs, LoseNothingOfTheLiveGroupAndShowNoOldStreamUnasked) {
+  const auto [deletion, holders, has_dates] = GetParam();
+  std::string log = live_first_history(deletion);
+  if (!has_dates) {
+    log = std::regex_replace(log, std::regex(R"( made=\d+)"), "");
+    remove_dates_from_backup();
+  }
+  restart_all([this] { clear_disks(); });
+  const uint32_t live_length = holders == Holders::kNone ? 0 : 10;
+  if (live_length > 0) {
+    acknowledge(kId, live_length);
+    acknowledge(kNewFollowUp, live_length, {kId});
+  }
+  std::array disks{a_.disk.contents, b_.disk.contents, c_.disk.contents};
+  if (holders == Holders::kOnlyPeers) disks[0].clear();
+
+  for (size_t cut = 0; cut <= log.size(); ++cut) {
+    if (cut > 0 && log[cut - 1] != '\n') continue;
+    const Logged logged = read_own_logs(log.substr(0, cut)).value();
+    const bool in_backup = deletion == Deletion::kBeforeBackup;
+    const bool knows_deletion = in_backup || !logged.erasures.empty();
+    const bool knows_follow_ups =
+        in_backup || std::ranges::any_of(logged.erasures, &Erasure::with_follow_ups);
+    for (const bool with_streams : {false, true}) {
+      SCOPED_TRACE(testing::Message() << "with streams: " << with_streams << ", log:\n"
+                                      << log.substr(0, cut));
+      const Micros wall = b_->wall();
+      restart_all([&] {
+        for (size_t seat = 0; seat < disks.size(); ++seat) members_[seat]->disk.contents = disks[seat];
+        restore(a_, backup_, logged, wall, with_streams);
+      });
+      expect_length(kNewFollowUp, live_length);
+      expect_length(kId, with_streams && !knows_deletion ? 40 : live_length);
+      expect_length(kOldFollowUp, with_streams && !knows_follow_ups ? 30 : 0);
+      expect_length(kBystander, with_streams ? 20 : 0);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Restore, AnyTwoHistoriesAndLogs,
+    testing::Combine(testing::Values(Deletion::kNone, Deletion::kBeforeBackup, Deletion::kAfterBackup),
+                     testing::Values(Holders::kNone, Holders::kAll, Holders::kOnlyPeers), testing::Bool()));
 
 TEST_F(TwoHistories, WhatExpiryLeftInTheBackupSparesTheRetry) {
   serve({kMaxTokens, Fate::kFinished});
@@ -144,18 +253,6 @@ TEST_P(TwoBackups, ANewerBackupsCancelCutsNothingThatRanOnAfterAnOlderOne) {
     wait();
     EXPECT_EQ(saved(*member), 70);
   }
-}
-
-TEST_F(TwoHistories, ALoggedCancelOfTheRetryReachesThePeers) {
-  serve({40, Fate::kRunning});
-  back_up_and_lose_every_disk();
-  serve({70, Fate::kRunning});
-  const Logged logged{.cancels = {{kId, b_->created_wall_of(kId).value(), 70}}};
-  restart_all([&] {
-    a_.disk.contents.clear();
-    restore(a_, backup_, logged);
-  });
-  expect_everywhere(70, Finish::kCancelled);
 }
 
 TEST_F(TwoHistories, AnErasureThatWasMadeWithASmallerMarginSparesNothing) {
@@ -248,11 +345,10 @@ TEST_F(RetryOfADeletedStream, LeavesAFollowUpThatNeedsNoCopyOfIt) {
   }
 }
 
-// This is open: journal/bugs/restore-deletes-follow-ups-of-a-retry.md.
-TEST_F(RetryOfADeletedStream, ShouldKeepItsFollowUpIfTheErasureHasNoDate) {
+TEST_F(RetryOfADeletedStream, KeepsItsFollowUpIfTheErasureHasNoDate) {
   for (Erasure& erasure : logged_.erasures) erasure.made_wall = kNever;
   restart_all([&] { restore(a_, before_delete_, logged_); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(b_->holds(kFollowUp)), "holds");
+  expect_both(true);
 }
 
 TEST_F(RetryOfADeletedStream, StaysGoneIfItWasDeletedToo) {
@@ -268,24 +364,35 @@ TEST_F(RetryOfADeletedStream, StaysGoneIfItWasDeletedToo) {
   }
 }
 
-// This is open: journal/bugs/restore-of-an-expired-copy-deletes-a-live-retry.md.
-TEST_F(TwoHistories, ARetryThatDoesNotOutlastAnErasureWithoutADateShouldBeKept) {
+TEST_F(TwoHistories, ARetryThatDoesNotOutlastAnErasureWithoutADateIsKept) {
   const Logged logged{.erasures = {{kId, 0, b_->wall() + 3600 * kSecond + 2 * kRetention}}};
   back_up_and_lose_every_disk();
   serve({10, Fate::kRunning});
   restart_all([&] { restore(a_, backup_, logged); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(b_->holds(kId)), "holds");
+  expect_everywhere(10, Finish::kNone);
 }
 
-// This is open: journal/bugs/restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md.
-TEST_F(TwoHistories, AnErasureThatWasLoggedWithoutItsKeyShouldBarItUnderAnotherModel) {
+TEST_F(TwoHistories, AnErasureWithoutADateStillCoversASurvivorsCopyOfWhatTheBackupHasCharged) {
+  serve({40, Fate::kRunning});
+  const DiskContents stale = c_.disk.contents;
+  b_->erase(0, kId, [](EraseOutcome) {});
+  wait();
+  backup_ = a_.disk.contents;
+  remove_dates_from_backup();
+  restart_all([&] {
+    clear_disks();
+    c_.disk.contents = stale;
+    restore(a_, backup_, {}, SimNetwork::kWallAtStart, /*with_streams=*/false);
+  });
+  for (const auto& member : members_) EXPECT_FALSE((*member)->holds(kId));
+}
+
+TEST_F(TwoHistories, AnErasureWithoutADateSparesARetryInTheBackupThatOutlastsIt) {
+  const Logged logged{.erasures = {{kId, 0, b_->wall() + 3600 * kSecond}}};
+  serve({10, Fate::kRunning});
   back_up_and_lose_every_disk();
-  const Logged logged{.erasures = {{kId, 0, b_->wall() + kRetention}}};
   restart_all([&] { restore(a_, backup_, logged); });
-  FindOutcome found;
-  a_->find_keyed({.id = {2, 2}, .digest = 7, .epoch = 3}, [&](const FindOutcome& given) { found = given; });
-  ASSERT_TRUE(network_.run_until([&] { return found.answered; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.id, kId), "found");
+  expect_everywhere(10, Finish::kNone);
 }
 
 TEST_F(TwoHistories, MembersThatWereAllRestoredDoNotWaitForEachOther) {
