@@ -8,4 +8,4 @@ Rank 3, fixed.
 
 **Fix.** If it has caught up and its group is still at store format 5, it stops marking and deletes `cluster-marks`. Lines from before that moment stay marked.
 
-**Test.** `test_a_coordinator_that_is_wiped_in_mid_upgrade_marks_no_more_than_its_peers`, which `make test-rebuilds` runs.
+**Since then.** No coordinator runs beside 0.12.0 any more, so each marks its lines from its start. That code and its test have gone.

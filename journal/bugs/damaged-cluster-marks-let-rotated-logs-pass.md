@@ -8,4 +8,6 @@ Rank 2, fixed.
 
 **Fix.** The file ends with a hash. A backup with a damaged one is restored only with `--former-mark` and `--accept-undone-erasures`, which stand for the two checks that it served.
 
-**Test.** `test_a_backup_whose_time_is_damaged_is_restored_only_on_the_operators_word`.
+**Since then.** [A restore now fences the past](../a-restore-fences-the-past.md), so the time is not used and `--former-mark` is enough.
+
+**Test.** `test_a_backup_whose_mark_is_damaged_is_restored_only_on_the_operators_word`.

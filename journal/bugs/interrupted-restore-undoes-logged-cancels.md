@@ -9,6 +9,6 @@ Rank 1, fixed.
 **Fix.** The file `restore-unfinished` is synced before the first change, and removed once all is on disk. While it is there, the coordinator does not start, and `moehub preflight` and `restore --check` fail.
 Noting each cancel with its record would have left the missing streams and files.
 
-**Cost.** The coordinator stays down until the restore is run again. 0.13.0 does not know the file, and leaves it if it finishes the restore, as another tester found. The error says to delete it then.
+**Cost.** The coordinator stays down until the restore is run again.
 
 **Test.** `test_no_coordinator_starts_on_a_restore_that_was_cut_short`.

@@ -8,4 +8,4 @@ Rank 1, fixed.
 
 **Fix.** Until the group has format 6, each is logged in the released form too.
 
-**Test.** `ErasureLog.AKeyedErasureHasALineForTheLastReleaseUntilLinesAreMarked`.
+**Since then.** Nobody can go back to 0.12.0 any more, so the second line and its test have gone.

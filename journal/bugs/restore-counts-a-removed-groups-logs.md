@@ -8,4 +8,4 @@ Rank 1, fixed.
 
 **Fix.** Only the group's listed coordinators count. After most of them were renamed, a restore from an earlier backup takes `--accept-undone-erasures`, and still uses their lines.
 
-**Test.** `test_a_removed_groups_logs_do_not_stand_in_for_rotated_ones`.
+**Since then.** [A restore now fences the past](../a-restore-fences-the-past.md), and no longer checks that logs are whole. `test_no_log_however_whole_brings_a_stream_back` replaces the test.

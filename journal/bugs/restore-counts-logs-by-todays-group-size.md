@@ -9,4 +9,4 @@ Rank 1, fixed.
 **Fix.** Half of the backup's group must have whole logs, and half of today's. A coordinator that joined later counts from its first start.
 A group that came and went between those two is in neither file, so the manual asks for a backup after each change.
 
-**Test.** `test_a_group_that_has_shrunk_needs_the_logs_of_the_backups_group`.
+**Since then.** [A restore now fences the past](../a-restore-fences-the-past.md), and no longer checks that logs are whole. `test_no_log_however_whole_brings_a_stream_back` replaces the test.

@@ -1,6 +1,6 @@
 # A restore deleted a retry's follow-ups, unless it met the retry first
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes. About half were lost, and all if the retry had expired or been deleted with `follow_ups=keep`.
 
@@ -8,6 +8,6 @@ Rank 1, partly fixed.
 
 **Fix.** A follow-up that has begun narrows each of its sources' erasures that was made before it, whether it is in the folder, in the backup or at a peer. So a restored member looks at every record that it lacks.
 
-**Limit.** An erasure of 0.13.0 or earlier has no date to go by. Its bytes are also those of a later `DELETE` that did cover the follow-up, so erasing is the safer.
+**Second fix.** An erasure of 0.13.0 or earlier has no date to go by. A restore now [dates it by the backup](../a-restore-fences-the-past.md#erasures-without-a-date).
 
-**Tests.** `RetryOfADeletedStream.LeavesAFollowUpThatNeedsNoCopyOfIt`. `ShouldKeepItsFollowUpIfTheErasureHasNoDate` is expected to fail.
+**Tests.** `AnyTwoHistoriesAndLogs`, `RetryOfADeletedStream.LeavesAFollowUpThatNeedsNoCopyOfIt` and `KeepsItsFollowUpIfTheErasureHasNoDate`.

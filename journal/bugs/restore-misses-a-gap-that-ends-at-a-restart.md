@@ -13,4 +13,4 @@ towards the majority only once its header names that line. A file beside the sto
 
 A log that loses its last lines together with its disk cannot show that. Refusing every log with an empty start in it would refuse the usual restore.
 
-**Test.** `test_a_gap_that_ends_at_a_restart_is_noticed`.
+**Since then.** [A restore now fences the past](../a-restore-fences-the-past.md), and no longer checks that logs are whole. `test_no_log_however_whole_brings_a_stream_back` replaces the test.

@@ -1,6 +1,6 @@
 # A backup's expired copy deleted the running retry of its key
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a model that tested the operator's tools on real processes.
 
@@ -16,10 +16,10 @@ The same holds if [only the peers have the retry](restore-cuts-delivered-tokens-
 Copies of it merge to the latest. A stream that was created since is spared, and so are its follow-ups. That also holds if the retry is in the backup and the erasure in the logs.
 The erased stream's tokens stay out of the retry.
 
-**Not used.** A line's `at=` is one host's clock, which may be slow, and would then spare the deleted stream itself. A new field in the line would make 0.13.0 refuse it, so the time has a line of its own, outside the chain.
+**Not used.** A line's `at=` is one host's clock, which may be slow, and would then spare the deleted stream itself.
 
-**Cost.** Eight bytes for an erasure, and one more log line for a user's.
+**Cost.** Eight bytes for an erasure, and a field in its log line.
 
-**What remains.** An erasure that 0.13.0 or earlier made or passed on has no date, and still deletes a retry that does not outlast it. Its bytes are those of a later `DELETE` of the retry itself under shorter settings, so no restore can be right in both. Erasing is the safer.
+**Third fix.** An erasure that 0.13.0 or earlier made has no date, and still deleted a retry that did not outlast it. A restore now [dates it by the backup](../a-restore-fences-the-past.md#erasures-without-a-date).
 
-**Tests.** `AnyTwoHistories`, `RetryOfADeletedStream` and `TwoHistories.WhatExpiryLeftInTheBackupSparesTheRetry`. `ARetryThatDoesNotOutlastAnErasureWithoutADateShouldBeKept` is expected to fail.
+**Tests.** `AnyTwoHistories`, `AnyTwoHistoriesAndLogs`, `RetryOfADeletedStream`, `TwoHistories.WhatExpiryLeftInTheBackupSparesTheRetry` and `TwoHistories.*WithoutADate*`.

@@ -10,4 +10,6 @@ Rank 2, fixed.
 
 **Cost.** A restore computes those tokens at once, and until then a second cancel gets 503. Under another model such a stream gets no ending, and only expires.
 
-**Tests.** `LoggedCancelTest.*`, and `test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore`.
+**Since then.** [A restore now fences the past](../a-restore-fences-the-past.md), and takes no cancel from a log. The rule holds for a length that a record has stored.
+
+**Tests.** `RestoredCancel.*`.
