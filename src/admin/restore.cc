@@ -44,7 +44,13 @@ class WorkingCopy {
 
   Result<BackupContents> make_and_check(const ClusterConfig& config, const NodeConfig& node) {
     return check_no_restore_is_unfinished(backup_).and_then([&] { return make(); }).and_then([&] {
-      return check_backup(records_, options_of(config, node), node.id(), node.group)
+      const ReplicaOptions options = options_of(config, node);
+      return check_backup(records_, options, node.id(), node.group)
+          .and_then([&](uint64_t streams) {
+            return last_expiry_in(records_, options, node.id()).map([&](Micros wall) {
+              return BackupContents{streams, wall};
+            });
+          })
           .map_error([&](const Error& error) {
             return Error{fmt::format("this is not a whole backup of {}: {}", node.name,
                                      boost::replace_all_copy(error.message, kWorkingCopy, kRecords))};

@@ -19,6 +19,11 @@ Result<std::set<ClusterMark>> check_cluster(const ClusterConfig& config, const N
                                             const std::filesystem::path& backup,
                                             std::set<ClusterMark> vouched);
 
+struct BackupContents {
+  uint64_t streams = 0;
+  Micros last_expiry_wall = 0;  // of any of them
+};
+
 // Fails unless it is whole, and that coordinator's.
 Result<BackupContents> check_data_folder(const ClusterConfig& config, const NodeConfig& node,
                                          const std::filesystem::path& backup);

@@ -54,8 +54,10 @@ void log_erasure(const Erasure& erasure) {
       fmt::format("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(), erasure.owner,
                   erasure.lapses_wall, erasure.cause == Cause::kErased ? "yes" : "no");
   if (erasure.with_follow_ups) line += " follow_ups=yes";
-  if (const KeyMark& key = erasure.key; key != KeyMark{})
-    line += fmt::format(" key_mark={:x}-{:x}-{:x}", key.digest, key.epoch, key.old_key);
+  if (const KeyMark& key = erasure.key; key != KeyMark{}) {
+    line += fmt::format(" key_mark={:x}-{:x}-{:x}-{:x}-{:x}", key.digest, key.epoch, key.old_key,
+                        key.key_hash, key.unsalted_digest);
+  }
   if (erasure.made_wall != kNever) line += fmt::format(" made={}", erasure.made_wall);
   log_for_a_restore(line);
 }

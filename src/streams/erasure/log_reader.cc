@@ -156,7 +156,11 @@ class LogReader {
       erasure.with_follow_ups = parts[5].matched;
       const auto number = [&](size_t part) { return std::stoull(parts[part], nullptr, 16); };
       if (parts[6].matched) erasure.key = {number(6), static_cast<uint32_t>(number(7)), number(8)};
-      if (parts[9].matched) erasure.made_wall = std::stoll(parts[9]);
+      if (parts[9].matched) {
+        erasure.key.key_hash = number(9);
+        erasure.key.unsalted_digest = number(10);
+      }
+      if (parts[11].matched) erasure.made_wall = std::stoll(parts[11]);
       its_cluster().erasures.push_back(erasure);
       return true;
     }
@@ -191,8 +195,8 @@ class LogReader {
   const std::regex only_end_{end_};
   const std::regex erased_{
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
-      R"(( follow_ups=yes)?(?: key_mark=([\da-f]{1,16})-([\da-f]{1,8})-([\da-f]{1,16}))?)"
-      R"((?: made=(\d{1,18}))?)" +
+      R"(( follow_ups=yes)?(?: key_mark=([\da-f]{1,16})-([\da-f]{1,8})-([\da-f]{1,16}))"
+      R"((?:-([\da-f]{1,16})-([\da-f]{1,16}))?)?(?: made=(\d{1,18}))?)" +
       end_};
   // 0.13.1 gave an erasure's date a line of its own, with no mark.
   const std::regex made_{R"(erasure made=(\d{1,18}) stream=([\da-f]{32}) before=(\d{1,18}))" + end_};

@@ -297,22 +297,30 @@ Result<> merge_erasures_and_streams(StoppedMember& source, const Logged& logged,
 
 }  // namespace
 
-Result<BackupContents> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
-                                    GroupId group) {
-  BackupContents contents;
+Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
+                              GroupId group) {
+  uint64_t records = 0;
   const auto count = [&](const auto& /*erasures*/, const auto& copies) -> Result<> {
     for (const RecordCopy& copy : copies) {
       if (copy.id.group() != group) return fail(fmt::format("it holds streams of group {}", copy.id.group()));
-      contents.last_expiry_wall = std::max(contents.last_expiry_wall, expiry_of(copy.origin, copy.progress));
     }
-    contents.streams += copies.size();
+    records += copies.size();
     return {};
   };
   StoppedMember source(options, self);
   return open_backup(source, backup)
       .and_then([&] { return read_records(source, count); })
       .and_then([&] { return check_ledger(source.table(), group); })
-      .map([&] { return contents; });
+      .map([&] { return records; });
+}
+
+Result<Micros> last_expiry_in(const fs::path& backup, const ReplicaOptions& options, NodeId self) {
+  StoppedMember source(options, self);
+  return open_backup(source, backup).map([&] {
+    Micros wall = 0;
+    for_each_held(source.table(), [&](const EndedEntry& held) { wall = std::max(wall, held.expires_wall); });
+    return wall;
+  });
 }
 
 Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,

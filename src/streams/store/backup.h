@@ -11,15 +11,14 @@
 
 namespace moehub {
 
-struct BackupContents {
-  uint64_t streams = 0;
-  Micros last_expiry_wall = 0;  // of any of them
-};
+// Reads every record, and returns their number. Fails unless `backup` is a whole store of the member `self`,
+// under any name, with only the streams of `group`.
+Result<uint64_t> check_backup(const std::filesystem::path& backup, const ReplicaOptions& options, NodeId self,
+                              GroupId group);
 
-// Reads every record. Fails unless `backup` is a whole store of the member `self`, under any name, with only
-// the streams of `group`.
-Result<BackupContents> check_backup(const std::filesystem::path& backup, const ReplicaOptions& options,
-                                    NodeId self, GroupId group);
+// When the last of its streams expires, or 0.
+Result<Micros> last_expiry_in(const std::filesystem::path& backup, const ReplicaOptions& options,
+                              NodeId self);
 
 struct MergeTerms {
   bool accept_loss = false;  // of what the folder's disk cannot read at present

@@ -68,12 +68,19 @@ std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, M
   return backed_up;
 }
 
-ErasureDater::ErasureDater(RecordTable& backup) : backup_(backup) {
+void for_each_held(RecordTable& table, const std::function<void(const EndedEntry&)>& visit) {
   for (RecordChanges page{.more = true}; page.more;) {
-    page = backup.changes_after(page.through, {});
-    for (const RecordSummary& summary : page.summaries)
-      last_created_wall_ = std::max(last_created_wall_, summary.created_wall);
+    page = table.changes_after(page.through, {});
+    for (const RecordSummary& summary : page.summaries) {
+      if (const std::optional<EndedEntry> held = table.entry_held(summary.id)) visit(*held);
+    }
   }
+}
+
+ErasureDater::ErasureDater(RecordTable& backup) : backup_(backup) {
+  for_each_held(backup, [this](const EndedEntry& held) {
+    last_created_wall_ = std::max(last_created_wall_, held.created_wall);
+  });
   for (const LedgerRow& row : backup.ledger().rows_of(RowKind::kUsage)) {
     if (row.key.serial != 0) last_created_wall_ = std::max(last_created_wall_, charge_in(row).created_wall);
   }

@@ -3,12 +3,14 @@
 // A group that has lost every disk goes on knowing nothing of its backup, and may compute one of the backup's
 // streams again. Neither side's majorities knew of the other's tokens, so the two are not peers' copies.
 
+#include <functional>
 #include <optional>
 
 #include "protocol/records.h"
 
 namespace moehub {
 
+struct EndedEntry;
 class HeldErasures;
 class RecordTable;
 
@@ -19,6 +21,9 @@ inline auto place_in_time(const RecordCopy& copy) {
 // The backup's copy in a form that cuts neither side's tokens, nor the life of `held`, when it is merged into
 // that. Empty if it must stay out.
 std::optional<RecordCopy> fit_to(const RecordCopy& held, RecordCopy backed_up, Micros wall);
+
+// Whether it has ended or not.
+void for_each_held(RecordTable& table, const std::function<void(const EndedEntry&)>& visit);
 
 // An erasure with no date would cover every retry that an emptied group has served. So a restore takes one of
 // the backup or the logs to be about the streams that the backup knows of, and about no later one.

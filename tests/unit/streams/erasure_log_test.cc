@@ -111,7 +111,7 @@ TEST(ErasureLog, SaysWhetherFollowUpsWereErasedToo) {
 }
 
 TEST(ErasureLog, HasTheMarkByWhichARetryFindsAnErasureUnderAnotherId) {
-  const KeyMark mark{.digest = UINT64_MAX, .epoch = 7};
+  const KeyMark mark{.digest = UINT64_MAX, .epoch = 7, .key_hash = 8, .unsalted_digest = 9};
   const CapturedLog log;
   log_erasure({.id = {1, 2}, .owner = 3, .lapses_wall = kWall, .key = mark});
   EXPECT_EQ(log.read().erasures.at(0).key, mark);

@@ -625,8 +625,8 @@ TEST_F(Usages, ABackupWithNothingButAnotherGroupsUsageIsRefused) {
     wait(time);
     const TempDir backup;
     fill_folder(backup.path(), a_.disk.contents);
-    EXPECT_EQ(check_backup(backup.path(), a_.options(), a_.node, 3).value().streams, 0U);
-    const Result<BackupContents> elsewhere = check_backup(backup.path(), a_.options(), a_.node, 0);
+    EXPECT_EQ(check_backup(backup.path(), a_.options(), a_.node, 3), 0U);
+    const Result<uint64_t> elsewhere = check_backup(backup.path(), a_.options(), a_.node, 0);
     ASSERT_FALSE(elsewhere);
     EXPECT_EQ(elsewhere.error().message, "it holds the usage of group 3");
   }
