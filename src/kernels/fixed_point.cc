@@ -1,5 +1,7 @@
 #include "kernels/fixed_point.h"
 
+#include "base/flipped_bit.h"
+
 namespace moehub {
 namespace {
 
@@ -39,16 +41,6 @@ constexpr Array tabulate(auto entry) {
   return table;
 }
 
-constexpr uint32_t kQuarterTurn = 1024;
-constexpr auto kQuarterSine = tabulate<std::array<int16_t, kQuarterTurn + 1>>([](uint32_t step) {
-  constexpr int64_t kHalfPi = 1686629713;  // times 2^30
-  const int64_t angle = kHalfPi * step / kQuarterTurn;
-  const int64_t square = angle * angle >> 30;
-  int64_t series = kOne;
-  for (int64_t n = 10; n > 0; n -= 2) series = kOne - (series * square >> 30) / (n * (n + 1));
-  return round_shift(series * angle, 60 - kRotationBits);
-});
-
 int32_t sine(uint32_t step) {
   const uint32_t in_half = step % (2 * kQuarterTurn);
   const int32_t magnitude = kQuarterSine[std::min(in_half, 2 * kQuarterTurn - in_half)];
@@ -67,27 +59,55 @@ void set_pair(Rotation& rotation, uint32_t pair, int32_t cosine, int32_t sine) {
   rotation.sines[2 * pair + 1] = sine;
 }
 
+constexpr uint8_t byte_parity_of_values(const auto& table) {
+  Parity parity = 0;
+  for (const auto value : table) parity ^= value;
+  return byte_parity(parity);
+}
+
+// The compiler works out what their parity must be.
+template <const auto&... Tables>
+bool are_intact() {
+  constexpr uint8_t kExpected = (byte_parity_of_values(Tables) ^ ...);
+  return byte_parity((parity_of(Tables) ^ ...)) == kExpected;
+}
+
 }  // namespace
 
-constinit const Table kExp2Coarse = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 12); });
-constinit const Table kExp2Fine = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 8); });
-constinit const Table kExp2Eighths = tabulate<Table>(
+constexpr Table kExp2Coarse = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 12); });
+constexpr Table kExp2Fine = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 8); });
+constexpr Table kExp2Eighths = tabulate<Table>(
     [](uint32_t i) { return round_shift((1 << (16 + kEighthsBits)) / exp2_entry(i % 8 << 13), 1); });
-constinit const Table kSigmoid = tabulate<Table>([](uint32_t i) { return sigmoid_entry(2 * i); });
-constinit const Table kSigmoidRise =
+constexpr Table kSigmoid = tabulate<Table>([](uint32_t i) { return sigmoid_entry(2 * i); });
+constexpr Table kSigmoidRise =
     tabulate<Table>([](uint32_t i) { return sigmoid_entry(2 * i + 2) - sigmoid_entry(2 * i); });
-constinit const Table kSigmoidBend = tabulate<Table>([](uint32_t i) {
+constexpr Table kSigmoidBend = tabulate<Table>([](uint32_t i) {
   return sigmoid_entry(2 * i + 1) - (sigmoid_entry(2 * i) + sigmoid_entry(2 * i + 2)) / 2;
 });
-constinit const std::array<uint8_t, 256> kEighthsToFit = [] {
+constexpr std::array<uint8_t, 256> kEighthsToFit = [] {
   std::array<uint8_t, 256> table{};
   for (uint32_t eighths = 0; eighths < 8; ++eighths) {
     for (size_t i = 128 * 32767 / exp2_entry(eighths << 13); i < table.size(); ++i) ++table[i];
   }
   return table;
 }();
-constinit const std::array<int16_t, 768> kInverseRoot =
+constexpr std::array<int16_t, 768> kInverseRoot =
     tabulate<std::array<int16_t, 768>>([](uint32_t i) { return integer_sqrt((4 * kOne) / (256 + i)); });
+constexpr std::array<int16_t, kQuarterTurn + 1> kQuarterSine =
+    tabulate<std::array<int16_t, kQuarterTurn + 1>>([](uint32_t step) {
+      constexpr int64_t kHalfPi = 1686629713;  // times 2^30
+      const int64_t angle = kHalfPi * step / kQuarterTurn;
+      const int64_t square = angle * angle >> 30;
+      int64_t series = kOne;
+      for (int64_t n = 10; n > 0; n -= 2) series = kOne - (series * square >> 30) / (n * (n + 1));
+      return round_shift(series * angle, 60 - kRotationBits);
+    });
+
+void check_tables() {
+  if (!are_intact<kExp2Coarse, kExp2Fine, kExp2Eighths, kSigmoid, kSigmoidRise, kSigmoidBend, kEighthsToFit,
+                  kInverseRoot, kQuarterSine>())
+    report_flipped_bit("the arithmetic's tables");
+}
 
 int64_t exp2_negative(uint32_t power, int fraction_bits) {
   return compute_exp2_negative(power, fraction_bits);
@@ -98,13 +118,17 @@ Rope::Rope(Arithmetic arithmetic, uint32_t head_size, uint32_t base)
   constexpr int64_t kTurnsPerRadian = 683565276;  // times 2^32
   const int bits = ranges_of(arithmetic).frequency_bits;
   const uint64_t octaves = fixed_log2(base, bits);
-  for (uint32_t pair = 0; pair < pairs_; ++pair) {
-    turns_[pair] = kTurnsPerRadian * exp2_negative(octaves * pair / pairs_, bits) >> 30;
-  }
+  for (uint32_t pair = 0; pair < pairs_; ++pair)
+    set_turns(pair, kTurnsPerRadian * exp2_negative(octaves * pair / pairs_, bits) >> 30);
 }
 
 Rope::Rope(std::span<const uint32_t> turns) : pairs_(turns.size()), interpolates_(true) {
-  std::ranges::copy(turns, turns_.begin());
+  for (uint32_t pair = 0; pair < pairs_; ++pair) set_turns(pair, turns[pair]);
+}
+
+void Rope::set_turns(uint32_t pair, uint32_t turns) {
+  turns_[pair] = turns;
+  parity_ ^= turns;
 }
 
 void Rope::at(uint32_t position, Rotation& query, Rotation& key) const {
@@ -116,6 +140,8 @@ void Rope::at(uint32_t position, Rotation& query, Rotation& key) const {
     set_pair(key, pair, cos, sin);
     set_pair(query, pair, round_shift(cos * query_scale_, 15), round_shift(sin * query_scale_, 15));
   }
+  if ((pairs_ ^ query_scale_ ^ interpolates_ ^ parity_of(turns_)) != parity_)
+    report_flipped_bit("RoPE's turns");
 }
 
 }  // namespace moehub

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "kernels/arithmetic.h"
+#include "kernels/parity.h"
 
 namespace moehub {
 
@@ -77,6 +78,13 @@ extern const std::array<int16_t, 768> kInverseRoot;  // 2^16 / sqrt(256 + i)
 
 extern const std::array<uint8_t, 256> kEighthsToFit;  // how far i must shrink to fit an int8
 constexpr int kEighthsBits = 9;
+
+// Of 2^kRotationBits * sin(i / kQuarterTurn * pi / 2).
+constexpr uint32_t kQuarterTurn = 1024;
+extern const std::array<int16_t, kQuarterTurn + 1> kQuarterSine;
+
+// Reports a flipped bit in any of the tables above. Call it after their use, and before results leave.
+void check_tables();
 
 // Of the scale at which a block of this largest magnitude fits int8.
 inline int block_exponent(Arithmetic arithmetic, uint32_t magnitude) {
@@ -207,10 +215,13 @@ class Rope {
   void at(uint32_t position, Rotation& query, Rotation& key) const;
 
  private:
+  void set_turns(uint32_t pair, uint32_t turns);
+
   uint32_t pairs_;
   int32_t query_scale_ = 1 << 15;
   bool interpolates_ = false;
-  std::array<uint32_t, kHeadSizeLimit / 2> turns_{};  // a position, in units of 2^-32
+  std::array<uint32_t, kHeadSizeLimit / 2> turns_{};       // a position, in units of 2^-32
+  Parity parity_ = pairs_ ^ query_scale_ ^ interpolates_;  // and of the turns
 };
 
 }  // namespace moehub

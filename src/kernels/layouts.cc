@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <string>
+
+#include "base/flipped_bit.h"
 
 namespace moehub {
 namespace {
@@ -101,27 +104,65 @@ uint64_t pack_factors(const MatrixView& rows, uint8_t* to) {
   return with_fractions;
 }
 
-// `panel` is a view of `storage`.
-void pack_panel(const MatrixView& rows, const PackedMatrix& panel, uint8_t* storage) {
+// `panel` is a view of `storage`. Returns the parity of what it holds besides the rows' own bytes. Offsets
+// and padding come in pairs, and so add none.
+Parity pack_panel(const MatrixView& rows, const PackedMatrix& panel, uint8_t* storage) {
   constexpr size_t kWidth = PackedMatrix::kPanelOutputs;
   uint8_t* const weights = storage + PackedMatrix::header_bytes(panel.form);
   if (panel.form == MatrixForm::kByBlocks) {
     std::ranges::copy(rows.scales, reinterpret_cast<int16_t*>(storage));
-    return interleave<offset_weights>(rows, panel.outputs, 0, weights);
+    interleave<offset_weights>(rows, panel.outputs, 0, weights);
+    return 0;
   }
   auto* const scales = reinterpret_cast<PackedMatrix::Scales*>(storage);
   std::ranges::copy(rows.scales, scales->scales);
   std::ranges::copy(rows.biases, scales->biases);
-  if (panel.form == MatrixForm::kEightBits) return interleave<offset_weights>(rows, kWidth, 0, weights);
+  if (panel.form == MatrixForm::kEightBits) {
+    interleave<offset_weights>(rows, kWidth, 0, weights);
+    return 0;
+  }
   auto* const codes = reinterpret_cast<PackedMatrix::Codes*>(scales + 1);
   std::ranges::copy(rows.codes, codes->codes);
-  codes->outputs_with_fractions = pack_factors(rows, weights);
+  const uint64_t with_fractions = pack_factors(rows, weights);
+  codes->outputs_with_fractions = with_fractions;
   interleave<paired_nibbles>(rows, kWidth, 2 * kWidth, weights);
+  return parity_of(rows.codes) ^ with_fractions ^ with_fractions >> 32;
+}
+
+constexpr size_t seal_offset(MatrixForm form) {
+  return PackedMatrix::header_bytes(form) - sizeof(PackedMatrix::Seal);
+}
+
+// Returns the parity that the panel had without its seal.
+Parity seal_panel(const PackedMatrix& panel, uint8_t* storage, std::string_view name) {
+  const Parity unsealed = parity_of(storage, panel.bytes());
+  PackedMatrix::Seal seal{};
+  name.copy(seal.name, sizeof seal.name);
+  seal.parity = unsealed ^ parity_of(seal.name);
+  std::memcpy(storage + seal_offset(panel.form), &seal, sizeof seal);
+  return unsealed;
 }
 
 }  // namespace
 
-PackedMatrix PackedMatrix::pack(const MatrixView& stored, uint8_t* storage) {
+MatrixView MatrixView::some_outputs(size_t first, size_t count) const {
+  const auto cut = [&](auto all) {
+    const size_t each = all.size() / scales.size();
+    return all.subspan(first * each, count * each);
+  };
+  return {cut(weights), cut(scales), cut(biases), cut(factors), codes};
+}
+
+uint8_t MatrixView::present_parity() const {
+  return byte_parity(parity_of(weights) ^ parity_of(scales) ^ parity_of(biases) ^ parity_of(factors));
+}
+
+void report_flipped_weights(const uint8_t* panel, MatrixForm form) {
+  const auto& name = reinterpret_cast<const PackedMatrix::Seal*>(panel + seal_offset(form))->name;
+  report_flipped_bit("the weights of " + std::string(name, strnlen(name, sizeof name)));
+}
+
+PackedMatrix PackedMatrix::pack(const MatrixView& stored, uint8_t* storage, std::string_view name) {
   const size_t outputs = stored.scales.size();
   const MatrixForm form = stored.biases.empty()    ? MatrixForm::kByBlocks
                           : stored.factors.empty() ? MatrixForm::kEightBits
@@ -129,15 +170,14 @@ PackedMatrix PackedMatrix::pack(const MatrixView& stored, uint8_t* storage) {
   const size_t inputs = stored.weights.size() / outputs * (form == MatrixForm::kFourBits ? 2 : 1);
   const PackedMatrix matrix{storage, static_cast<uint32_t>(round_up(outputs, kTile)),
                             static_cast<uint32_t>(inputs), form};
+  Parity packed = 0;
   for (size_t first = 0; first < outputs; first += kPanelOutputs, storage += matrix.panel_bytes()) {
-    const auto cut = [&](auto all) {
-      const size_t each = all.size() / outputs;
-      return all.subspan(first * each, std::min<size_t>(kPanelOutputs, outputs - first) * each);
-    };
-    const MatrixView rows{cut(stored.weights), cut(stored.scales), cut(stored.biases), cut(stored.factors),
-                          stored.codes};
-    pack_panel(rows, matrix.slice(first, kPanelOutputs), storage);
+    const PackedMatrix panel = matrix.slice(first, kPanelOutputs);
+    packed ^= pack_panel(stored.some_outputs(first, std::min<size_t>(kPanelOutputs, outputs - first)), panel,
+                         storage);
+    packed ^= seal_panel(panel, storage, name);
   }
+  if (stored.parity && *stored.parity != byte_parity(packed)) report_flipped_weights(matrix.data, form);
   return matrix;
 }
 

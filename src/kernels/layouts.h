@@ -4,7 +4,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <string_view>
 
 #include "kernels/fixed_point.h"
 
@@ -63,6 +65,11 @@ struct MatrixView {
   std::span<const int32_t> biases;  // only in version 4
   std::span<const int8_t> factors;
   std::span<const int8_t> codes;  // what each nibble stands for
+  std::optional<uint8_t> parity;  // the byte_parity() that all but the codes had when they were verified
+
+  MatrixView some_outputs(size_t first, size_t count) const;
+  // What that parity is now.
+  uint8_t present_parity() const;
 };
 
 // The last two are version 4's.
@@ -79,6 +86,7 @@ constexpr MatrixForm matrix_form(Arithmetic arithmetic, uint32_t bits = 8) {
 // - Eight bits: the header is a Scales. Weights are plus kUnsignedOffset.
 // - Four bits: the header is a Scales and a Codes. A block begins with each output's two factors. Of each
 //   four bytes, two are from the block's first half and two from its second, so an int16 has one factor.
+// Every header ends with a Seal.
 struct PackedMatrix {
   static constexpr uint32_t kPanelOutputs = 64;
   static constexpr size_t kScaleBytes = kPanelOutputs * sizeof(int16_t);
@@ -92,6 +100,10 @@ struct PackedMatrix {
     int8_t codes[16];
     uint64_t outputs_with_fractions;  // a bit each
   };
+  struct alignas(kCacheLine) Seal {
+    Parity parity;  // makes that of the whole panel 0
+    char name[kCacheLine - sizeof(Parity)];
+  };
 
   const uint8_t* data = nullptr;
   uint32_t outputs = 0;  // padded with zero rows to a multiple of kTile
@@ -99,8 +111,8 @@ struct PackedMatrix {
   MatrixForm form = MatrixForm::kByBlocks;
 
   static constexpr size_t header_bytes(MatrixForm form) {
-    if (form == MatrixForm::kByBlocks) return kScaleBytes;
-    return sizeof(Scales) + (form == MatrixForm::kFourBits ? sizeof(Codes) : 0);
+    if (form == MatrixForm::kByBlocks) return kScaleBytes + sizeof(Seal);
+    return sizeof(Scales) + (form == MatrixForm::kFourBits ? sizeof(Codes) : 0) + sizeof(Seal);
   }
   static constexpr size_t bytes_for(uint32_t outputs, uint32_t inputs,
                                     MatrixForm form = MatrixForm::kByBlocks) {
@@ -110,8 +122,8 @@ struct PackedMatrix {
     if (form == MatrixForm::kEightBits) return headers + panels * kPanelOutputs * inputs;
     return headers + panels * (inputs / kBlockSize) * kFourBitBlockBytes;
   }
-  // Into bytes_for() zeroed bytes.
-  static PackedMatrix pack(const MatrixView& stored, uint8_t* storage);
+  // Into bytes_for() zeroed bytes. Reports a flipped bit unless what it has packed has the stored parity.
+  static PackedMatrix pack(const MatrixView& stored, uint8_t* storage, std::string_view name = "a matrix");
 
   size_t bytes() const { return bytes_for(outputs, inputs, form); }
   size_t panel_bytes() const { return bytes_for(kPanelOutputs, inputs, form); }
@@ -122,6 +134,9 @@ struct PackedMatrix {
     return {data + first / kPanelOutputs * panel_bytes(), std::min(count, outputs - first), inputs, form};
   }
 };
+
+// Names the matrix from the panel's seal.
+[[gnu::cold]] void report_flipped_weights(const uint8_t* panel, MatrixForm form);
 
 // Of one position of one KV head. Such a row outside the cache is its int8 key, its int8 value, their
 // exponents (the low and high half of a byte if narrow, else a byte each) and any high bytes of the key.

@@ -53,7 +53,8 @@ ExpertRows Batch::expert_rows(const QuantizedRows& inputs, size_t first, size_t 
 
 void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts) {
   for (size_t i = 0; i < layers.size(); ++i) {
-    attend_and_route(layers[i]);
+    make_room(layers[i]);
+    run_dense_rows(layers[i], rows());
     const uint32_t layer = layers[i].layer();
     const ExpertWeights* routed = config_.is_dense(layer) ? nullptr : &experts[i];
     // A shared expert runs among the routed ones only if it is like them.
@@ -67,10 +68,17 @@ void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const Exp
       waiting_outputs_ = config_.experts_per_token + (shared ? 1 : 0);
     } else {
       run_experts(shared, routed, rows);
-      finish_layer();
+      compact_rows();
       waiting_outputs_ = 0;
     }
   }
+  check_numbers();
+}
+
+// Those that all layers share. Each step after which rows may leave ends with it.
+void Batch::check_numbers() const {
+  config_.check();
+  check_tables();
 }
 
 void Batch::add_shared_expert(const LayerWeights& weights, size_t first_row, size_t end_row) {
@@ -101,6 +109,11 @@ void Batch::add_partials(std::span<const uint32_t> rows, ByteView partials) {
 }
 
 void Batch::finish_layer() {
+  compact_rows();
+  check_numbers();
+}
+
+void Batch::compact_rows() {
   // A wide partial is plain 32-bit sums.
   const auto add = kernels(Arithmetic::kWide).add_partial;
   share_row_step(rows(), config_.hidden, pool_, [&](size_t first, size_t end) {
@@ -141,6 +154,8 @@ void ExpertBatch::run(ExpertShards shards) {
     }
   });
   sum_experts(shards, {config_, rows(), inputs_.data(), choices_[0], totals_[0], pool_}, partials_);
+  config_.check();
+  check_tables();
 }
 
 }  // namespace moehub

@@ -103,6 +103,10 @@ class Batch {
   const QuantizedRows& dense_inputs() const {
     return config_.expert_outliers > 0 ? mixed_inputs_ : expert_inputs_;
   }
+  // These two leave check_numbers() to their caller.
+  void run_dense_rows(const LayerWeights& weights, size_t count);
+  void compact_rows();
+  void check_numbers() const;
   void make_room(const LayerWeights& weights);
   void share_rows(const LayerWeights& weights, size_t count);
   Attention attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const;

@@ -47,18 +47,26 @@ void Batch::make_room(const LayerWeights& weights) {
   choices_.reshape(count, config_.is_dense(weights.layer()) ? 0 : config_.experts_per_token);
 }
 
+void Batch::attend_and_route_before(const LayerWeights& weights, size_t first) {
+  run_dense_rows(weights, first);
+  check_numbers();
+}
+
 // Threads take rows all the way if each can afford to read all of a layer's dense weights, since that needs
 // the fewest rounds. Otherwise they split each product by outputs, and each step between two products by
 // rows.
-void Batch::attend_and_route_before(const LayerWeights& weights, size_t first) {
+void Batch::run_dense_rows(const LayerWeights& weights, size_t count) {
   constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastSharedRows = 6;
-  if (first == 0) return;
-  if (dense_bytes_ <= kSmallLayerBytes && first >= kLeastSharedRows &&
-      pays_to_share(dense_bytes_, first, pool_))
-    return share_rows(weights, first);
-  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
-  run_dense(weights, {0, first, pool_});
+  if (count == 0) return;
+  if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows &&
+      pays_to_share(dense_bytes_, count, pool_)) {
+    share_rows(weights, count);
+  } else {
+    const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
+    run_dense(weights, {0, count, pool_});
+  }
+  weights.check_vectors();
 }
 
 void Batch::project_from(const LayerWeights& weights, size_t first) {
@@ -66,12 +74,16 @@ void Batch::project_from(const LayerWeights& weights, size_t first) {
   projected_.reshape(rows() - first, weights.qkv_.outputs);
   const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
   project(weights, {first, rows(), pool_}, projected_[0]);
+  weights.check_vectors();
+  check_numbers();
 }
 
 void Batch::attend_and_route_from(const LayerWeights& weights, size_t first) {
   const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
   const RowRun run{first, rows(), pool_};
   route(weights, run, attend(weights, run, projected_[0]));
+  weights.check_vectors();
+  check_numbers();
 }
 
 // In short runs, since cores differ in speed and rows in cost. Rows that share a cache attend only when all
@@ -126,6 +138,8 @@ void Batch::fill_caches(const LayerWeights& weights) {
   qkv.reshape(rows(), weights.qkv_.outputs);
   residuals_.reshape(rows(), config_.hidden);
   project(weights, {0, rows(), pool_}, qkv[0]);
+  weights.check_vectors();
+  check_numbers();
 }
 
 // Without its queries and its output.
@@ -140,7 +154,7 @@ Attention Batch::attention_of(const LayerWeights& weights, size_t row, uint32_t 
           .heads = heads,
           .rotation = &rotations_[row][0],
           .dithers = config_.dithers_attention_over(std::min(place.position, reach) + 1),
-          .sinks = weights.sinks_ ? weights.sinks_ + kv_head * heads : nullptr};
+          .sinks = weights.sinks_.data() ? weights.sinks_.data() + kv_head * heads : nullptr};
 }
 
 // As far as the rows' keys and values in their caches.
@@ -154,7 +168,8 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
     find_heads(weights, part, &heads[skipped * config_.kv_heads], !run.pool);
     begin_layer(part);
     kernel.normalize(residuals_.view(part.first, part.size()),
-                     {weights.attention_gains_, config_.norm_epsilon}, config_.hidden, &normalized[skipped]);
+                     {weights.attention_gains_.data(), config_.norm_epsilon}, config_.hidden,
+                     &normalized[skipped]);
   });
   multiply(kernel, {weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
   run.share(weights.qkv_.outputs, [&](RowRun part, size_t skipped) {
@@ -210,9 +225,10 @@ void Batch::write_heads(const LayerWeights& weights, RowRun run, const HeadCache
   for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
     const Place& place = places_[row];
     if (config_.head_norms) {
-      kernel.normalize_heads(qkv, config_.query_heads, size, {weights.head_gains_, config_.norm_epsilon});
+      kernel.normalize_heads(qkv, config_.query_heads, size,
+                             {weights.head_gains_.data(), config_.norm_epsilon});
       kernel.normalize_heads(qkv + config_.query_heads * size, config_.kv_heads, size,
-                             {weights.head_gains_ + size, config_.norm_epsilon});
+                             {weights.head_gains_.data() + size, config_.norm_epsilon});
     }
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head, ++heads) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
@@ -266,8 +282,9 @@ void Batch::route(const LayerWeights& weights, RowRun run, RowsView attended) {
 void Batch::choose_experts(const LayerWeights& weights, RowRun run, int32_t* logits, size_t stride) {
   const Kernels& kernel = kernels(config_.arithmetic);
   const auto normalize_into = [&](const QuantizedRows& inputs) {
-    kernel.normalize(residuals_.view(run.first, run.size()), {weights.expert_gains_, config_.norm_epsilon},
-                     config_.hidden, &inputs[run.first]);
+    kernel.normalize(residuals_.view(run.first, run.size()),
+                     {weights.expert_gains_.data(), config_.norm_epsilon}, config_.hidden,
+                     &inputs[run.first]);
   };
   normalize_into(dense_inputs());
   if (config_.is_dense(weights.layer())) return;
@@ -276,7 +293,8 @@ void Batch::choose_experts(const LayerWeights& weights, RowRun run, int32_t* log
            {weights.router_, &dense_inputs()[run.first], run.size(), logits, stride, OutputKind::kLogits},
            nullptr);
   kernel.route({logits, run.size(), stride},
-               {config_.experts, config_.experts_per_token, weights.preferences_}, choices_[run.first]);
+               {config_.experts, config_.experts_per_token, weights.preferences_.data()},
+               choices_[run.first]);
 }
 
 }  // namespace moehub

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,12 @@ struct ModelConfig {
   uint32_t expert_bits = 8;
   std::vector<int8_t> expert_codes;
   uint32_t expert_outliers = 0;
+
+  std::optional<Parity> sealed_parity;
+
+  // From now on, check() reports a change to a number that the arithmetic uses, here or in any copy.
+  void seal();
+  void check() const;
 
   bool is_whole_row() const { return arithmetic == Arithmetic::kWholeRow; }
   bool is_dense(uint32_t layer) const { return layer < dense_layers; }

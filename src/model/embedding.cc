@@ -10,9 +10,11 @@ Result<Embedding> Embedding::read(const TensorSource& source) {
   embedding.arithmetic_ = source.config().arithmetic;
   embedding.width_ = spec.inputs;
   const auto read_compact = [&] {
-    return read_values(source, compact_values_of(spec), embedding.values_).and_then([&] {
-      return read_values(source, compact_exponents_of(spec), embedding.exponents_);
-    });
+    return read_values(source, compact_values_of(spec), embedding.values_, embedding.compact_parity_)
+        .and_then([&] {
+          return read_values(source, compact_exponents_of(spec), embedding.exponents_,
+                             embedding.compact_parity_);
+        });
   };
   const Result<> outcome =
       source.config().is_whole_row() ? read_compact() : read_matrix(source, spec, embedding.matrix_);
@@ -30,6 +32,11 @@ Bytes Embedding::hidden(Token token) const {
   std::ranges::copy(row_of(exponents_, block_count(width_)),
                     std::ranges::copy(row_of(values_, 2 * size_t{width_}), hidden.begin()).out);
   return hidden;
+}
+
+bool Embedding::is_intact() const {
+  return matrix_.view().present_parity() == matrix_.parity &&
+         byte_parity(parity_of(values_) ^ parity_of(exponents_)) == compact_parity_;
 }
 
 }  // namespace moehub

@@ -17,6 +17,8 @@ class Embedding {
 
   // The compact hidden state with which `token` enters the first layer.
   Bytes hidden(Token token) const;
+  // Whether it is still what was read.
+  bool is_intact() const;
   size_t bytes() const { return matrix_.bytes() + values_.size() + exponents_.size(); }
 
  private:
@@ -26,6 +28,7 @@ class Embedding {
   // Version 4 stores the compact states themselves.
   Bytes values_;
   Bytes exponents_;
+  uint8_t compact_parity_ = 0;
 };
 
 }  // namespace moehub

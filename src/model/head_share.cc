@@ -21,17 +21,20 @@ size_t HeadShare::bytes_for(const ModelConfig& config, IdRange ids) {
 Result<HeadShare> HeadShare::load(const TensorSource& source, IdRange ids) {
   if (ids.count == 0) return HeadShare();
   const ModelConfig& config = source.config();
+  const MatrixSpec spec = head_spec(config).output;
   Matrix whole;
-  return read_matrix(source, head_spec(config).output, whole).map([&] {
-    const auto cut = [&](const auto& all) {
-      const size_t each = all.size() / config.vocabulary;
-      return std::span(all).subspan(ids.first * each, ids.count * each);
+  return read_matrix(source, spec, whole).map([&] {
+    const auto outputs = [&](Token first, Token end) {
+      return whole.view().some_outputs(first, end - first);
     };
+    MatrixView own = outputs(ids.first, ids.end());
+    own.parity = whole.parity ^ outputs(0, ids.first).present_parity() ^
+                 outputs(ids.end(), config.vocabulary).present_parity();
     HeadShare share;
     share.ids_ = ids;
     share.memory_ = allocate_huge_pages(bytes_for(config, ids));
-    share.matrix_ =
-        PackedMatrix::pack({cut(whole.weights), cut(whole.scales), cut(whole.biases)}, share.memory_.get());
+    share.matrix_ = PackedMatrix::pack(own, share.memory_.get(), spec.name);
+    config.check();
     return share;
   });
 }

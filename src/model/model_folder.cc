@@ -43,6 +43,9 @@ class StoredWeights final : public TensorSource {
   const ModelConfig& config() const override { return config_; }
 
   Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const override {
+    return read_with_parity(tensor, out).map([](uint8_t /*parity*/) {});
+  }
+  Result<uint8_t> read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const override {
     return open(file_name_of(tensor)).and_then([&](const SafetensorsFile* file) {
       return file->read(tensor, out);
     });
@@ -181,12 +184,14 @@ Result<> write_weights(const TensorSource& source, const fs::path& dir, const Wr
 }  // namespace
 
 Result<ModelFolder> open_model(const fs::path& dir) {
-  const Result<ModelConfig> config = parse_file(dir / kConfigFile, config_from_json);
+  Result<ModelConfig> config = parse_file(dir / kConfigFile, config_from_json);
   if (!config && is_raw_checkpoint(dir)) {
     return fail(fmt::format("{0} is a raw checkpoint; convert it first: moehub import {0} --out NEW_FOLDER",
                             dir.string()));
   }
   if (!config) return tl::unexpected(config.error());
+  // Before its fingerprint is taken, which an earlier flip would change.
+  config->seal();
   Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
   if (!manifest) return tl::unexpected(manifest.error());
   if (manifest->arithmetic_version != config->arithmetic_version()) {

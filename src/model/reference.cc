@@ -94,7 +94,8 @@ struct Pass {
       Product& product = products[index / pieces];
       const size_t first = index % pieces * piece;
       const size_t count = std::min(piece, outputs - first);
-      const Values some = steps.multiply(some_outputs(*product.matrix, first, count), product.inputs, kind);
+      const Values some =
+          steps.multiply(product.matrix->view().some_outputs(first, count), product.inputs, kind);
       for (size_t row = 0; row < product.inputs.size(); ++row)
         std::copy_n(&some[row * count], count, &product.outputs[row][first]);
     });

@@ -12,15 +12,6 @@
 
 namespace moehub {
 
-// `first` is a multiple of kBlockSize.
-inline MatrixView some_outputs(const Matrix& matrix, size_t first, size_t count) {
-  const auto part = [&](const auto& all) {
-    const size_t each = all.size() / matrix.scales.size();
-    return std::span(all).subspan(first * each, count * each);
-  };
-  return {part(matrix.weights), part(matrix.scales), part(matrix.biases), part(matrix.factors), matrix.codes};
-}
-
 // Versions 1 to 3.
 class StepsByBlocks {
  public:

@@ -16,9 +16,9 @@ struct TensorReader {
     return matrix;
   }
   std::vector<int32_t> operator()(const TensorSpec& spec) {
-    std::vector<int32_t> values;
-    if (outcome) outcome = read_vector(source, spec, values);
-    return values;
+    Vector vector;
+    if (outcome) outcome = read_vector(source, spec, vector);
+    return std::move(vector.values);
   }
   ReferenceWeights::Expert operator()(const ExpertSpec& spec) {
     return {(*this)(spec.gate_up), (*this)(spec.down)};

@@ -107,7 +107,7 @@ Result<SafetensorsFile> SafetensorsFile::open(const std::filesystem::path& path,
   return file;
 }
 
-Result<> SafetensorsFile::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
+Result<uint8_t> SafetensorsFile::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
   const auto found = entries_.find(tensor.name);
   if (found == entries_.end()) return fail(fmt::format("{} has no tensor {}", path_.string(), tensor.name));
   const Entry& entry = found->second;
@@ -116,9 +116,10 @@ Result<> SafetensorsFile::read(const TensorSpec& tensor, std::span<uint8_t> out)
     return fail(fmt::format("{} has {} as {} {}, but config.json makes it {} {}", path_.string(), tensor.name,
                             entry.type, entry.shape, type_name(tensor.type), shape));
   }
-  if (auto read = read_file_range(path_, entry.offset, out); !read) return read;
+  if (auto read = read_file_range(path_, entry.offset, out); !read) return tl::unexpected(read.error());
+  const uint8_t parity = byte_parity(parity_of(out));
   if (checksum_of(out) != entry.checksum) return damaged(path_, tensor.name + " fails its checksum");
-  return {};
+  return parity;
 }
 
 }  // namespace moehub

@@ -30,7 +30,8 @@ class SafetensorsFile {
  public:
   static Result<SafetensorsFile> open(const std::filesystem::path& path, const FileRecord& expected);
 
-  Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const;
+  // As TensorSource::read_with_parity().
+  Result<uint8_t> read(const TensorSpec& tensor, std::span<uint8_t> out) const;
 
  private:
   struct Entry {

@@ -27,6 +27,11 @@ class TensorSource {
   virtual const ModelConfig& config() const = 0;
   // Fills `out`, which has exactly the tensor's size, row-major. The error names the damaged file.
   virtual Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const = 0;
+  // Also returns the bytes' byte_parity(). A source that serves takes it before it verifies them, or as it
+  // makes them, so that no flip can become part of it.
+  virtual Result<uint8_t> read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const {
+    return read(tensor, out).map([&] { return byte_parity(parity_of(out)); });
+  }
 };
 
 }  // namespace moehub

@@ -45,26 +45,27 @@ Result<> check_within(const TensorSpec& spec, const std::vector<T>& values, int3
   return fail(fmt::format("tensor {} has a value outside {}..{}", spec.name, least, most));
 }
 
-// An int16 or int32 tensor.
+// An int16 or int32 tensor. Widening adds two equal bytes, and so keeps the parity.
 Result<> read_within(const TensorSource& source, const TensorSpec& spec, int32_t least, int32_t most,
-                     std::vector<int32_t>& out) {
+                     std::vector<int32_t>& out, uint8_t& parity) {
   std::vector<int16_t> shorts;
   const Result<> read =
       spec.type == TensorType::kInt32
-          ? read_values(source, spec, out)
-          : read_values(source, spec, shorts).map([&] { out.assign(shorts.begin(), shorts.end()); });
+          ? read_values(source, spec, out, parity)
+          : read_values(source, spec, shorts, parity).map([&] { out.assign(shorts.begin(), shorts.end()); });
   return read.and_then([&] { return check_within(spec, out, least, most); });
 }
 
 // No weight may be past 127 either way, whether stored or as a code times its factor.
 Result<> read_whole_row_parts(const TensorSource& source, const MatrixSpec& spec, Matrix& out) {
   const int32_t limit = kWholeRowRanges.value_limit;
-  if (Result<> read = read_within(source, spec.bias(), -limit, limit, out.biases); !read) return read;
+  if (Result<> read = read_within(source, spec.bias(), -limit, limit, out.biases, out.parity); !read)
+    return read;
   if (spec.form == MatrixForm::kEightBits) return check_within(spec.weight(), out.weights, -127, 127);
   out.codes = source.config().expert_codes;
   const auto [least_code, most_code] = std::ranges::minmax(out.codes);
   const int most = std::min(127 / std::max<int>({-least_code, most_code, 1}), kLargestWholeFactor);
-  return read_values(source, spec.factor(), out.factors).and_then([&]() -> Result<> {
+  return read_values(source, spec.factor(), out.factors, out.parity).and_then([&]() -> Result<> {
     const auto fits = [most = static_cast<int8_t>(most)](int8_t factor) {
       return (factor >= -most) & ((factor <= most) | (factor > kLargestWholeFactor));
     };
@@ -241,19 +242,22 @@ size_t tensor_bytes(const TensorSpec& tensor) {
 Result<> read_matrix(const TensorSource& source, const MatrixSpec& spec, Matrix& out) {
   const Ranges& ranges = source.config().ranges();
   out.factors.clear();
-  out.codes.clear();
-  return read_values(source, spec.weight(), out.weights)
+  out.codes = {};
+  out.parity = 0;
+  return read_values(source, spec.weight(), out.weights, out.parity)
       .and_then([&] {
-        return read_within(source, spec.scale(), ranges.least_scale, ranges.scale_limit, out.scales);
+        return read_within(source, spec.scale(), ranges.least_scale, ranges.scale_limit, out.scales,
+                           out.parity);
       })
       .and_then([&] {
         return spec.form == MatrixForm::kByBlocks ? Result<>() : read_whole_row_parts(source, spec, out);
       });
 }
 
-Result<> read_vector(const TensorSource& source, const TensorSpec& spec, std::vector<int32_t>& out) {
+Result<> read_vector(const TensorSource& source, const TensorSpec& spec, Vector& out) {
   const int32_t limit = source.config().ranges().gain_limit;
-  return read_within(source, spec, -limit, limit, out);
+  out.parity = 0;
+  return read_within(source, spec, -limit, limit, out.values, out.parity);
 }
 
 }  // namespace moehub

@@ -80,21 +80,30 @@ struct Matrix {
   std::vector<int32_t> scales;
   std::vector<int32_t> biases;
   std::vector<int8_t> factors;
-  std::vector<int8_t> codes;
+  std::span<const int8_t> codes;  // the source's
+  uint8_t parity = 0;
 
-  MatrixView view() const { return {weights, scales, biases, factors, codes}; }
+  MatrixView view() const { return {weights, scales, biases, factors, codes, parity}; }
   size_t bytes() const { return weights.size() + 4 * (scales.size() + biases.size()) + factors.size(); }
 };
 
+// Gains, sinks or preferences.
+struct Vector {
+  std::vector<int32_t> values;
+  uint8_t parity = 0;
+};
+
+// XORs the source's parity of the tensor into `parity`.
 template <typename T>
-Result<> read_values(const TensorSource& source, const TensorSpec& spec, std::vector<T>& out) {
+Result<> read_values(const TensorSource& source, const TensorSpec& spec, std::vector<T>& out,
+                     uint8_t& parity) {
   out.resize(tensor_bytes(spec) / sizeof(T));
-  return source.read(spec, {reinterpret_cast<uint8_t*>(out.data()), out.size() * sizeof(T)});
+  return source.read_with_parity(spec, {reinterpret_cast<uint8_t*>(out.data()), out.size() * sizeof(T)})
+      .map([&](uint8_t own) { parity ^= own; });
 }
 
 // These refuse numbers outside the range that the arithmetic allows.
 Result<> read_matrix(const TensorSource& source, const MatrixSpec& spec, Matrix& out);
-// Gains, sinks or preferences.
-Result<> read_vector(const TensorSource& source, const TensorSpec& spec, std::vector<int32_t>& out);
+Result<> read_vector(const TensorSource& source, const TensorSpec& spec, Vector& out);
 
 }  // namespace moehub

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "base/flipped_bit.h"
 #include "kernels/arithmetic.h"
 #include "kernels/fixed_point.h"
 
@@ -18,18 +19,25 @@ constexpr int64_t kSteeredLimit = 1 << 24;
 class FineWeights {
  public:
   FineWeights() {
-    for (uint32_t i = 0; i < 256; ++i) fine_[i] = exp2_negative(i * kLog2E >> kLogitBits);
-    for (uint32_t i = 0; i < kSteps; ++i) coarse_[i] = exp2_negative(i * kLog2E * 256 >> kLogitBits);
+    for (uint32_t i = 0; i < 256; ++i) fine_[i] = noted(exp2_negative(i * kLog2E >> kLogitBits));
+    for (uint32_t i = 0; i < kSteps; ++i) coarse_[i] = noted(exp2_negative(i * kLog2E * 256 >> kLogitBits));
   }
   int64_t at(uint32_t below) const {
     return coarse_[std::min(below >> 8, kSteps)] * fine_[below & 255] >> 30;
   }
+  bool is_intact() const { return (parity_of(coarse_) ^ parity_of(fine_)) == parity_; }
 
  private:
   static constexpr uint32_t kSteps = 84;
 
+  int64_t noted(int64_t weight) {
+    parity_ ^= weight;
+    return weight;
+  }
+
   std::array<int64_t, kSteps + 1> coarse_{};
   std::array<int64_t, 256> fine_{};
+  Parity parity_ = 0;
 };
 
 // 2^16 * ln(total / 2^30), for a total of at least 2^30.
@@ -118,6 +126,7 @@ uint64_t fine_mass(std::span<const int32_t> logits, int32_t best) {
   static const FineWeights kWeights;
   uint64_t total = 0;
   for (const int32_t logit : logits) total += kWeights.at(best - logit);
+  if (!kWeights.is_intact()) report_flipped_bit("the table for logprobs");
   return total;
 }
 

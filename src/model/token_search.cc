@@ -81,6 +81,7 @@ void TokenSearch::hear(Answers answers) {
 void TokenSearch::append_entry(std::vector<uint32_t>& words) const {
   if (scores_) scores_->append(chosen_.logit, words);
   words.push_back(chosen_.token);
+  check_tables();
 }
 
 void TokenSearch::hear_scores(const SliceQuestion& asked, Answers answers) {

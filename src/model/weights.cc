@@ -3,7 +3,10 @@
 #include <cstring>
 #include <utility>
 
+#include <fmt/format.h>
+
 #include "base/check.h"
+#include "base/flipped_bit.h"
 #include "base/parallel.h"
 #include "kernels/parallel_kernels.h"
 #include "model/embedding.h"
@@ -40,18 +43,19 @@ class Packer {
   PackedMatrix add(const MatrixSpec& spec) {
     if (outcome_) outcome_ = read_matrix(source_, spec, matrix_);
     if (!outcome_) return {};
-    return PackedMatrix::pack(matrix_.view(), take(packed_bytes(spec)));
+    return PackedMatrix::pack(matrix_.view(), take(packed_bytes(spec)), spec.name);
   }
-  const int32_t* add(const TensorSpec& spec) {
-    std::vector<int32_t> values;
-    if (outcome_) outcome_ = read_vector(source_, spec, values);
-    if (!outcome_) return nullptr;
-    return static_cast<const int32_t*>(
-        std::memcpy(take(packed_bytes(spec)), values.data(), std::span(values).size_bytes()));
+  PackedVector add(const TensorSpec& spec) {
+    Vector vector;
+    if (outcome_) outcome_ = read_vector(source_, spec, vector);
+    if (!outcome_) return {};
+    auto* const first = reinterpret_cast<int32_t*>(take(packed_bytes(spec)));
+    return {{first, std::ranges::copy(vector.values, first).out}, vector.parity};
   }
   Expert add(const ExpertSpec& spec) { return {add(spec.gate_up), add(spec.down)}; }
 
-  // Every token's compact hidden state, ready to copy.
+  // Every token's compact hidden state, ready to copy. Its parity comes from a second computation, so that a
+  // flip in the first cannot become part of it.
   const uint8_t* add_embedding() {
     const uint8_t* first = next_;
     outcome_ =
@@ -59,15 +63,17 @@ class Packer {
           for (Token token = 0; token < source_.config().vocabulary; ++token) {
             const Bytes hidden = embedding.hidden(token);
             std::ranges::copy(hidden, take(hidden.size()));
+            *take(1) = byte_parity(parity_of(embedding.hidden(token)));
           }
+          if (!embedding.is_intact()) report_flipped_bit("the embedding");
+          check_tables();
         });
     return first;
   }
 
-  const Result<>& outcome() const { return outcome_; }
-  template <typename Weights>
-  Result<Weights> finish(const Weights& weights) const {
-    return outcome_.map([&] { return weights; });
+  Result<> finish() const {
+    source_.config().check();
+    return outcome_;
   }
 
  private:
@@ -101,7 +107,15 @@ Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t lay
   if (spec.router.outputs > 0) weights.router_ = packer.add(spec.router);
   if (spec.preferences) weights.preferences_ = packer.add(*spec.preferences);
   if (spec.shared) weights.shared_ = packer.add(*spec.shared);
-  return packer.finish(weights);
+  return packer.finish().map([&] { return weights; });
+}
+
+void LayerWeights::check_vectors() const {
+  for (const PackedVector* vector :
+       {&attention_gains_, &head_gains_, &sinks_, &expert_gains_, &preferences_}) {
+    if (!vector->values.empty() && !vector->is_intact())
+      report_flipped_bit(fmt::format("the gains, sinks or preferences of layer {}", layer_));
+  }
 }
 
 size_t ExpertWeights::bytes_for(const ModelConfig& config, uint32_t count) {
@@ -126,13 +140,13 @@ Result<ExpertWeights> ExpertWeights::load(const TensorSource& source, uint32_t l
       const Expert expert = packer.add(expert_spec(config, layer, first_expert + index));
       if (index == 0) weights.first_ = expert;
     }
-    return packer.outcome();
+    return packer.finish();
   };
   return run_in_parallel(threads, load_run, threads).map([&] { return weights; });
 }
 
 size_t HeadWeights::bytes_for(const ModelConfig& config, bool is_split) {
-  return packed_bytes(head_spec(config).norm) + config.vocabulary * hidden_bytes(config) +
+  return packed_bytes(head_spec(config).norm) + config.vocabulary * (hidden_bytes(config) + 1) +
          HeadShare::bytes_for(config, {0, is_split ? 0 : config.vocabulary});
 }
 
@@ -141,38 +155,43 @@ Result<HeadWeights> HeadWeights::load(const TensorSource& source, bool is_split)
   return HeadShare::load(source, {0, is_split ? 0 : config.vocabulary})
       .and_then([&](const HeadShare& output) {
         HeadWeights weights;
-        weights.arithmetic_ = config.arithmetic;
-        weights.vocabulary_ = config.vocabulary;
-        weights.width_ = config.hidden;
-        weights.hidden_bytes_ = hidden_bytes(config);
+        weights.config_ = config;
         weights.output_ = output;
         weights.memory_ = allocate_huge_pages(bytes_for(config, /*is_split=*/true));
         Packer packer(source, weights.memory_.get());
-        weights.norm_ = {packer.add(head_spec(config).norm), config.norm_epsilon};
+        weights.gains_ = packer.add(head_spec(config).norm);
         weights.embedded_ = packer.add_embedding();
-        return packer.finish(weights);
+        return packer.finish().map([&] { return weights; });
       });
 }
 
 void HeadWeights::embed(Token token, uint8_t* hidden) const {
-  MOEHUB_CHECK(token < vocabulary_);
-  std::memcpy(hidden, embedded_ + token * hidden_bytes_, hidden_bytes_);
+  MOEHUB_CHECK(token < vocabulary());
+  const size_t bytes = hidden_bytes(config_);
+  const uint8_t* const stored = embedded_ + token * (bytes + 1);
+  std::memcpy(hidden, stored, bytes);
+  // The token is a client's, and so stays out of the log.
+  if (byte_parity(parity_of(hidden, bytes)) != stored[bytes]) report_flipped_bit("the embedding");
 }
 
 void HeadWeights::normalize(std::span<const ByteView> hidden, QuantizedRows& out) const {
   thread_local Rows<int32_t> residuals;
-  residuals.reshape(hidden.size(), width_);
-  out.reshape(hidden.size(), width_);
+  const uint32_t width = config_.hidden;
+  residuals.reshape(hidden.size(), width);
+  out.reshape(hidden.size(), width);
   for (size_t row = 0; row < hidden.size(); ++row) {
-    MOEHUB_CHECK(hidden[row].size() == hidden_bytes_);
-    kernel().expand(hidden[row].data(), width_, residuals[row]);
+    MOEHUB_CHECK(hidden[row].size() == hidden_bytes(config_));
+    kernel().expand(hidden[row].data(), width, residuals[row]);
   }
-  kernel().normalize(residuals.view(0, hidden.size()), norm_, width_, out.data());
+  kernel().normalize(residuals.view(0, hidden.size()), {gains_.data(), config_.norm_epsilon}, width,
+                     out.data());
+  if (!gains_.is_intact()) report_flipped_bit("the gains of final_norm");
+  config_.check();
 }
 
 void HeadWeights::logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool) const {
   const IdRange ids = output_.ids();
-  MOEHUB_CHECK(ids.count == vocabulary_);
+  MOEHUB_CHECK(ids.count == vocabulary());
   thread_local QuantizedRows inputs;
   normalize(hidden, inputs);
   out.reshape(hidden.size(), logit_row_width(ids));

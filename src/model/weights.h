@@ -1,7 +1,8 @@
 #pragma once
 
 // Weights packed for the fast path. All are immutable once loaded, cheap to copy (copies share the memory)
-// and usable from any thread. Loading blocks on the source, and may run on many threads at once.
+// and usable from any thread. Loading blocks on the source, and may run on many threads at once. Whatever
+// uses them reports a flipped bit before it returns (docs/kernels.md).
 
 #include <cstddef>
 #include <cstdint>
@@ -27,6 +28,15 @@ struct Expert {
   Expert at(const uint8_t* data) const { return {gate_up.at(data), down.at(data + gate_up.bytes())}; }
 };
 
+// A view of gains, sinks or preferences. It is empty if the model has none.
+struct PackedVector {
+  std::span<const int32_t> values;
+  uint8_t parity = 0;  // as its source gave it
+
+  const int32_t* data() const { return values.data(); }
+  bool is_intact() const { return byte_parity(parity_of(values)) == parity; }
+};
+
 // A layer's dense part: attention, norms, router and any shared expert.
 class LayerWeights {
  public:
@@ -40,17 +50,19 @@ class LayerWeights {
   friend class Batch;
 
   const Expert* shared() const { return shared_ ? &*shared_ : nullptr; }
+  // Products check their own matrices.
+  void check_vectors() const;
 
   uint32_t layer_ = 0;
   Pages memory_;
-  const int32_t* attention_gains_ = nullptr;
+  PackedVector attention_gains_;
   PackedMatrix qkv_;
-  const int32_t* head_gains_ = nullptr;
-  const int32_t* sinks_ = nullptr;
+  PackedVector head_gains_;
+  PackedVector sinks_;
   PackedMatrix attention_output_;
-  const int32_t* expert_gains_ = nullptr;
+  PackedVector expert_gains_;
   PackedMatrix router_;  // empty in a dense layer
-  const int32_t* preferences_ = nullptr;
+  PackedVector preferences_;
   std::optional<Expert> shared_;
 };
 
@@ -91,17 +103,14 @@ class HeadWeights {
   // to a multiple of kTile. `pool` may be null. Only if it is not split.
   void logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool = nullptr) const;
 
-  uint32_t vocabulary() const { return vocabulary_; }
-  const Kernels& kernel() const { return kernels(arithmetic_); }
+  uint32_t vocabulary() const { return config_.vocabulary; }
+  const Kernels& kernel() const { return kernels(config_.arithmetic); }
 
  private:
-  Arithmetic arithmetic_ = Arithmetic::kNarrow;
-  uint32_t vocabulary_ = 0;
-  uint32_t width_ = 0;
-  size_t hidden_bytes_ = 0;
+  ModelConfig config_;
   Pages memory_;
-  const uint8_t* embedded_ = nullptr;
-  Norm norm_;
+  const uint8_t* embedded_ = nullptr;  // each token's compact hidden state, and then its byte_parity()
+  PackedVector gains_;
   HeadShare output_;
 };
 

@@ -40,7 +40,7 @@ void check_safetensors(std::string_view header) {
 
   const Result<SafetensorsFile> file = SafetensorsFile::open(path, {contents.size(), checksum_of(header)});
   std::array<uint8_t, 4> values{};
-  const Result<> read = file.and_then(
+  const Result<uint8_t> read = file.and_then(
       [&](const SafetensorsFile& opened) { return opened.read({"t", TensorType::kInt8, {4}}, values); });
   MOEHUB_CHECK(read || read.error().message.find(path.string()) != std::string::npos);
 }

@@ -15,7 +15,7 @@ void stage_blocks(const PackedMatrix& matrix, std::span<const QuantizedRow> rows
                                                   stage_scales);
 }
 
-// `lookahead` may be null.
+// `lookahead` and the panel's check may be null.
 template <typename Multiplier>
 void multiply_group(Multiplier& multiplier, const Strip panel, const RowGroup& group,
                     const Lookahead* lookahead, int32_t* out, size_t out_stride) {
@@ -32,7 +32,7 @@ void multiply_group(Multiplier& multiplier, const Strip panel, const RowGroup& g
     MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] +=
         align(sums[v] + (Multiplier::kNeedsCorrections ? correction : 0), exponent, top, headroom);
   };
-  multiplier.multiply_each_block(panel.weights, blocks, group, lookahead, add);
+  multiplier.multiply_each_block(panel.weights, blocks, group, lookahead, panel.check, add);
   for (size_t row = 0; row < rows; ++row, out += out_stride) {
     const int top = tops[row];
     MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v)
@@ -44,22 +44,26 @@ void multiply_group(Multiplier& multiplier, const Strip panel, const RowGroup& g
 template <typename Multiplier>
 void multiply_staged(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
+  if (product.row_count == 0) return;
   const StagedRows& rows = staged_rows_of(product, stage_blocks<Multiplier>);
   const Lookahead lookahead(matrix, upcoming, fetch_distance<Multiplier>(product.row_count));
   Multiplier multiplier(rows);
   for (uint32_t first = 0; first < matrix.outputs; first += kPanelOutputs) {
     const uint8_t* const header = matrix.slice(first, kPanelOutputs).data;
-    lookahead.while_reading(header, PackedMatrix::kScaleBytes).step();
-    const Strip panel{.weights = header + PackedMatrix::kScaleBytes,
-                      .scales = header,
-                      .inputs = matrix.inputs,
-                      .gives_logits = product.output == OutputKind::kLogits};
+    lookahead.while_reading(header, kBlockHeaderBytes).step();
+    Strip panel{.weights = header + kBlockHeaderBytes,
+                .scales = header,
+                .inputs = matrix.inputs,
+                .gives_logits = product.output == OutputKind::kLogits};
+    PanelCheck check(header, MatrixForm::kByBlocks);
     int32_t* out = product.out + first;
     const Lookahead* fetching = &lookahead;
     for (const RowGroup& group : rows.groups()) {
+      if (&group == &rows.groups().back()) panel.check = &check;
       multiply_group(multiplier, panel, group, std::exchange(fetching, nullptr), out, product.out_stride);
       out += group.count * product.out_stride;
     }
+    check.finish();
   }
 }
 

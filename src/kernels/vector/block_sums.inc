@@ -14,6 +14,9 @@ struct Strip {
   // Instead, for a panel that is in the cache: `far_step` more bytes from `far` on for each four inputs.
   const uint8_t* far = nullptr;
   size_t far_step = 0;
+  // Only in the last pass over the panel, whose weights begin at `all_weights`.
+  PanelCheck* check = nullptr;
+  const uint8_t* all_weights = nullptr;
 };
 
 // Brings a block's sum to the scale of its row's largest block, which is `top` octaves.

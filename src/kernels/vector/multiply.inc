@@ -41,6 +41,13 @@ MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint3
   } while (input < end);
 }
 
+// Of the whole panel's width.
+MOEHUB_INLINE void check_block(const Strip& strip, size_t block) {
+  if (strip.check == nullptr) return;
+  const size_t quads = std::min(strip.inputs / 4 - block * kBlockQuads, kBlockQuads);
+  strip.check->add(strip.all_weights + block * kBlockQuads * strip.quad_bytes, quads * strip.quad_bytes);
+}
+
 template <int Rows, int Vectors>
 void multiply_one_block(const Strip& strip, const QuantizedRow* rows, int32_t* out, size_t out_stride) {
   Vec sums[Rows][Vectors];
@@ -53,6 +60,7 @@ void multiply_one_block(const Strip& strip, const QuantizedRow* rows, int32_t* o
       store(rescale(align(sums[r][v], exponent, top, 0), same, v, top, 0), out + r * out_stride + v * kLanes);
     }
   }
+  check_block(same, 0);
 }
 
 template <int Rows, int Vectors, bool FetchesFar = false>
@@ -84,6 +92,7 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
       MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
         MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) totals[r][v] = sums[r][v];
       }
+      check_block(strip, block);
       continue;
     }
     const Strip same = strip;
@@ -92,6 +101,7 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
         store(rescale(sums[r][v], same, v, tops[r], headroom), out + r * out_stride + v * kLanes);
       }
     }
+    check_block(same, block);
   }
 }
 
@@ -108,12 +118,13 @@ MOEHUB_INLINE void multiply_rows(const Strip& strip, const QuantizedRow* rows, s
 
 // Returns how many of the `available` outputs it did.
 template <int Vectors = kVectorsAtOnce>
-MOEHUB_INLINE uint32_t multiply_strip(const Strip& strip, uint32_t available, const Product& product,
-                                      int32_t* out) {
+MOEHUB_INLINE uint32_t multiply_strip(Strip& strip, uint32_t available, const Product& product, int32_t* out,
+                                      PanelCheck& check) {
   if constexpr (Vectors * kLanes > kTile) {
-    if (available < Vectors * kLanes) return multiply_strip<Vectors / 2>(strip, available, product, out);
+    if (available < Vectors * kLanes) return multiply_strip<Vectors / 2>(strip, available, product, out, check);
   }
   for (size_t row = 0; row < product.row_count; row += kRowsAtOnce) {
+    if (available == Vectors * kLanes && row + kRowsAtOnce >= product.row_count) strip.check = &check;
     multiply_rows<Vectors>(strip, product.rows + row, product.row_count - row, out + row * product.out_stride,
                            product.out_stride);
   }
@@ -134,7 +145,7 @@ MOEHUB_INLINE void multiply_fetching_far(const Strip& strip, const QuantizedRow*
 // pass fetches an even share of the next panel instead, and memory is read all the time. `panel` is the first
 // strip.
 void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const uint8_t* next, const Product& product,
-                             int32_t* out) {
+                             int32_t* out, PanelCheck& check) {
   constexpr uint32_t kStripOutputs = kVectorsAtOnce * kLanes;
   const size_t groups = (product.row_count + kRowsAtOnce - 1) / kRowsAtOnce;
   const size_t passes = groups * (PackedMatrix::kPanelOutputs / kStripOutputs);
@@ -148,6 +159,7 @@ void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const uint8_t*
     const size_t count = product.row_count * (pass % groups + 1) / groups - row;
     strip.weights = panel.weights + 4 * output;
     strip.scales = panel.scales + sizeof(int16_t) * output;
+    if (pass + 1 == passes) strip.check = &check;
     int32_t* const first = out + row * product.out_stride + output;
     if (pass == 0 && !is_fetched) {
       multiply_rows<kVectorsAtOnce>(strip, product.rows, count, first, product.out_stride);
@@ -161,7 +173,7 @@ void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const uint8_t*
 // One panel of Outputs times the rows of `inputs`, which have one block.
 template <size_t Outputs>
 MOEHUB_INLINE void multiply_short_panel(const ShortInputs& inputs, const Product& product, Fetcher fetcher) {
-  const Strip strip{.weights = product.matrix.data + PackedMatrix::kScaleBytes,
+  const Strip strip{.weights = product.matrix.data + kBlockHeaderBytes,
                     .scales = product.matrix.data,
                     .inputs = kBlockSize};
   fetcher = fetcher.in_steps(product.row_count);
@@ -192,12 +204,14 @@ __attribute__((flatten)) inline void multiply_short(const Product& product, cons
       const Fetcher fetcher = row == 0 ? lookahead.while_reading(panel.data, panel.bytes()) : Fetcher();
       panel.outputs == kPanelOutputs ? multiply_short_panel<kPanelOutputs>(inputs, part, fetcher)
                                      : multiply_short_panel<kPanelOutputs / 2>(inputs, part, fetcher);
+      if (row + count == product.row_count) check_panel(panel);
     }
   }
 }
 
 void multiply_in_place(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
+  if (product.row_count == 0) return;
   if constexpr (!kWide && ShortInputs::kBeatsSharing) {
     if (matrix.inputs == kBlockSize && matrix.outputs % (kPanelOutputs / 2) == 0)
       return multiply_short(product, upcoming);
@@ -211,22 +225,25 @@ void multiply_in_place(const Product& product, const uint8_t* upcoming) {
   const bool fetches_far = product.row_count > kRowsAtOnce && matrix.panel_bytes() > 4 * kPrefetchBytes;
   for (uint32_t first = 0; first < matrix.outputs; first += PackedMatrix::kPanelOutputs) {
     const uint32_t width = std::min(PackedMatrix::kPanelOutputs, matrix.outputs - first);
+    PanelCheck check(panel, MatrixForm::kByBlocks);
     for (size_t done = 0; done < width;) {
-      const Strip strip{panel + PackedMatrix::kScaleBytes + 4 * done,
-                        panel + sizeof(int16_t) * done,
-                        size_t{4} * width,
-                        matrix.inputs,
-                        product.output == OutputKind::kLogits,
-                        ahead,
-                        turn,
-                        ahead_after_turn};
+      Strip strip{.weights = panel + kBlockHeaderBytes + 4 * done,
+                  .scales = panel + sizeof(int16_t) * done,
+                  .quad_bytes = size_t{4} * width,
+                  .inputs = matrix.inputs,
+                  .gives_logits = product.output == OutputKind::kLogits,
+                  .ahead = ahead,
+                  .turn = turn,
+                  .ahead_after_turn = ahead_after_turn,
+                  .all_weights = panel + kBlockHeaderBytes};
       if (fetches_far && width == PackedMatrix::kPanelOutputs) {
         const uint8_t* next = first + width < matrix.outputs ? panel + matrix.panel_bytes() : upcoming;
-        multiply_and_fetch_next(strip, first > 0, next, product, product.out + first);
+        multiply_and_fetch_next(strip, first > 0, next, product, product.out + first, check);
         break;
       }
-      done += multiply_strip(strip, width - done, product, product.out + first + done);
+      done += multiply_strip(strip, width - done, product, product.out + first + done, check);
     }
+    check.finish();
     panel += matrix.panel_bytes();
   }
 }

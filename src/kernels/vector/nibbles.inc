@@ -24,6 +24,17 @@ class Nibbles {
   const uint8_t* nibbles_;
 };
 
+MOEHUB_INLINE bool has_fractions(const uint8_t* block) {
+  using SignedBytes = int8_t __attribute__((vector_size(sizeof(Vec))));
+  SignedBytes largest{};
+  MOEHUB_UNROLL for (size_t i = 0; i < 2 * kPanelOutputs; i += sizeof(Vec)) {
+    const auto factors = reinterpret_cast<SignedBytes>(load(block + i));
+    largest = factors > largest ? factors : largest;
+  }
+  static_assert(std::has_single_bit(kLargestWholeFactor + 1U));
+  return lanes_at_least(reinterpret_cast<Vec>(largest) & ~(kLargestWholeFactor * 0x01010101), splat(1)) != 0;
+}
+
 // A panel's 16 codes plus kCodeOffset, in each 16 bytes.
 MOEHUB_INLINE Vec raised_codes(const PackedMatrix::Codes& header) {
   using SignedBytes = int8_t __attribute__((vector_size(sizeof(Vec))));

@@ -45,7 +45,7 @@ class PairMultiplier {
 
   // Calls `take(place, row, sums)`.
   static MOEHUB_INLINE void multiply_each_block(const uint8_t* weights, uint32_t blocks, const RowGroup& group,
-                                                const Lookahead* lookahead, const auto& take) {
+                                                const Lookahead* lookahead, PanelCheck* check, const auto& take) {
     const size_t count = group.count;
     const SplitBlock* const split = split_blocks(group);
     const int8_t* const bytes = group.bytes[0];
@@ -57,6 +57,7 @@ class PairMultiplier {
         add_block<true>(split[place], bytes + place * kBlockSize, weights, sums);
         take(place, row, sums);
       }
+      if (check) check->add(weights, kBlockBytes);
     }
   }
 

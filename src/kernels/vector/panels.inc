@@ -6,7 +6,7 @@
 //   beats_quads()             whether a product with a scale a block gains from it
 //   prepare()                 finishes staging a group
 //   multiply()                the products of a run of int8 blocks, without the extras
-//   multiply_each_block()     those of a whole panel, block by block, if it ever beats_quads()
+//   multiply_each_block()     those of a whole panel, block by block, if it ever beats_quads(). It adds each to a PanelCheck
 //   multiply_codes()          those of a run of 4-bit blocks, with the extras
 //   add_codes()               those of one vector of outputs of one 4-bit block, without
 
@@ -16,6 +16,7 @@ constexpr size_t kPanelVectors = kPanelOutputs / kLanes;
 constexpr size_t kQuadBytes = 4 * kPanelOutputs;
 constexpr size_t kBlockBytes = kBlockSize * kPanelOutputs;
 constexpr size_t kBlockQuads = kBlockSize / 4;
+constexpr size_t kBlockHeaderBytes = PackedMatrix::header_bytes(MatrixForm::kByBlocks);
 // In a group, where each block has a scale.
 constexpr size_t kMostRowsByBlocks = 32;
 
@@ -74,6 +75,50 @@ class Lookahead {
   uintptr_t upcoming_;
   size_t distance_;
 };
+
+// Reports a flipped bit in a panel, whose parity must be 0. Every product adds each byte of the weights once, after
+// its last use, and best while it is still in the first-level cache. To miss one is to raise a false alarm.
+class PanelCheck {
+ public:
+  MOEHUB_INLINE PanelCheck(const uint8_t* panel, MatrixForm form) : panel_(panel), form_(form) {}
+
+  // Of whole cache lines.
+  MOEHUB_INLINE void add(const uint8_t* from, size_t bytes) {
+    constexpr size_t kVectors = 8;
+    // Or the compiler could move a use to after these loads.
+    asm volatile("" ::: "memory");
+    const uint8_t* const end = from + bytes;
+    Vec parities[2] = {parity_};
+    for (; from + kVectors * sizeof(Vec) <= end; from += kVectors * sizeof(Vec)) {
+      MOEHUB_UNROLL for (size_t v = 0; v < kVectors; v += 2) parities[v / 2 % 2] ^=
+          load(from + v * sizeof(Vec)) ^ load(from + (v + 1) * sizeof(Vec));
+    }
+    for (; from < end; from += sizeof(Vec)) parities[0] ^= load(from);
+    parity_ = parities[0] ^ parities[1];
+  }
+  // After the last use of the header.
+  MOEHUB_INLINE void finish() {
+    add(panel_, PackedMatrix::header_bytes(form_));
+    if (across<Xor>(parity_)[0] != 0) [[unlikely]] report_flipped_weights(panel_, form_);
+  }
+
+ private:
+  struct Xor {
+    static MOEHUB_INLINE Vec of(Vec a, Vec b) { return a ^ b; }
+  };
+
+  Vec parity_{};
+  const uint8_t* panel_;
+  MatrixForm form_;
+};
+
+// All at once, for a panel that is so small that none of it has left the first-level cache.
+MOEHUB_INLINE void check_panel(const PackedMatrix& panel) {
+  const size_t header = PackedMatrix::header_bytes(panel.form);
+  PanelCheck check(panel.data, panel.form);
+  check.add(panel.data + header, panel.bytes() - header);
+  check.finish();
+}
 
 // Where rows pass over a run several times, the first read all of it, so fetching starts beyond it.
 template <typename Multiplier>

@@ -33,7 +33,7 @@ template <uint32_t Outputs, uint32_t Inputs>
 MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher,
                                  const auto& deliver) {
   constexpr size_t kRows = ShortInputs::kRowsAtOnce;
-  fetcher.step<PackedMatrix::kScaleBytes>();
+  fetcher.step<kBlockHeaderBytes>();
   ShortInputs inputs;
   MOEHUB_UNROLL for (size_t i = 0; i < kVisitsAtOnce; ++i)
       inputs.put<Inputs>(i * Inputs, factors_of(std::min(i, count - 1)).inputs);
@@ -47,7 +47,7 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
     Vec sums[kRows][Outputs / kLanes];
     const auto multiply = [&](bool are_the_same) __attribute__((always_inline)) {
       const auto weights_of = [&](size_t i, size_t v) {
-        return factors[are_the_same ? 0 : i].panel + PackedMatrix::kScaleBytes + v * sizeof(Vec);
+        return factors[are_the_same ? 0 : i].panel + kBlockHeaderBytes + v * sizeof(Vec);
       };
       inputs.multiply<Inputs>(first * Inputs, corrections, weights_of, 4 * Outputs, sums, [&](size_t line) __attribute__((always_inline)) {
         constexpr size_t kBytes = ShortInputs::kInputsInAStep * Outputs;
@@ -105,12 +105,20 @@ MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> vi
 }
 
 template <uint32_t Hidden>
+MOEHUB_INLINE void check_expert(const uint8_t* expert) {
+  const PackedMatrix gate_up{expert, 2 * SmallExperts::kWidth, Hidden};
+  check_panel(gate_up);
+  check_panel({expert + gate_up.bytes(), Hidden, SmallExperts::kWidth});
+}
+
+template <uint32_t Hidden>
 __attribute__((flatten)) void visit_experts(const SmallExperts job) {
   const size_t count = job.visits.size();
   // With 16 fraction bits.
   const size_t experts_per_visit = (job.experts.size() << 16) / count;
   alignas(kCacheLine) GatesAndUps gate_up = {};
   size_t fetched = 1;
+  size_t checked = 0;
   for (size_t first = 0; first < count; first += kVisitsAtOnce) {
     // What the next visits need, and no less than an even share, so that memory is read all the time.
     const size_t next_end = std::min(first + 2 * kVisitsAtOnce, count);
@@ -120,6 +128,8 @@ __attribute__((flatten)) void visit_experts(const SmallExperts job) {
     fetched += fetcher.count;
     visit_some<Hidden>(job, job.visits.subspan(first, std::min<size_t>(count - first, kVisitsAtOnce)),
                        fetcher, gate_up);
+    const size_t finished = first + kVisitsAtOnce < count ? job.visits[first + kVisitsAtOnce].expert : job.experts.size();
+    for (; checked < finished; ++checked) check_expert<Hidden>(job.experts[checked]);
   }
 }
 

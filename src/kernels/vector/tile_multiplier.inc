@@ -50,7 +50,7 @@ class TileMultiplier : public QuadMultiplier {
   // Calls `take(place, row, sums)`. A block is handed over only when the next has been begun, since tiles' sums
   // are long in coming. Taking them lasts as long as making them, so half of the fetching goes with it.
   MOEHUB_INLINE void multiply_each_block(const uint8_t* weights, uint32_t blocks, const RowGroup& group,
-                                         const Lookahead* lookahead, const auto& take) {
+                                         const Lookahead* lookahead, PanelCheck* check, const auto& take) {
     const size_t rows = group.count;
     alignas(kCacheLine) PanelSums sums[2][kMostRowsByBlocks];
     for (uint32_t next = 0; next <= blocks; ++next) {
@@ -60,6 +60,7 @@ class TileMultiplier : public QuadMultiplier {
         if (lookahead) run.fetcher = lookahead->while_reading(run.weights, kBlockBytes);
         if (next > 0) fetcher = run.fetcher.split().in_steps(rows);
         multiply(run, group, sums[next % 2]);
+        if (check) check->add(run.weights, kBlockBytes);
       }
       for (size_t row = 0; next > 0 && row < rows; ++row) {
         fetcher.step();

@@ -53,8 +53,8 @@ void stage_whole_rows(const PackedMatrix& matrix, std::span<const QuantizedRow> 
 // the smallest first, with the factors 8, 4, 2 and 1. Rounding down after each tier is the same as rounding
 // the exact sum down once.
 template <typename Multiplier>
-__attribute__((noinline)) void add_fractions(const uint8_t* weights, size_t blocks, size_t vector, const Vec& table,
-                                             const RowGroup& group, PanelSums* sums) {
+__attribute__((noinline)) void add_fractions(const uint8_t* weights, std::span<const uint16_t> blocks, size_t vector,
+                                             const Vec& table, const RowGroup& group, PanelSums* sums) {
   const auto depths_in = [&](size_t block) __attribute__((always_inline)) {
     return Nibbles(weights + block * kFourBitBlockBytes, vector).factors() - int16_t{kLargestWholeFactor + 1};
   };
@@ -64,9 +64,9 @@ __attribute__((noinline)) void add_fractions(const uint8_t* weights, size_t bloc
     sums[row][vector] = Vec{};
   }
   Halves deepest{};
-  for (size_t block = 0; block < blocks; ++block) deepest = depths_in(block) > deepest ? depths_in(block) : deepest;
+  for (const size_t block : blocks) deepest = depths_in(block) > deepest ? depths_in(block) : deepest;
   for (int16_t tier = max_across(larger_halves(whole(deepest)))[0] / 4; tier >= 0; --tier) {
-    for (size_t block = 0; block < blocks; ++block) {
+    for (const size_t block : blocks) {
       const Halves depths = depths_in(block);
       const Halves eights = (depths >> 2 == tier) & 8;
       if (lanes_at_least(whole(eights), splat(1)) == 0) continue;
@@ -87,14 +87,17 @@ __attribute__((noinline)) void add_fractions(const uint8_t* weights, size_t bloc
   for (size_t row = 0; row < group.count; ++row) sums[row][vector] += wholes[row];
 }
 
-// The sums of one panel and one group, but for the rows' corrections. `lookahead` may be null.
+// The sums of one panel and one group, but for the rows' corrections. `lookahead` and `check` may be null.
 template <typename Multiplier, MatrixForm Form>
 void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, const RowGroup& group,
-               const Lookahead* lookahead, PanelSums* sums) {
+               const Lookahead* lookahead, PanelCheck* check, PanelSums* sums) {
+  constexpr size_t kMostInputs = 32768;
   constexpr bool kFourBits = Form == MatrixForm::kFourBits;
   constexpr size_t kStoredBytes = kFourBits ? kFourBitBlockBytes : kBlockBytes;
   const auto& header = *reinterpret_cast<const PackedMatrix::Codes*>(panel + sizeof(PackedMatrix::Scales));
   const uint8_t* const weights = panel + PackedMatrix::header_bytes(Form);
+  // These are read again at the end, and so are checked only then.
+  boost::container::static_vector<uint16_t, kMostInputs / kBlockSize> with_fractions;
   for (uint32_t first = 0; first < blocks; first += Multiplier::kBlocksAtOnce) {
     BlockRun run{weights + first * kStoredBytes, first, std::min(blocks - first, Multiplier::kBlocksAtOnce),
                  first == 0};
@@ -105,12 +108,21 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
       multiplier.multiply(run, group, sums);
       add_extras(run, group, sums);
     }
+    for (uint32_t block = first; block < first + run.count; ++block) {
+      if (kFourBits && has_fractions(weights + block * kStoredBytes)) {
+        with_fractions.push_back(block);
+      } else if (check) {
+        check->add(weights + block * kStoredBytes, kStoredBytes);
+      }
+    }
   }
   if constexpr (kFourBits) {
     for (size_t v = 0; v < kPanelVectors; ++v) {
       if ((header.outputs_with_fractions >> v * kLanes & ((1 << kLanes) - 1)) != 0)
-        add_fractions<Multiplier>(weights, blocks, v, raised_codes(header), group, sums);
+        add_fractions<Multiplier>(weights, {with_fractions.data(), with_fractions.size()}, v, raised_codes(header), group, sums);
     }
+    for (size_t i = 0; check && i < with_fractions.size(); ++i)
+      check->add(weights + with_fractions[i] * kStoredBytes, kStoredBytes);
   }
 }
 
@@ -178,6 +190,7 @@ class Rescaler {
 template <typename Multiplier>
 void multiply_whole_rows(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
+  if (product.row_count == 0) return;
   const StagedRows& rows = staged_rows_of(product, stage_whole_rows<Multiplier>);
   const auto sum = matrix.form == MatrixForm::kFourBits ? sum_panel<Multiplier, MatrixForm::kFourBits>
                                                         : sum_panel<Multiplier, MatrixForm::kEightBits>;
@@ -191,10 +204,13 @@ void multiply_whole_rows(const Product& product, const uint8_t* upcoming) {
     int32_t* out = product.out + first;
     // Later groups find the panel in the second-level cache.
     const Lookahead* fetching = &lookahead;
+    PanelCheck check(panel, matrix.form);
     for (const RowGroup& group : rows.groups()) {
-      sum(multiplier, panel, matrix.inputs / kBlockSize, group, std::exchange(fetching, nullptr), sums);
+      sum(multiplier, panel, matrix.inputs / kBlockSize, group, std::exchange(fetching, nullptr),
+          &group == &rows.groups().back() ? &check : nullptr, sums);
       rescaler.write(sums, group, matrix.outputs - first, out, product.out_stride);
       out += group.count * product.out_stride;
     }
+    check.finish();
   }
 }

@@ -106,7 +106,7 @@ TEST(BehaviourTest, ReplacingOneChosenExpertInAnyLayerChangesTheLogits) {
   const WholeModel& model = fernhollow();
   const ModelConfig& config = model.config;
   Matrix output;
-  std::vector<int32_t> gains;
+  Vector gains;
   ASSERT_TRUE(read_matrix(SyntheticWeights(config), head_spec(config).output, output));
   ASSERT_TRUE(read_vector(SyntheticWeights(config), head_spec(config).norm, gains));
   const auto logits = [&](uint32_t tampered_layer) {
@@ -126,9 +126,9 @@ TEST(BehaviourTest, ReplacingOneChosenExpertInAnyLayerChangesTheLogits) {
       batch.finish_layer();
     }
     const plain::Steps steps(config.arithmetic);
-    return steps.multiply(
-        output.weights, output.scales,
-        steps.quantize(steps.normalize(steps.expand(batch.hidden(0)), {gains.data(), config.norm_epsilon})));
+    return steps.multiply(output.weights, output.scales,
+                          steps.quantize(steps.normalize(steps.expand(batch.hidden(0)),
+                                                         {gains.values.data(), config.norm_epsilon})));
   };
   const plain::Values honest = logits(config.layers);
   for (uint32_t layer = 0; layer < config.layers; ++layer) EXPECT_NE(logits(layer), honest) << layer;
