@@ -34,6 +34,12 @@ class Fetcher {
     step_ = (step_ + 1) / 2;
     return {std::exchange(next_, next_ + step_), step_};
   }
+  // Gives up the last of so many parts.
+  MOEHUB_INLINE Fetcher last_of(uint32_t parts) {
+    const uint32_t bytes = step_ / parts / kCacheLine * kCacheLine;
+    step_ -= bytes;
+    return {next_ + step_, bytes};
+  }
   // Hands over the next of so many parts of a step.
   MOEHUB_INLINE Fetcher part(uint32_t parts) {
     const Fetcher own = in_steps(parts);

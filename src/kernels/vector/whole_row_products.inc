@@ -102,6 +102,8 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
     BlockRun run{weights + first * kStoredBytes, first, std::min(blocks - first, Multiplier::kBlocksAtOnce),
                  first == 0};
     if (lookahead) run.fetcher = lookahead->while_reading(run.weights, run.count * kStoredBytes);
+    // Few rows wait for memory, which should not rest during the check.
+    Fetcher beside_check = group.count <= kRowsAtOnce ? run.fetcher.last_of(4).in_steps(run.count) : Fetcher();
     if constexpr (kFourBits) {
       multiplier.multiply_codes(run, raised_codes(header), group, sums);
     } else {
@@ -109,6 +111,7 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
       add_extras(run, group, sums);
     }
     for (uint32_t block = first; block < first + run.count; ++block) {
+      beside_check.step();
       if (kFourBits && has_fractions(weights + block * kStoredBytes)) {
         with_fractions.push_back(block);
       } else if (check) {
