@@ -12,7 +12,8 @@ endif()
 
 # They write nothing that threads share. With TSan's checks the reference takes over ten minutes for a long answer,
 # and TSan cannot run the resolvers of their clones.
-set_source_files_properties(src/kernels/plain.cc src/kernels/whole_row.cc PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
+set_source_files_properties(src/kernels/parity.cc src/kernels/plain.cc src/kernels/whole_row.cc
+  PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
 
 # Checking every variable and sum of the unrolled loops takes GCC over six minutes a file. The heap is still checked.
 if(MOEHUB_SANITIZE MATCHES "address" AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")

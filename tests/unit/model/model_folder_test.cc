@@ -53,6 +53,16 @@ TEST_F(ModelFolderTest, HoldsTheSyntheticWeights) {
   }
 }
 
+TEST_F(ModelFolderTest, GivesParitiesToCheckMemoryBy) {
+  const ModelFolder model = open_model(dir_).value();
+  EXPECT_TRUE(model.config.sealed_parity && model.weights->config().sealed_parity);
+  for (const TensorSpec& tensor : model_tensors(config_)) {
+    std::vector<uint8_t> values(tensor_bytes(tensor));
+    const uint8_t parity = model.weights->read_with_parity(tensor, values).value();
+    ASSERT_EQ(parity, byte_parity(parity_of(values))) << tensor.name;
+  }
+}
+
 TEST_F(ModelFolderTest, AWeightlessFolderIsTheSameModel) {
   ASSERT_TRUE(write_model(config_, temp_.path() / "bare", {.with_weights = false}));
   const ModelFolder bare = open_model(temp_.path() / "bare").value();
