@@ -125,7 +125,7 @@ def test_a_drain_waits_for_answers_from_another_group(start_cluster):
     cluster = start_cluster(groups=2, workers=6, **SLOW)
     bodies = [completion(seed, max_tokens=LENGTH) for seed in range(12)]
     first = cluster.node("c0")
-    responses = [first.stream(body, headers={"Idempotency-Key": "k"}) for body in bodies]
+    responses = [first.stream(body, headers={"Idempotency-Key": f"k{body['seed']}"}) for body in bodies]
     away = [response for response in responses if not response.stream_id.startswith("0000")]
     for response in set(responses) - set(away):
         assert first.cancel(response.stream_id).status == 200

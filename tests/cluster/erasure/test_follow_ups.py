@@ -143,7 +143,7 @@ def test_turns_that_have_expired_hide_no_follow_up(start_cluster):
 def follow_up_in_the_other_group(node, earlier):
     """A key fixes the group."""
     for key in range(100):
-        made = turn(node, "So?", earlier, {"Idempotency-Key": str(key)})
+        made = turn(node, "So?", earlier, {"Idempotency-Key": f"{earlier}-{key}"})
         if made[:9] != earlier[:9]:
             return made
         assert delete(node, made).status == 200

@@ -44,7 +44,10 @@ def test_a_running_list_can_be_retried_after_its_shortest_choices_retention(star
 def test_choices_that_wait_for_their_last_tokens_leave_room_for_the_rest(start_cluster, fields):
     cluster = start_cluster(workers=2, coordinators=1, set=["max_running_streams=2", "max_queued_streams=2"])
     node, body = cluster.coordinators[0], completion(1, n=12, stream=False, **fields)
-    stored, unstored = (Response(node.send_only(body | {"store": it}, headers=KEY)) for it in (True, False))
+    stored, unstored = (
+        Response(node.send_only(body | {"store": it}, headers={"Idempotency-Key": str(it)}))
+        for it in (True, False)
+    )
     assert unstored.status == 200, unstored.text()
     assert [it | {"stream_id": ""} for it in unstored.json()["choices"]] == [
         it | {"stream_id": ""} for it in stored.json()["choices"]
