@@ -26,6 +26,14 @@ Now a token is drawn with no mask wherever the allowed tokens include both some 
 So with one seed, a format begins a call at just the positions where the model would without it. A model that draws `<` for some other purpose still gets a call,
 since that token is delivered before the next is known.
 
+Trained Granite had one tool, at a temperature of 0.6. Each cell is how many of 16 seeds began a call. The others began JSON where there was a format.
+
+| | No result yet | The result | A result that asks for a second call |
+|---|---|---|---|
+| No format | 16 | 0 | 16 |
+| `json_object`, 0.13.1 | 16 | 16 | 16 |
+| `json_object`, now | 16 | 0 | 16 |
+
 | Choice | Why |
 |---|---|
 | Two ordinary draws, and not one with a new kind of question | A split head's workers need no change. A redraw costs one more product of the head, usually once in an answer |

@@ -34,18 +34,6 @@ void add_what_the_body_lacks(Order& order, const KeyHolder& holder, const HttpRe
   }
 }
 
-// A keyed attempt may still join an earlier one.
-ApiResult<> fit_to_groups(Order& order, const GroupTable& table) {
-  for (Submission& choice : order.choices) {
-    ApiResult<> fits = fit_to_store_formats(choice.request, table);
-    if (fits) continue;
-    if (!choice.idempotent) return fits;
-    order.cannot_begin = fits.error();
-    choice.only_joins = true;
-  }
-  return {};
-}
-
 // No wait would help.
 ApiResult<> check_against_limits(const Order& order, const KeyHolder& holder) {
   for (const auto& [limit, of_what] : {std::pair{holder.max_streams, "streams open at once"},
@@ -165,7 +153,10 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
           const ApiResult<> submitted =
               ordering->sources.give_to(only.request)
                   .map([&] { only.sources_read = ordering->sources.read_for(only.request); })
-                  .and_then([&] { return fit_to_groups(order, readers_.table()); })
+                  .map([&] {
+                    for (Submission& choice : order.choices)
+                      fit_to_store_formats(choice.request, readers_.table());
+                  })
                   .and_then([&] { return ordering->take_limits_and_submit(std::move(order)); });
           if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
         },

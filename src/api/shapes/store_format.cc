@@ -10,9 +10,9 @@ constexpr uint32_t kFormatThatAwaitsCalls = 7;
 
 }  // namespace
 
-ApiResult<> fit_to_store_formats(Request& request, const GroupTable& table) {
+void fit_to_store_formats(Request& request, const GroupTable& table) {
   std::optional<Presentation> presentation = Presentation::decode(request.presentation);
-  if (!presentation || !presentation->format) return {};
+  if (!presentation || !presentation->format) return;
   AnswerFormat& format = *presentation->format;
   auto& extras = request.generation.extras;
   const Bytes fork = extras ? fork_of(extras->grammar, format) : Bytes();
@@ -21,14 +21,12 @@ ApiResult<> fit_to_store_formats(Request& request, const GroupTable& table) {
   if (!table.all_have_reached(kFormatThatAwaitsCalls)) {
     using enum AnswerFormat::Slips;
     format.slips = presentation->shape == Shape::kChat ? kMarked : kSeen;
-    presentation->save_over(request.presentation);
-    return {};
+    return presentation->save_over(request.presentation);
   }
   if (extras) extras->grammar.insert(extras->grammar.end(), fork.begin(), fork.end());
   // Gateways are upgraded last.
   if (!fork.empty() || format.calls == CallSyntax::kList || format.calls == CallSyntax::kTagged)
     keep_from_earlier_releases(request.presentation);
-  return {};
 }
 
 }  // namespace moehub

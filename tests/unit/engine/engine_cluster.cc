@@ -1,6 +1,15 @@
 #include "unit/engine/engine_cluster.h"
 
 namespace moehub {
+namespace {
+
+// Only grammars need one.
+const Tokenizer* tokenizer_for(const ModelConfig& model) {
+  const Tokenizer* synthetic = Tokenizer::synthetic().get();
+  return model.vocabulary == synthetic->size() ? synthetic : nullptr;
+}
+
+}  // namespace
 
 void FakeControl::on_message(const Envelope& envelope) {
   envelope.handle<TokensMade>([&](const TokensMade& batch) {
@@ -64,7 +73,7 @@ void EngineCluster::boot(NodeId id) {
   const EngineContext context{source_.config(), layout_, settings_, lane, lane, *delays, machine, random_()};
   if (!is_hub || layout_.kind == LayoutKind::kPerLayer)
     node.actors.push_back(make_span_runner(context, *node.holdings));
-  node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
+  node.actors.push_back(is_hub ? make_hub(context, head_, tokenizer_for(config()))
                                : make_expert_server(context, *node.holdings));
   if (!is_hub) node.actors.push_back(make_head_server(context, *node.holdings));
   if (is_hub) node.actors.push_back(std::make_unique<HiddenWatcher>(checksums_, hidden_bytes(config())));
@@ -164,7 +173,7 @@ bool EngineCluster::run_to_token(uint32_t count, NodeId hub) {
 void EngineCluster::expect_reference_answers(NodeId hub) {
   ASSERT_TRUE(run_to_token(UINT32_MAX, hub));
   for (const auto& [id, generation] : generations_) {
-    const Answer expected = *reference_answer(reference_, nullptr, generation);
+    const Answer expected = *reference_answer(reference_, tokenizer_for(config()), generation);
     Answer made;
     for (const TokenMade& token : control(hub).made[id]) {
       EXPECT_EQ(token.index, made.words.size());

@@ -2,6 +2,7 @@
 #include "engine/tuning.h"
 #include "plan/planner.h"
 #include "protocol/head.h"
+#include "support/value_or_call.h"
 #include "unit/engine/engine_cluster.h"
 
 namespace moehub {
@@ -56,6 +57,28 @@ class SplitHeadTest : public testing::TestWithParam<Layout> {
 
 INSTANTIATE_TEST_SUITE_P(Engine, SplitHeadTest,
                          testing::Values(EngineCluster::spans_layout(), EngineCluster::mixed_layout()));
+
+TEST_P(SplitHeadTest, ARefusedTokenIsDrawnAgainAsInTheReference) {
+  const auto start_some = [](EngineCluster& cluster) {
+    for (uint32_t kind = 0; kind < 24; ++kind) {
+      Generation generation = cluster.random_generation(3 + kind, 1);
+      generation.ignore_eos = false;
+      generation.sampling.temperature = kind % 3 * Sampling::kOne;
+      generation.extras = value_or_call();
+      if (kind % 2 == 0) generation.extras->top_logprobs = 2;
+      generation.extras->echo = kind % 4 == 0;
+      cluster.start(generation);
+    }
+  };
+  EngineCluster unsplit(GetParam(), 6, 3);
+  for (EngineCluster* cluster : {&unsplit, &cluster_}) {
+    start_some(*cluster);
+    cluster->expect_reference_answers();
+  }
+  start_some(cluster_);
+  at_exchange(1, [&] { cluster_.kill(kWorker); });
+  cluster_.expect_reference_answers();
+}
 
 TEST_P(SplitHeadTest, AHolderFreezesInEachExchange) {
   for (uint32_t exchange = 0; exchange < 3; ++exchange) {
