@@ -1,6 +1,6 @@
 # An acknowledged follow-up that has not begun waits for an absent peer
 
-Rank 2, open.
+Rank 2, fixed for a restart. After a reboot it is a limit.
 
 **Found by** the simulator, in 1 of 20,000 seeds: `moehub_sim --replay 1010037`. [A fix of ours](hidden-delete-takes-a-later-follow-up.md) caused it.
 
@@ -10,7 +10,8 @@ are left have intact disks, but readers get 503 and no token comes. By reading, 
 **Cause.** The restarted member cannot tell its disk from a snapshot that hides a `DELETE` of the earlier turn, so it does not report the follow-up.
 With `may_follow_a_hidden_erasure` taken out, the seed passes.
 
-No fix has been tried: the member would have to save that the follow-up was acknowledged. The fix that caused it stays, since without it an acknowledged follow-up can be lost.
-The simulator has no excuse for this, so a change to the sources can draw another such seed.
+**Fix.** A restarted member's [disk is proved](../proved-disks.md), so it becomes current and reports the follow-up.
 
-**Test.** `simulator_held_follow_up` replays the seed, and counts as skipped while it fails in this way.
+**The limit.** After a reboot the follow-up waits until the peer returns or is declared lost. Reporting it could lose it to a `DELETE` that a snapshot hides.
+
+**Tests.** `simulator_held_follow_up` replays the seed, and `test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer` has the cause.

@@ -1,6 +1,6 @@
 # Background follow-ups that got 503 keep their key's slots
 
-Rank 3, open.
+Rank 3, fixed for a restart, and open after a reboot.
 
 **Found by** a tester of the fixes, a model, on real processes: 4 runs of 4. [A fix of ours](hidden-delete-takes-a-later-follow-up.md) caused it.
 
@@ -10,7 +10,8 @@ It ends when the peer is declared lost or the ids in the errors are deleted. Onc
 
 **Cause.** `is_held_up` leaves the record saved but unreported, so its outcome stays unknown. `SlotHold::outlasts_answer` keeps a background request's slot for as long as its stream may yet run.
 
-No fix has been tried. Giving the slot back would let a key exceed its limit when the peer returns. A refusal before anything is saved would avoid both, but changes how a follow-up is admitted.
-The fix that caused it stays, since without it an acknowledged follow-up can be lost.
+**Fix.** A restarted member's [disk is proved](../proved-disks.md), so it holds up no follow-up.
 
-**Test.** `test_a_refused_background_follow_up_leaves_its_keys_slot_free` is expected to fail.
+**What remains.** It still happens after a reboot. Giving the slot back would let a key exceed its limit when the peer returns. A refusal before anything is saved would avoid both, but changes how a follow-up is admitted.
+
+**Tests.** `test_a_background_follow_up_runs_and_gives_its_keys_slot_back`. `test_a_refused_background_follow_up_leaves_its_keys_slot_free` has the reboot, and is expected to fail.

@@ -18,7 +18,7 @@ that it had agreed to. A saved time for each key, apart from the record, would n
 **Cost.** A new request with a key takes a second round trip and commit before it is acknowledged, within the same 3 s. Its stream's reports are 16 bytes longer.
 The choices of one request are streams of their own, so they can differ in `created` if different attempts began them.
 
-**Limit.** If a whole disk is put back to before a stream while the only other coordinator that has it is away, a retry begins it again at a new time. The simulator
+**Limit.** If a whole disk is put back to before a stream, [nobody in reach notices](../proved-disks.md#what-no-design-can-do), and the only other coordinator that has it is away, a retry begins it again at a new time. The simulator
 found that (1 seed in 13,000), and excuses it as it does that disk's endings. It was already outside the [assumptions](../../docs/guarantees.md#what-they-assume), and the answer
 is the same. Those that are left cannot tell it from a new request, so only a time in the key avoids it.
 

@@ -1,6 +1,6 @@
 # After three coordinators became one and then three again, the two old folders passed for an intact majority
 
-Rank 1, partly fixed.
+Rank 1, fixed, with a limit that no design can remove.
 
 A check by a model found it. The two served a stream that the lone one had erased, ran a cancelled one to its end, and
 let `declare-lost` give up the lone one's disk without `--accept-loss`.
@@ -24,13 +24,13 @@ names of the backup's group, and waits as the original would.
 Cost: several coordinators that went on also start again when they get the note, and count as older copies until they have
 heard every peer.
 
-What remains: without the note, the two have the same disks, files and messages as after an ordinary stop with the third
-still down, and there they must serve. No rule can tell those apart. That happens if the command is given no cluster file
-(it then warns), if the note is not copied, or if copies of the folders went on and the originals are started again. The
-manual says to empty such folders. Workers could carry the number too, but finished streams are served without workers, so
-the two would have to wait for a worker's disk after every ordinary stop. Their [memory of write counters](known-2-disk-put-back-unseen.md)
-does not help: the two folders are behind none, and a change of coordinators restarts the workers.
+The note can be missing: the command may be given no cluster file (it then warns), or the note may not be copied. So the group's first five workers
+[remember who was left out](../proved-disks.md#witnesses), in a file, and tell those coordinators when they return.
 
-With [`distrust_restarts`](known-2-disk-put-back-unseen.md) the two wait after every stop, and so here too.
+The limit: without the note and without such a worker in reach, the two have the same disks, files and messages as after an ordinary stop with the third
+still down, and there they must serve. No rule can tell those apart. Nor can any show that copies of the folders went on under the same names, if no peer or worker
+remembers their counters. The manual says to empty such folders.
 
-Test: `tests/cluster/saved_streams/test_returning_coordinators.py`. Its case with neither the note nor the setting is expected to fail.
+With [`distrust_restarts`](known-2-disk-put-back-unseen.md) the two also wait if their hosts have rebooted. Before 0.14.0 they waited after any stop.
+
+Tests: `tests/cluster/saved_streams/test_returning_coordinators.py`, whose case with a late note shows the limit until it comes, and `Restarts.AWorkerShowsThatTheGroupWentOnWithoutThem`.

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/server.h"
+#include "coordinator/reboot_advice.h"
 
 namespace moehub {
 
@@ -13,7 +14,8 @@ ApiResult<> ApiServer::get_usage(Call& call) {
     if (!reading) {
       return front_->send_error(
           *exchange,
-          {503, "unavailable", "no majority of this group's coordinators can vouch for its usage"});
+          {503, "unavailable",
+           std::string("no majority of this group's coordinators can vouch for its usage") + kRebootAdvice});
     }
     nlohmann::json usage = usage_json(*reading, *caller);
     usage["coordinator"] = front_->options.coordinator;

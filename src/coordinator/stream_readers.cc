@@ -5,6 +5,7 @@
 #include "base/answer_layout.h"
 #include "base/check.h"
 #include "base/probe.h"
+#include "coordinator/reboot_advice.h"
 #include "protocol/backlog.h"
 #include "text/request_check.h"
 
@@ -86,9 +87,11 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
     } else if (why == OpenFailure::kOutcomeUnknown && reader->submits()) {
       MOEHUB_PROBE("readers.submit_outcome_unknown");
       refuse(*reader, Refusal::kOutcomeUnknown,
-             "no majority of coordinators confirmed the request in time; it may or may not be saved");
+             with_reboot_advice(
+                 "no majority of coordinators confirmed the request in time; it may or may not be saved",
+                 replica_));
     } else {
-      refuse(*reader, Refusal::kUnavailable, kTooFewKnow);
+      refuse(*reader, Refusal::kUnavailable, with_reboot_advice(kTooFewKnow, replica_));
     }
   }
   return trying_again;
@@ -132,7 +135,7 @@ void StreamReaders::time_out_openings() {
     if (reader.stage != RequestStage::kOpening || clock_.now() < answer_by(reader)) continue;
     MOEHUB_PROBE("readers.not_opened_in_time");
     refuse(reader, reader.submits() && !reader.unsaved ? Refusal::kOutcomeUnknown : Refusal::kUnavailable,
-           kTooFewKnow);
+           with_reboot_advice(kTooFewKnow, replica_));
   }
 }
 
@@ -140,7 +143,8 @@ void StreamReaders::time_out_openings() {
 void StreamReaders::seek_confirmation(Reader& reader) {
   if (clock_.now() >= std::min(reader.progress_at + kHoldTime, answer_by(reader))) {
     MOEHUB_PROBE("readers.not_confirmed");
-    return refuse(reader, reader.submits() ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
+    return refuse(reader, reader.submits() ? Refusal::kOutcomeUnknown : Refusal::kUnavailable,
+                  with_reboot_advice(kTooFewKnow, replica_));
   }
   if (reader.confirmation.length || clock_.now() < reader.confirmation.ask_again_at) return;
   reader.confirmation.ask_again_at = clock_.now() + kLeastGapBetweenQuestions;
@@ -332,7 +336,9 @@ void StreamReaders::time_out(Reader& reader, bool drain_over) {
     if (waited < kHoldTime) return;
     MOEHUB_PROBE("readers.cancel_outcome_unknown");
     return refuse(reader, Refusal::kOutcomeUnknown,
-                  "no majority of coordinators confirmed the cancel in time; it may or may not be saved");
+                  with_reboot_advice(
+                      "no majority of coordinators confirmed the cancel in time; it may or may not be saved",
+                      replica_));
   }
   if (reader.delivery.sent && !reader.delivery.owed && waited >= kWaitForSavedTokens &&
       needs_another_model(replica_.view(reader.stream).value(), options_)) {

@@ -52,7 +52,7 @@ std::vector<NodeId> witnessed_by(const NodeSpec& spec) {
 }  // namespace
 
 WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
-                           const EngineMachine& machine)
+                           WitnessDisk& witness_disk, const EngineMachine& machine)
     : spec_(spec),
       loader_(loader),
       holdings_(spec.layout),
@@ -62,7 +62,7 @@ WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transp
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
       agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)),
-      witness_(witnessed_by(spec), clock, transport) {
+      witness_(spec.self().group, witnessed_by(spec), witness_disk, clock, transport) {
   leave_the_rest_for_caches();
 }
 

@@ -52,7 +52,7 @@ class PartLoader {
 class WorkerActors final : private PartHost {
  public:
   WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
-               const EngineMachine& machine = {});
+               WitnessDisk& witness_disk, const EngineMachine& machine = {});
 
   // In the order in which to poll them.
   std::vector<Actor*> actors() {

@@ -11,6 +11,7 @@
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
 #include "node/cluster_marks.h"
+#include "node/host_page_file.h"
 #include "node/hub_disk.h"
 #include "node/key_holders.h"
 #include "node/key_host.h"
@@ -60,6 +61,7 @@ class CoordinatorRole final : public NodeRole {
         .and_then([&](std::unique_ptr<Store> store) {
           store_ =
               with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "records");
+          keep_host_page();
           ApiOptions options = api_options(spec_.config, spec_.self(), *budget);
           return read_secret(spec_.config.secret_file).and_then([&](const std::string& secret) {
             cluster_mark_ = cluster_mark_of(secret);
@@ -95,6 +97,14 @@ class CoordinatorRole final : public NodeRole {
   bool drained() override { return control_->membership().drained(); }
 
  private:
+  void keep_host_page() {
+    const Result<std::shared_ptr<HostPage>> page = map_host_page(spec_.self());
+    if (page) return store_->set_host_page(*page);
+    spdlog::warn(
+        "each restart will count as a reboot; set MOEHUB_RUNTIME_DIR to a private folder on a tmpfs: {}",
+        page.error().message);
+  }
+
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
     control_.emplace(spec_, clock_, control, *store_);

@@ -8,6 +8,7 @@
 #include "node/exit_deadline.h"
 #include "node/roles.h"
 #include "node/thread_executor.h"
+#include "node/witness_file.h"
 
 namespace moehub {
 namespace {
@@ -52,9 +53,10 @@ class WorkerRole final : public NodeRole, private Actor {
         loader_(model.weights, spec.layout, spec.self().threads),
         disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints",
               checkpoint_reserve(spec.config.settings), [data_dir] { return data_dir.is_held(); }),
+        witness_file_(spec.self().data_dir, data_dir),
         compute_(std::in_place, lane_, "compute", spec.self().threads),
         disk_thread_(std::in_place, lane_, "checkpoints", 1),
-        worker_(spec, clock_, lane_, loader_,
+        worker_(spec, clock_, lane_, loader_, witness_file_,
                 {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_, &disk_, &*disk_thread_}) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
     lane_.add(*this);
@@ -101,6 +103,7 @@ class WorkerRole final : public NodeRole, private Actor {
   SystemClock clock_;
   BackgroundLoader loader_;
   CheckpointFolder disk_;
+  WitnessFile witness_file_;
   std::optional<ThreadExecutor> compute_;
   std::optional<ThreadExecutor> disk_thread_;
   WorkerActors worker_;

@@ -81,10 +81,12 @@ struct MemberStatus {
   Tenure tenure;
 };
 
-// From a worker, the highest that the receiver has told it. From a member, in answer, a higher one.
+// From a worker, the highest that the receiver has told it. From a member, in answer, a higher one or 0.
 struct WriteCounter {
   static constexpr MessageKind kKind = 0x0370;
   uint64_t counter = 0;
+  bool current = false;   // the member is; from a worker, it has said so since that worker started
+  bool left_out = false;  // from a worker: the group has been current without the receiver among its members
 };
 
 }  // namespace moehub

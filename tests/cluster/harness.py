@@ -12,6 +12,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 import tomllib
 import urllib.parse
@@ -23,6 +24,10 @@ SANITIZED = any(mark in Path(MOEHUB).read_bytes() for mark in (b"__asan_init", b
 # Only a hang should reach this, even under a sanitizer on a busy machine.
 PATIENCE = float(os.environ.get("MOEHUB_TEST_PATIENCE", "120"))
 CRASH_MARKS = ("Sanitizer:", "runtime error:", "broken invariant", "terminate called")
+# Coordinators keep their pages here. A test's folder will not do, since it is not on a tmpfs.
+PAGES = Path(tempfile.mkdtemp(prefix="moehub-test-", dir="/dev/shm"))
+os.environ["MOEHUB_RUNTIME_DIR"] = str(PAGES)
+atexit.register(shutil.rmtree, PAGES, ignore_errors=True)
 
 
 def moehub(*arguments, check=True, timeout=5 * PATIENCE, program=MOEHUB, **options):
@@ -217,6 +222,15 @@ class Node:
         self._process = self._cluster.spawn(self.argv, f"{self.name}-restarted")
         self.pid = self._process.pid
         self.expected_alive = True
+
+    def forget_page(self):
+        for page in PAGES.glob(f"{self.name}-*"):
+            page.unlink(missing_ok=True)
+
+    def reboot(self):
+        """Restarts it as after its host's reboot, so that nothing proves its disk."""
+        self.forget_page()
+        self.restart()
 
     def restart_with_library(self, source, library, *flags):
         """Compiles the C `source` into `library`, whose functions replace the C library's."""

@@ -51,6 +51,8 @@ SimCluster::SimCluster(Workload& shared, uint64_t seed, ScenarioOptions options,
       dice(seed),
       scenario(Scenario::draw(dice, shared.model(), options)),
       network(dice.bits()),
+      boot_dice_(~seed),
+      reboot_percent_(boot_dice_.pick({0, 0, 30, 100})),
       verbose_(verbose) {
   network.set_delay(scenario.delay);
   network.link_timeout = scenario.link_timeout;
@@ -98,12 +100,13 @@ void SimCluster::start(SimNode& node) {
       process.executor = std::make_unique<SimExecutor>(network, lane, threads, 400);
     process.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, scenario.disk_latency);
     process.worker = std::make_unique<WorkerActors>(
-        process.spec, lane, lane, *process.loader,
+        process.spec, lane, lane, *process.loader, node.witness_disk,
         EngineMachine{nullptr, process.executor.get(), &node.checkpoints, process.disk_executor.get()});
     host(lane, process.worker->actors());
     return track_outage(Outage::Kind::kNoLayer, false);
   }
   process.store = std::make_unique<MemoryStore>(node.disk, lane, dice.bits());
+  process.store->set_host_page(node.page);
   process.control = std::make_unique<ControlActors>(process.spec, lane, lane, *process.store);
   host(lane, process.control->actors());
   for (uint32_t index = 0; index < scenario.config.settings.hub_lanes; ++index) {
@@ -137,9 +140,18 @@ void SimCluster::crash(SimNode& node) {
   const auto is_down = [](const SimNode* one) { return !one->process; };
   if (!node.is_coordinator)
     return track_outage(Outage::Kind::kNoLayer, std::ranges::all_of(workers, is_down));
+  if (boot_dice_.between(1, 100) <= reboot_percent_) reboot(node);
   on_coordinator_crash(node);
   track_outage(Outage::Kind::kNoMajority,
                std::cmp_greater(std::ranges::count_if(coordinators, is_down), minority()));
+}
+
+void SimCluster::reboot(SimNode& node) {
+  crash(node);
+  note("reboot {}", node.name);
+  *node.page = {};
+  node.is_proved = false;
+  node.damaged_unseen_at = std::max(node.damaged_unseen_at, node.damage_only_the_page_sees_at);
 }
 
 void SimCluster::pause(SimNode& node) {
@@ -211,7 +223,8 @@ void SimCluster::refresh_disk_states() {
       node->disk_damaged = node->disk_new = false;
       if (node->damaged_unseen_at != 0 && !health.recovered)
         hidden_rollbacks.emplace_back(node->damaged_unseen_at, network.now());
-      node->damaged_unseen_at = 0;
+      node->damaged_unseen_at = node->damage_only_the_page_sees_at = 0;
+      node->is_proved = true;
       node->lost_erasures.clear();
     }
   }
@@ -222,6 +235,14 @@ void SimCluster::refresh_disk_states() {
 size_t SimCluster::damaged_disks() {
   refresh_disk_states();
   return std::ranges::count(coordinators, true, &SimNode::disk_damaged);
+}
+
+bool SimCluster::has_proved_majority() {
+  refresh_disk_states();
+  const auto counts = [](const SimNode* node) {
+    return node->process && node->is_proved && !node->disk_damaged;
+  };
+  return std::cmp_greater(std::ranges::count_if(coordinators, counts), minority());
 }
 
 void SimCluster::note_holdings() {

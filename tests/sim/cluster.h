@@ -12,6 +12,7 @@
 #include "sim/scenario.h"
 #include "sim/workload.h"
 #include "support/memory_store.h"
+#include "support/memory_witness_disk.h"
 #include "support/sim_executor.h"
 
 namespace moehub {
@@ -69,6 +70,10 @@ struct SimNode {
   bool is_coordinator = false;
   std::optional<ClusterConfig> own_file;  // or it has the scenario's
   MemoryDisk disk;
+  std::shared_ptr<HostPage> page = std::make_shared<HostPage>();
+  // It has been current since its host's boot, and its disk has come to no harm since.
+  bool is_proved = false;
+  MemoryWitnessDisk witness_disk;
   MemoryCheckpointDisk checkpoints;
   std::map<uint32_t, MemoryCheckpointDisk> hub_checkpoints;  // in the per-layer layout
   std::vector<std::map<std::string, Bytes>> backups;         // of `disk`, or of a worker's `checkpoints`
@@ -79,7 +84,8 @@ struct SimNode {
   bool disk_new = true;
   // When it was last damaged in a way that some majority cannot notice, or 0.
   Micros damaged_unseen_at = 0;
-  std::vector<Erasure> lost_erasures;  // since it was last current
+  Micros damage_only_the_page_sees_at = 0;  // likewise, but it counts only after a reboot
+  std::vector<Erasure> lost_erasures;       // since it was last current
   // The peers that remember more than its replaced disk holds. Its own commits soon catch up with what they
   // remember, so this holds only for the start after the damage.
   std::set<NodeId> witnesses;
@@ -101,9 +107,10 @@ class SimCluster {
  public:
   SimCluster(Workload& workload, uint64_t seed, ScenarioOptions options, bool verbose);
 
-  // Each does nothing to a node that is in that state already.
+  // Each but reboot() does nothing to a node that is in that state already.
   void start(SimNode& node);
   void crash(SimNode& node);
+  void reboot(SimNode& node);
   void pause(SimNode& node);
   void suspend(SimNode& node);
   void resume(SimNode& node);
@@ -119,6 +126,8 @@ class SimCluster {
   void refresh_disk_states();
   // Counts the disks that are still damaged.
   size_t damaged_disks();
+  // Of the home group's running coordinators. Such a group needs no operator.
+  bool has_proved_majority();
   size_t minority() const { return coordinators.size() / 2; }
 
   template <typename... Args>
@@ -163,6 +172,8 @@ class SimCluster {
   void end_suspension(SimNode& node);
   void track_outage(Outage::Kind kind, bool out);
 
+  Dice boot_dice_;
+  const uint32_t reboot_percent_;  // of the coordinators' crashes
   const bool verbose_;
   uint64_t answers_hash_ = 0;
 };

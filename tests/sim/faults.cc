@@ -201,6 +201,7 @@ void Faults::lose_power() {
   SimNode& node = any_node();
   cluster_.note("isolate {}", node.name);
   network_.isolate(node.id);
+  cluster_.reboot(node);
   crash_for_a_while(node);
   heal_links_later();
 }
@@ -418,7 +419,8 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
                  : write_counter_of(node.id, peer->disk.contents) <= write_counter_of(node.id, contents);
   };
   if (std::ranges::any_of(cluster_.coordinators, cannot_notice)) {
-    node.damaged_unseen_at = network_.now();
+    (wiped || node.page->is_blank() ? node.damaged_unseen_at : node.damage_only_the_page_sees_at) =
+        network_.now();
   }
   node.witnesses.clear();
   node.starts_before_damage = node.starts;

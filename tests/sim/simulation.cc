@@ -122,7 +122,9 @@ class Simulation {
         cluster_.damaged_disks() == 0 && std::ranges::none_of(cluster_.coordinators, [](SimNode* node) {
           return node->process && node->disk_new;
         });
-    if (!all_up && (!all_intact || clients_.only_votes_are_awaited())) {
+    // Only the absent disk can say which of two versions of a miscomputed stream was saved.
+    const bool needs_nobody = cluster_.has_proved_majority() && cluster_.scenario.broken_machines == 0;
+    if (!all_up && !needs_nobody && (!all_intact || clients_.only_votes_are_awaited())) {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
       clients_.note_declared_loss();
       if (await_audits(all_intact ? AdminAction::kDeclareLost : AdminAction::kAcceptLoss)) return;

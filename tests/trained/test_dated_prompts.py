@@ -98,7 +98,7 @@ def test_a_snapshot_that_lacks_the_stream_does_not_begin_it_again(group, tmp_pat
         unaware.kill()
         rolled_back.kill()
         copy(image, old)
-        rolled_back.restart()
+        rolled_back.reboot()
         group.wait_healthy()
         assert attempt(witness, "k").status == 503
         moehub("declare-lost", "--dir", group.dir, unaware.name)
@@ -108,7 +108,7 @@ def test_a_snapshot_that_lacks_the_stream_does_not_begin_it_again(group, tmp_pat
         witness.kill()
         rolled_back.kill()
         copy(old, image)
-        rolled_back.restart()
+        rolled_back.reboot()
         unaware.restart()
         group.wait_healthy()
         next_second()

@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/parallel.h"
+#include "node/host_page_file.h"
 #include "node/local/children.h"
 #include "node/local/core_shares.h"
 #include "node/local/readiness.h"
@@ -155,7 +156,12 @@ Result<> supervise(const LocalCluster& cluster) {
 
 Result<> run_local_cluster(const LocalOptions& options) {
   raise_descriptor_limit();
-  return prepare_local_cluster(options).and_then(supervise);
+  return prepare_local_cluster(options).and_then([](const LocalCluster& cluster) {
+    const Result<> ended = supervise(cluster);
+    // Its coordinators start together, and so need no proof.
+    for (const NodeConfig& node : cluster.config.nodes) remove_host_page(node);
+    return ended;
+  });
 }
 
 }  // namespace moehub

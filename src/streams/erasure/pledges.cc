@@ -8,7 +8,7 @@ namespace moehub {
 
 using Cause = Erasure::Cause;
 
-Pledges::Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures,
+Pledges::Pledges(ReplicaGroup& group, Committer& committer, const HeldErasures& erasures,
                  const StreamIndex& streams, const ExpiryTime& time, const Clock& clock,
                  const ReplicaOptions& options)
     : group_(group),
@@ -42,13 +42,13 @@ Micros Pledges::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent
   return std::max({last_cut_off(owner), erasures_.lapsed_at(id, owner), sent_wall < denied ? 0 : denied});
 }
 
-void Pledges::note_date(const StreamId& id, Micros created_wall) {
+bool Pledges::note_date(const StreamId& id, Micros created_wall) {
   if (created_wall >= time_.wall()) dates_ahead_.add(id, clock_.now(), created_wall);
+  return group_.admit_date(created_wall);
 }
 
-// A member that has done without a peer's records may have forgotten the date of one of them.
 Micros Pledges::latest_date_of(const StreamId& id) const {
-  return std::max(dates_ahead_.wall_of(id, clock_.now()), group_.lost() == 0 ? 0 : latest_date_at_start_);
+  return std::max(dates_ahead_.wall_of(id, clock_.now()), group_.bound_on_earlier_dates());
 }
 
 Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall,

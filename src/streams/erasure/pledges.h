@@ -14,9 +14,8 @@ namespace moehub {
 // erasure that is under way: how they are dated, and which are kept out.
 class Pledges {
  public:
-  Pledges(const ReplicaGroup& group, Committer& committer, const HeldErasures& erasures,
-          const StreamIndex& streams, const ExpiryTime& time, const Clock& clock,
-          const ReplicaOptions& options);
+  Pledges(ReplicaGroup& group, Committer& committer, const HeldErasures& erasures, const StreamIndex& streams,
+          const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options);
 
   // Call when the group's time first becomes known.
   void on_time_known();
@@ -31,7 +30,8 @@ class Pledges {
   // A new record of the owner with this id must be dated no earlier, or it would be kept out.
   Micros earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const;
   // A peer is about to save a request, which a cut-off or a denial may have dated ahead of the group's time.
-  void note_date(const StreamId& id, Micros created_wall);
+  // False if that peer must ask again, since the date would not outlast a restart yet.
+  bool note_date(const StreamId& id, Micros created_wall);
   Micros latest_date_of(const StreamId& id) const;
 
   // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
@@ -60,7 +60,7 @@ class Pledges {
 
   Micros last_cut_off(OwnerId owner) const;
 
-  const ReplicaGroup& group_;
+  ReplicaGroup& group_;
   Committer& committer_;
   const HeldErasures& erasures_;
   const StreamIndex& streams_;

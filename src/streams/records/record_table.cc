@@ -48,10 +48,11 @@ void RecordTable::read_disk() {
     // A full disk may get room, and read errors may pass.
     if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     if (!damage().empty()) return;
-    if (options_.distrusts_restarts && recovered && recovered->header) suspect(recovered->header->standing);
     const Result<> started = recovered.and_then([this](const Recovered& found) {
-      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt, found.salvaged,
-                          store_.place(), options_.takeover, {found.format, options_.newest_format});
+      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt,
+                          {found.salvaged, store_.place(), store_.host_page(), options_.takeover,
+                           options_.distrusts_restarts},
+                          {found.format, options_.newest_format});
     });
     if (started) return on_recovered(std::move(*recovered));
     if (start_error_.empty()) spdlog::error("cannot use the stream store: {}", started.error().message);

@@ -1,44 +1,57 @@
 #pragma once
 
-#include <algorithm>
-#include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/members.h"
 
 namespace moehub {
 
-// A worker's memory of its coordinators' write counters. It shows that a disk is an old snapshot while the
-// peers that could tell are away. Nothing waits for it.
+// Where a witness keeps what it knows. No call blocks.
+class WitnessDisk {
+ public:
+  virtual ~WitnessDisk() = default;
+  // Empty until the file has been read or given up. It may be missing or damaged.
+  virtual std::optional<Bytes> read() = 0;
+  // False if an earlier write is still under way.
+  virtual bool write(const Bytes& contents) = 0;
+};
+
+// A worker's memory of its coordinators. While the peers that could tell are away, it shows that a disk is an
+// old snapshot, or that the group has gone on without it. Nothing waits for a witness.
 class CounterWitness final : public Actor {
  public:
-  CounterWitness(const std::vector<NodeId>& members, const Clock& clock, Transport& transport)
-      : clock_(clock), transport_(transport) {
-    for (const NodeId member : members) counters_[member] = 0;
-  }
+  // Does nothing if there are no members.
+  CounterWitness(GroupId group, std::vector<NodeId> members, WitnessDisk& disk, const Clock& clock,
+                 Transport& transport);
 
-  void on_message(const Envelope& envelope) override {
-    envelope.handle<WriteCounter>([&](const WriteCounter& told) {
-      const auto known = counters_.find(envelope.from.node());
-      if (known != counters_.end()) known->second = std::max(known->second, told.counter);
-    });
-  }
-
-  Micros poll() override {
-    if (counters_.empty()) return kNever;
-    if (clock_.now() < remind_at_) return remind_at_;
-    for (const auto& [member, counter] : counters_)
-      transport_.send(Address::of(member), WriteCounter{counter});
-    return remind_at_ = clock_.now() + kPeriod;
-  }
+  void on_message(const Envelope& envelope) override;
+  Micros poll() override;
 
  private:
-  // A member that starts waits a second for an absent peer, and should have heard this by then.
-  static constexpr Micros kPeriod = 200 * kMillisecond;
+  // These two are stored, so fields may only be appended.
+  struct Known {
+    NodeId member = 0;
+    uint64_t counter = 0;
+    bool left_out = false;
+  };
+  struct Memory {
+    GroupId group = 0;
+    std::vector<Known> known;
+  };
 
+  bool is_member(NodeId node) const;
+  bool load();
+  Bytes encoded() const;
+
+  const std::vector<NodeId> members_;
+  WitnessDisk& disk_;
   const Clock& clock_;
   Transport& transport_;
-  std::map<NodeId, uint64_t> counters_;
+  Memory memory_;
+  std::optional<Bytes> on_disk_;  // empty until it has been read
+  std::set<NodeId> heard_current_;
   Micros remind_at_ = 0;
 };
 

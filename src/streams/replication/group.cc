@@ -19,6 +19,8 @@ constexpr Micros kLongestRoundTrip = 2 * kSecond;
 // Longer than it takes the members of a restarted group to find each other.
 constexpr Micros kAbsence = kSecond;
 constexpr size_t kBootsKept = 64;
+// More commits than a member makes while no peer hears its counter.
+constexpr uint64_t kCounterLeap = 1 << 20;
 
 bool is_guess(const std::optional<OldRetention>& old) { return old && old->guessed; }
 
@@ -36,7 +38,8 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
       boot_(random_() | 1),
       standing_(blank_standing(std::move(members), transport.self().node())),
       peers_(size()),
-      time_(size(), max_clock_skew, clock) {
+      time_(size(), max_clock_skew, clock),
+      dates_(max_clock_skew) {
   MOEHUB_CHECK(size() <= kMaxMembers);
   const auto self = member_of(standing_.self);
   MOEHUB_CHECK(self);
@@ -46,9 +49,9 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
   peers_[self_].status.boot = boot_;
 }
 
-Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint64_t place, uint64_t takeover,
+Result<> ReplicaGroup::start(std::optional<Standing> stored, const DiskEvidence& evidence,
                              StoreFormats formats) {
-  Result<Standing> resumed = resume_standing(standing_, std::move(stored), salvaged, place, takeover);
+  Result<Standing> resumed = resume_standing(standing_, std::move(stored), evidence);
   if (!resumed) return tl::unexpected(resumed.error());
   former_standing_ = std::move(*resumed);
   standing_ = former_standing_.members == standing_.members ? former_standing_
@@ -58,6 +61,7 @@ Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint
     if (standing_.boots.size() == kBootsKept) standing_.boots.erase(standing_.boots.begin());
     standing_.boots.push_back(boot_);
   }
+  dates_.load(standing_.disk == DiskState::kIntact ? standing_.provenance->date_bound_wall : kNever);
   counter_at_start_ = durable_counter_ = standing_.write_counters[self_];
   polled_at_ = clock_.now();
   for (Peer& peer : peers_) peer.alive_at = polled_at_;
@@ -75,7 +79,7 @@ std::optional<Seat> ReplicaGroup::member_of(NodeId node) const {
 
 std::optional<ReplicaGroup::Incoming> ReplicaGroup::receive(const Envelope& envelope) {
   if (!started_ || envelope.kind >> 8 != MemberStatus::kKind >> 8) return std::nullopt;
-  envelope.handle<WriteCounter>([&](const WriteCounter& kept) { on_witness(envelope.from, kept.counter); });
+  envelope.handle<WriteCounter>([&](const WriteCounter& kept) { on_witness(envelope.from, kept); });
   const auto from = member_of(envelope.from.node());
   if (!from || *from == self_) return std::nullopt;
   if (envelope.kind == MemberStatus::kKind) {
@@ -195,21 +199,31 @@ void ReplicaGroup::compare_write_counter(uint64_t remembered) {
   // Stored with the suspicion, so that the next start is judged only by what happens from here on.
   standing_.write_counters[self_] = std::max(standing_.write_counters[self_], remembered);
   standing_changed_ = true;
-  if (current_) return;
+  doubt_disk("the stream store is older than a peer remembers");
+}
+
+// A page misleads if the disk has been used without it, or the group has gone on without the disk.
+void ReplicaGroup::doubt_disk(const char* why) {
+  if (current_ && !(rests_on_proof_ && greeted_ != peers())) return;
   MOEHUB_PROBE("records.disk_behind");
-  if (standing_.disk != DiskState::kBehind) {
-    spdlog::warn("the stream store is older than a peer remembers; older streams wait for every peer");
-  }
+  if (standing_.disk != DiskState::kBehind) spdlog::warn("{}; older streams wait for every peer", why);
   standing_.disk = DiskState::kBehind;
   standing_.boots = {boot_};
+  standing_.provenance->proved = current_ = false;
+  dates_.load(kNever);
+  standing_changed_ = true;
   heartbeat_at_ = 0;
 }
 
-void ReplicaGroup::on_witness(Address worker, uint64_t remembered) {
-  if (size() == 1) return;
-  if (witnesses_.insert(worker.node()).second) compare_write_counter(remembered);
-  if (!has_every_witness() && durable_counter_ > remembered)
-    transport_.send(worker, WriteCounter{durable_counter_});
+void ReplicaGroup::on_witness(Address worker, const WriteCounter& kept) {
+  if (witnesses_.insert(worker.node()).second) {
+    compare_write_counter(kept.counter);
+    if (kept.left_out) doubt_disk("a worker remembers that the group went on without this stream store");
+  }
+  // Its commits then store the former group's counter.
+  if (awaits_former_group()) return;
+  const WriteCounter told{has_every_witness() ? 0 : durable_counter_, current_on_disk()};
+  if (told.counter > kept.counter || (told.current && !kept.current)) transport_.send(worker, told);
 }
 
 void ReplicaGroup::merge_lost_versions(Seat from, const std::vector<uint32_t>& versions) {
@@ -242,6 +256,7 @@ Micros ReplicaGroup::poll(const Condition& condition) {
     standing_.provenance->recovered_wall = wall();
     standing_changed_ = true;
   }
+  if (time_.is_known()) dates_.on_time_known(wall());
   condition_ = condition;
   if (to_all) update_longest_life();
   for (Seat member = 0; member < size(); ++member) {
@@ -399,7 +414,10 @@ uint64_t ReplicaGroup::boots_mark() const {
 }
 
 void ReplicaGroup::begin_restore() {
-  for (Standing* standing : {&standing_, &former_standing_}) standing->provenance->restored = true;
+  for (Standing* standing : {&standing_, &former_standing_}) {
+    standing->provenance->restored = true;
+    standing->provenance->proved = false;
+  }
   standing_changed_ = true;
 }
 
@@ -409,9 +427,14 @@ void ReplicaGroup::end_restore() {
   heartbeat_at_ = 0;
 }
 
-void ReplicaGroup::become_current() {
-  settled_ = current_ = standing_changed_ = true;
-  counter_when_current_ = standing_.write_counters[self_];
+void ReplicaGroup::become_current(MemberSet read) {
+  rests_on_proof_ = is_proved() && (read | lost()) != everyone();
+  if (rests_on_proof_) MOEHUB_PROBE("records.current_by_proof");
+  settled_ = current_ = standing_changed_ = standing_.provenance->proved = true;
+  if (read == everyone()) dates_.drop_earlier();
+  // Past whatever a node that is away remembers of an earlier disk, which says nothing against this one.
+  uint64_t& counter = standing_.write_counters[self_];
+  counter_when_current_ = counter = std::max<uint64_t>(counter + kCounterLeap, std::max<Micros>(0, wall()));
   if (std::exchange(standing_.disk, DiskState::kIntact) != DiskState::kIntact) {
     recovered_ = true;
     standing_.provenance->recovered_wall = kNever;
@@ -440,10 +463,21 @@ Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   return kept ? Trust::kSaves : Trust::kNone;
 }
 
-const Standing& ReplicaGroup::begin_commit() {
+const Standing& ReplicaGroup::begin_commit(HostPage& page) {
   committing_counter_ = ++standing_.write_counters[self_];
   standing_changed_ = false;
-  return awaits_former_group() ? former_standing_ : standing_;
+  standing_.provenance->date_bound_wall = dates_.begin_commit();
+  const Standing& stored = awaits_former_group() ? former_standing_ : standing_;
+  // The last process may have died between a sync and its note.
+  if (page.writing == durable_counter_) page.reported = page.writing;
+  page.writing = own_write_counter(stored);
+  return stored;
+}
+
+void ReplicaGroup::end_commit(HostPage& page) {
+  page.reported = page.writing;
+  durable_counter_ = committing_counter_;
+  dates_.end_commit();
 }
 
 }  // namespace moehub

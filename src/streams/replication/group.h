@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "streams/replication/standing.h"
+#include "streams/time/date_bound.h"
 #include "streams/time/group_clock.h"
 
 namespace moehub {
@@ -33,9 +34,8 @@ class ReplicaGroup {
   ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
                uint64_t seed);
 
-  // Starts greeting, given what the disk held and Store::place(). Refuses a peer's disk.
-  Result<> start(std::optional<Standing> stored, bool salvaged, uint64_t place, uint64_t takeover,
-                 StoreFormats formats);
+  // Starts greeting, given what the disk held. Refuses a peer's disk.
+  Result<> start(std::optional<Standing> stored, const DiskEvidence& evidence, StoreFormats formats);
   // Handles a status itself, and returns any other message that came in the sender's present session.
   std::optional<Incoming> receive(const Envelope& envelope);
   void on_link_down(Address peer);
@@ -102,13 +102,16 @@ class ReplicaGroup {
   // Changes with any of those.
   uint64_t boots_mark() const;
 
-  // Settled: merged from every peer that it can reach. Current: from all. Both last until it stops.
+  // Settled: merged from every peer that it can reach. Current: it has forgotten nothing, since it has
+  // merged from all, or its disk is proved. Only evidence against such a proof ends either.
   bool settled() const { return settled_; }
   bool current() const { return current_; }
   // And what it merged has been committed, so that its disk can now stand in for a peer's.
   bool current_on_disk() const { return current_ && durable_counter_ > counter_when_current_; }
   void settle() { settled_ = true; }
-  void become_current();
+  bool is_proved() const { return standing_.provenance->proved; }
+  // `read` are the members that it has merged from, and itself.
+  void become_current(MemberSet read);
   Trust trust_for(const RecordOrigin& origin) const;
   // Whether its word counts on streams that it does not hold, however old.
   bool remembers_every_stream() const { return trust_for({.keyed = true}) != Trust::kNone; }
@@ -132,13 +135,16 @@ class ReplicaGroup {
   // Empty unless a peer has gone on to a format that this program cannot read.
   std::string why_program_is_too_old() const;
 
-  bool standing_changed() const { return standing_changed_; }
-  // Has the next commit name the last log line for a restore, so that a later process's lines can follow on.
-  void note_last_log_line();
-  bool has_stored_last_log_line() const { return durable_counter_ >= counter_with_last_line_; }
+  bool standing_changed() const { return standing_changed_ || dates_.needs_commit(); }
   // Counts a commit, and returns what it must store.
-  const Standing& begin_commit();
-  void end_commit() { durable_counter_ = committing_counter_; }
+  const Standing& begin_commit(HostPage& page);
+  // Before anybody hears of it.
+  void end_commit(HostPage& page);
+
+  // Whether a peer may be told already that it can save a request with this date.
+  bool admit_date(Micros date) { return dates_.admit(date, time_.confirmed_wall()); }
+  // No request that an earlier boot has admitted, and that only an absent peer holds, has a later date.
+  Micros bound_on_earlier_dates() const { return time_.is_known() ? dates_.earlier(wall()) : 0; }
 
   const GroupClock& time() const { return time_; }
   Micros wall() const { return time_.wall(); }
@@ -161,11 +167,12 @@ class ReplicaGroup {
 
   static bool tells_of_no_record(MessageKind kind);
   void on_status(Seat from, MemberStatus status);
-  void on_witness(Address worker, uint64_t remembered);
+  void on_witness(Address worker, const WriteCounter& kept);
   const std::optional<FormerGroup>& former() const { return standing_.provenance->former; }
   void look_for_former_group();
   void stop_awaiting_former_group();
   void compare_write_counter(uint64_t remembered);
+  void doubt_disk(const char* why);
   void merge_lost_versions(Seat from, const std::vector<uint32_t>& versions);
   void raise_format();
   void update_alive(Micros now);
@@ -184,6 +191,7 @@ class ReplicaGroup {
   Seat self_ = 0;
   std::vector<Peer> peers_;  // by member, with a place for this one
   GroupClock time_;
+  DateBound dates_;
   std::vector<uint64_t> loss_accepted_by_;  // as in MemberStatus; void once lost_versions change
   std::set<NodeId> witnesses_;              // the workers that have said what they remember
   Condition condition_;
@@ -193,13 +201,13 @@ class ReplicaGroup {
   bool started_ = false;
   bool settled_ = false;
   bool current_ = false;
+  bool rests_on_proof_ = false;  // it became current without a peer that is not declared lost
   bool standing_changed_ = false;
   bool guess_accepted_ = false;
   uint64_t counter_at_start_ = 0;
   uint64_t counter_when_current_ = 0;
   uint64_t committing_counter_ = 0;
   uint64_t durable_counter_ = 0;
-  uint64_t counter_with_last_line_ = 0;
   Micros polled_at_ = 0;
   Micros heartbeat_at_ = 0;
   Bytes scratch_;

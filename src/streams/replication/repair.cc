@@ -340,6 +340,11 @@ bool Repair::may_do_without_the_lost(MemberSet read) const {
          (group_.is_majority(intact_among(read)) || group_.is_loss_accepted_by(read));
 }
 
+// A proved disk has forgotten no more than a member that was frozen. The others say what it missed meanwhile.
+bool Repair::may_rest_on_proof(MemberSet read) const {
+  return group_.is_proved() && group_.is_majority(intact_among(read));
+}
+
 // Unless a majority is intact, any one peer may hold the last copy of a retry.
 bool Repair::has_fitted_restore(MemberSet read) {
   return homecoming_.merge_fitted() && (read == group_.everyone() || group_.is_majority(intact_among(read)) ||
@@ -369,11 +374,12 @@ void Repair::advance_standing() {
   }
   if (!group_.is_majority(read)) return;
   waiting_since_ = (unmerged & ~group_.absent()) == 0 ? kNever : std::min(waiting_since_, clock_.now());
-  if (unmerged == 0 || may_do_without_the_lost(read)) {
+  const bool has_waited = (awaited() & ~group_.absent()) == 0;
+  if (unmerged == 0 || may_do_without_the_lost(read) || (has_waited && may_rest_on_proof(read))) {
     spdlog::info("stream records are current");
     if (!group_.is_majority(read & group_.intact())) table_.copy_marks().doubt();
-    group_.become_current();
-  } else if (!group_.settled() && (awaited() & ~group_.absent()) == 0) {
+    group_.become_current(read);
+  } else if (!group_.settled() && has_waited) {
     MOEHUB_PROBE("records.settled_without_a_peer");
     spdlog::warn("stream records have caught up with a coordinator absent or slow");
     group_.settle();

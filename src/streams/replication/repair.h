@@ -81,6 +81,7 @@ class Repair {
   bool needs_merge(Seat member) const;
   MemberSet intact_among(MemberSet read) const;
   bool may_do_without_the_lost(MemberSet read) const;
+  bool may_rest_on_proof(MemberSet read) const;
   bool has_fitted_restore(MemberSet read);
   void end_restore();
   void advance_standing();

@@ -8,12 +8,34 @@
 #include "base/probe.h"
 
 namespace moehub {
+namespace {
+
+void judge_by_page(Standing& standing, const HostPage& page) {
+  const uint64_t counter = own_write_counter(standing);
+  if (page.names(counter)) return;
+  standing.provenance->proved = false;
+  // A restore commits without the page.
+  if (page.is_blank() || (standing.provenance->restored && counter > page.writing)) return;
+  if (standing.disk == DiskState::kEmpty) return standing.boots.clear();
+  MOEHUB_PROBE("records.disk_not_as_left");
+  spdlog::warn("the stream store is not as this host last wrote it; older streams wait for every peer");
+  suspect(standing);
+}
+
+}  // namespace
+
+uint64_t own_write_counter(const Standing& standing) {
+  const size_t seat = std::ranges::find(standing.members, standing.self) - standing.members.begin();
+  return seat < standing.write_counters.size() ? standing.write_counters[seat] : 0;
+}
+
 void suspect(Standing& standing) {
   // Until it has caught up under the new names, this disk still stands for one of the former group's.
   std::optional<FormerGroup>& former = standing.provenance->former;
   if (former && standing.disk != DiskState::kIntact) former->intact = false;
   standing.disk = DiskState::kBehind;
   standing.boots.clear();
+  standing.provenance->proved = false;
 }
 
 Standing blank_standing(std::vector<NodeId> members, NodeId self) {
@@ -25,8 +47,9 @@ Standing blank_standing(std::vector<NodeId> members, NodeId self) {
   return blank;
 }
 
-Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
-                                 uint64_t place, uint64_t takeover) {
+Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored,
+                                 const DiskEvidence& evidence) {
+  const auto& [salvaged, place, page, takeover, distrusts_restarts] = evidence;
   const bool is_nameless = stored && stored->members.empty();
   if (is_nameless) stored.reset();
   if (stored && stored->members == blank.members && stored->self != blank.self) {
@@ -51,6 +74,8 @@ Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> 
   }
   if (takeover != 0) standing.provenance->takeover = takeover;
   if (salvaged || copied || may_be_left_out) suspect(standing);
+  judge_by_page(standing, page);
+  if (distrusts_restarts && stored && !standing.provenance->proved) suspect(standing);
   return standing;
 }
 
@@ -64,6 +89,7 @@ Standing regrouped(Standing blank, const Standing& stored) {
   }
   blank.disk = DiskState::kBehind;
   blank.provenance = stored.provenance;
+  blank.provenance->proved = false;
   blank.provenance->former = FormerGroup{stored.members, stored.self, stored.disk == DiskState::kIntact};
   spdlog::warn("the stream store was written by a group with other coordinators, and is being taken over");
   return blank;

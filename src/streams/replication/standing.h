@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "protocol/members.h"
+#include "streams/store/host_page.h"
 #include "streams/time/longest_life.h"
 
 namespace moehub {
@@ -20,9 +21,13 @@ struct Provenance {
   uint64_t takeover = 0;  // as in ReplicaOptions
   LongestLife longest_life;
   bool restored = false;   // a backup has been added, and not yet fitted to the peers' copies
-  Micros logged_wall = 0;  // of the member's last log line for a restore
+  Micros logged_wall = 0;  // no longer used
   // When the disk last ceased to be suspect, or 0. kNever from then until the member knows the time.
   Micros recovered_wall = 0;
+  // The member has been current, and its host's page has named its disk at every start since. So the disk has
+  // all that the member ever reported.
+  bool proved = false;
+  Micros date_bound_wall = kNever;  // as in DateBound
 };
 
 struct Standing {
@@ -35,15 +40,27 @@ struct Standing {
   std::vector<uint64_t> boots;           // since the disk became suspect; it has all that they saved
 };
 
+// What a start knows of its disk from outside the store's header.
+struct DiskEvidence {
+  bool salvaged = false;
+  uint64_t place = 0;  // as in Store
+  HostPage page;
+  uint64_t takeover = 0;  // these two are as in ReplicaOptions
+  bool distrusts_restarts = false;
+};
+
+uint64_t own_write_counter(const Standing& standing);
+
 Standing blank_standing(std::vector<NodeId> members, NodeId self);
 
 // Its disk counts as an older copy until it is next current.
 void suspect(Standing& standing);
 
-// What the disk of `blank`'s member held, which may name other members. One that was salvaged or copied,
-// or has not been used since `takeover`, counts as an older copy. Refuses a peer's disk.
-Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
-                                 uint64_t place, uint64_t takeover);
+// What the disk of `blank`'s member held, which may name other members. One that was salvaged or copied, is
+// not the one that the page names, or has not been used since the takeover, counts as an older copy. Refuses
+// a peer's disk.
+Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored,
+                                 const DiskEvidence& evidence);
 // The standing of a disk that other members wrote, which counts as an older copy too.
 Standing regrouped(Standing blank, const Standing& stored);
 

@@ -33,7 +33,7 @@ void Voucher::say_what_is_lacked(Seat to, const AskRecords& asks) {
       question.created_wall =
           std::max(question.created_wall,
                    table_.pledges().earliest_date_for(question.id, question.owner, question.sent_wall));
-      table_.pledges().note_date(question.id, question.created_wall);
+      if (!table_.pledges().note_date(question.id, question.created_wall)) continue;
     }
     if (const std::optional<Erasure> erasure = table_.erasure_of(question.id)) {
       gone.erasures.push_back(*erasure);

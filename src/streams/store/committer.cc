@@ -92,7 +92,8 @@ Micros Committer::poll() {
     ++log_.position;
   }
   if (std::exchange(format_, group_.format()) != group_.format()) add(version_entry(format_));
-  add(entry_of(key_of(KeyKind::kHeader), StoredHeader{group_.begin_commit(), log_.position - 1}));
+  add(entry_of(key_of(KeyKind::kHeader),
+               StoredHeader{group_.begin_commit(store_.host_page()), log_.position - 1}));
   busy_ = true;
   write(std::exchange(batch_, {}));
   return kNever;
@@ -192,7 +193,7 @@ void Committer::on_written() {
   error_.clear();
   ++commits_;
   commit_time_ += clock_.now() - began_at_;
-  group_.end_commit();
+  group_.end_commit(store_.host_page());
   prefetch(committing_);
   for (size_t i = 0; i < committing_.size(); ++i) {
     committing_[i]->writing = false;

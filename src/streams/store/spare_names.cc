@@ -109,10 +109,6 @@ std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std:
   return std::make_unique<StoreWithSpareNames>(std::move(store), file_beside(folder));
 }
 
-std::vector<NodeId> members_that_wrote(const std::filesystem::path& folder) {
-  return read_names(file_beside(folder)).value_or(Names()).members;
-}
-
 bool is_a_peers_store(const std::filesystem::path& folder, const std::vector<NodeId>& members, NodeId self) {
   const std::optional<Names> names = read_names(file_beside(folder));
   return names && names->self != self && std::ranges::is_permutation(names->members, members);

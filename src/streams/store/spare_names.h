@@ -15,9 +15,6 @@ namespace moehub {
 // scan finds one with only those names, or with none if the file is lost too.
 std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std::filesystem::path& folder);
 
-// By that file. Empty if it is missing or damaged.
-std::vector<NodeId> members_that_wrote(const std::filesystem::path& folder);
-
 // By that file alone, so the store may be in use.
 bool is_a_peers_store(const std::filesystem::path& folder, const std::vector<NodeId>& members, NodeId self);
 

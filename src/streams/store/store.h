@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "base/wire.h"
+#include "streams/store/host_page.h"
 
 namespace moehub {
 
@@ -55,6 +57,13 @@ class Store {
   virtual void poll() = 0;
   // When to poll next, for a store that does not wake its caller.
   virtual Micros due_at() const { return kNever; }
+
+  // Blank, unless one that outlasts the process has been given before the store's first use.
+  HostPage& host_page() { return *host_page_; }
+  void set_host_page(std::shared_ptr<HostPage> page) { host_page_ = std::move(page); }
+
+ private:
+  std::shared_ptr<HostPage> host_page_ = std::make_shared<HostPage>();
 };
 
 }  // namespace moehub

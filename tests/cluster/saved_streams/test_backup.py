@@ -106,9 +106,9 @@ def test_a_backup_is_of_the_folder_that_the_cluster_file_names(lone):
     assert lone.node.resume(stream.stream_id).read().chunks == stream.chunks
 
 
-def test_a_coordinator_has_not_caught_up_while_a_peer_is_away(group):
+def test_a_rebooted_coordinator_has_not_caught_up_while_a_peer_is_away(group):
     group.cluster.node("c2").kill()
-    group.node.restart()
+    group.node.reboot()
     group.cluster.wait_healthy()
     done = moehub("wait", "c1", "--dir", group.cluster.dir, "--wait", 1, check=False)
     assert done.returncode == 1 and "has not caught up" in done.stderr

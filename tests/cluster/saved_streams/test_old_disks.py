@@ -23,6 +23,11 @@ def restart(*nodes):
         wait_until(node.healthy, f"{node} to serve")
 
 
+def reboot(node):
+    node.reboot()
+    wait_until(node.healthy, f"{node} to serve")
+
+
 def kill(*nodes):
     for node in nodes:
         node.kill()
@@ -65,7 +70,7 @@ def test_a_declaration_that_arrives_late_does_nothing(group):
     path = f"/admin/nodes/{absent.name}"
     ticket = first.post(f"{path}/ticket").json()["message"]
     absent.kill()
-    restart(restarted)
+    reboot(restarted)
     wait_until(lambda: int(first.post(f"{path}/ticket").json()["message"]) > int(ticket) + 5e6, "its end")
     for action in ("lost", "accept-loss"):
         late = first.post(f"{path}/{action}?ticket={ticket}")
@@ -76,7 +81,7 @@ def test_a_declaration_that_arrives_late_does_nothing(group):
     wait_until(lambda: restarted.status()["caught_up"], "it to stop waiting")
 
 
-def hide_a_cancel(group, copy, put_back, *to_declare):
+def hide_a_cancel(group, copy, put_back):
     """Only the first coordinator, which is then down, knows of it. Returns the stream and its length."""
     witness, rolled_back, unaware = group.coordinators
     stream = witness.stream(ENDLESS).read(40)
@@ -84,7 +89,7 @@ def hide_a_cancel(group, copy, put_back, *to_declare):
     kill(unaware, rolled_back)
     copy()
     restart(rolled_back)
-    assert declare_lost(group, unaware.name, *to_declare).returncode == 0
+    assert declare_lost(group, unaware.name).returncode == 0
     wait_until(lambda: rolled_back.status()["caught_up"], "it to stop waiting")
     length = witness.cancel(stream.stream_id).json()["length"]
     kill(witness, rolled_back)
@@ -129,12 +134,13 @@ def test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guard
 
 
 @pytest.fixture
-def workers_restart():
-    return True
+def forgets():
+    """Who loses what it knew of the disk: its host by a reboot, and the workers with their folders."""
+    return {"host", "workers"}
 
 
 @pytest.fixture
-def behind_a_snapshot(group, distrust_restarts, workers_restart, tmp_path, spare_disk):  # noqa: F811
+def behind_a_snapshot(group, distrust_restarts, forgets, tmp_path, spare_disk):  # noqa: F811
     """A cancel that a copy of a whole file system hides, which no program on it can tell."""
     node, image, old = group.coordinators[1], tmp_path / "disk.img", tmp_path / "old.img"
     disk = Disk(image, node.data_dir)
@@ -146,7 +152,12 @@ def behind_a_snapshot(group, distrust_restarts, workers_restart, tmp_path, spare
 
     def put_back():
         copy(old, image)
-        for worker in group.workers * workers_restart:
+        if "host" in forgets:
+            node.forget_page()
+        for worker in group.workers:
+            worker.kill()
+            if "workers" in forgets:
+                worker.wipe()
             worker.restart()
 
     node.kill()
@@ -154,21 +165,15 @@ def behind_a_snapshot(group, distrust_restarts, workers_restart, tmp_path, spare
     try:
         restart(node)
         group.wait_calm()
-        to_declare = ["--accept-loss"] * distrust_restarts
-        yield hide_a_cancel(group, lambda: copy(image, old), put_back, *to_declare)
+        yield hide_a_cancel(group, lambda: copy(image, old), put_back)
     finally:
         group.stop()
         disk.unmount()
 
 
-SAME_BYTES = pytest.mark.xfail(
-    reason="those within reach hold the same bytes as before the cancel", strict=True
-)
-
-
 @pytest.mark.parametrize(
-    ("distrust_restarts", "workers_restart"),
-    [(True, True), (False, False), pytest.param(False, True, marks=SAME_BYTES)],
+    ("distrust_restarts", "forgets"),
+    [(True, {"host", "workers"}), (False, {"host"}), (False, {"workers"})],
 )
 def test_a_snapshot_that_is_put_back_undoes_no_cancel(group, behind_a_snapshot):
     stream_id, length = behind_a_snapshot
@@ -176,10 +181,12 @@ def test_a_snapshot_that_is_put_back_undoes_no_cancel(group, behind_a_snapshot):
     assert resumed.status == 503 or len(resumed.read(length + 1).tokens) == length
 
 
-def test_a_cancel_that_a_snapshot_hid_cuts_no_delivered_token(group, behind_a_snapshot):
+def test_a_snapshot_that_nobody_remembers_is_served_and_cuts_no_delivered_token(group, behind_a_snapshot):
+    """Those in reach hold the same bytes as after a power cut before the cancel."""
     stream_id, length = behind_a_snapshot
     _, rolled_back, unaware = group.coordinators
     delivered = unaware.resume(stream_id).read(length + 20).tokens
+    assert len(delivered) == length + 20
     kill(rolled_back, unaware)
     restart(*group.coordinators)
     group.wait_calm()
@@ -291,24 +298,20 @@ def made_tokens(*nodes):
 
 
 @pytest.fixture
-def after_a_restart(group):
-    """A background stream that is older than one coordinator's start, while another stays away."""
+def after_a_reboot(group):
+    """A background stream that is older than one coordinator's reboot, while another stays away."""
     first, restarted, absent = group.coordinators
     stream = first.stream(ENDLESS | {"background": True}).read(1)
     stream.close()
     absent.kill()
-    restart(restarted)
+    reboot(restarted)
     return stream.stream_id
 
 
-@pytest.mark.xfail(reason="a restarted coordinator cannot tell its disk from an old snapshot", strict=True)
-def test_a_stream_can_be_cancelled_after_a_restart_with_a_peer_away(group, after_a_restart):
-    assert group.coordinators[0].cancel(after_a_restart).status == 200
-
-
-def test_a_cancel_that_must_wait_for_a_peer_stops_the_computing_and_is_kept(group, after_a_restart):
+def test_a_cancel_that_must_wait_for_a_peer_stops_the_computing_and_is_kept(group, after_a_reboot):
     first, restarted, absent = group.coordinators
-    assert first.cancel(after_a_restart).json()["error"]["code"] == "outcome_unknown"
+    error = first.cancel(after_a_reboot).json()["error"]
+    assert (error["code"], "moehub declare-lost" in error["message"]) == ("outcome_unknown", True)
 
     def is_idle():
         before = made_tokens(first, restarted)
@@ -317,7 +320,7 @@ def test_a_cancel_that_must_wait_for_a_peer_stops_the_computing_and_is_kept(grou
 
     wait_until(is_idle, "the computing to stop", timeout=20)
     restart(first, absent)
-    assert absent.resume(after_a_restart).read().error["code"] == "cancelled"
+    assert absent.resume(after_a_reboot).read().error["code"] == "cancelled"
 
 
 def test_a_gateways_new_streams_need_no_absent_coordinator(start_cluster):

@@ -8,21 +8,31 @@ from harness import completion, moehub, wait_until
 
 from saved_streams.test_damage import health
 
-NO_NOTE = pytest.mark.xfail(strict=True, reason="the two hold the same bytes as after an ordinary stop")
+
+def await_witness(worker, coordinator):
+    """Until its file has changed three times, so that the last change is of news since this call."""
+    seen = set()
+
+    def has_changed_enough():
+        coordinator.stream(completion(3, max_tokens=1)).read()
+        seen.add((worker.data_dir / "coordinators").read_bytes())
+        return len(seen) > 3
+
+    wait_until(has_changed_enough, f"{worker} to take note")
 
 
 @pytest.mark.parametrize(
-    ("note_comes", "restored", "settings"),
+    ("note_comes", "restored", "workers_remember", "settings"),
     [
-        ("first", False, []),
-        ("first", True, []),
-        ("late", False, []),
-        ("never", False, ["distrust_restarts=1"]),
-        pytest.param("never", False, [], marks=NO_NOTE),
+        ("first", False, False, []),
+        ("first", True, False, []),
+        ("late", False, False, []),
+        ("never", False, False, ["distrust_restarts=1"]),
+        ("never", False, True, []),
     ],
 )
 def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(
-    start_cluster, note_comes, restored, settings
+    start_cluster, note_comes, restored, workers_remember, settings
 ):
     cluster = start_cluster(workers=2, rtt_ms=2, set=settings)
     cluster.wait_calm()
@@ -64,6 +74,14 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(
     if note_comes != "first":
         unsent = note.rename(cluster.dir / "unsent")
 
+    for worker in workers:
+        await_witness(worker, alone)
+        if not workers_remember:
+            worker.kill()
+            worker.wipe()
+    if settings:
+        for node in left_out:
+            node.forget_page()
     start_again(whole, [*left_out, *workers])
     if note_comes == "late":
         for node in left_out:

@@ -26,6 +26,7 @@ class SimMember final : public RecordListener, private Transport {
   void start() {
     Transport& transport = *this;
     store_ = std::make_unique<MemoryStore>(disk, lane_, network_.random()());
+    if (page) store_->set_host_page(page);
     replica_ = std::make_unique<Replica>(options_, lane_, transport, *store_, *this, network_.random()());
     lane_.add(*replica_);
   }
@@ -60,6 +61,7 @@ class SimMember final : public RecordListener, private Transport {
   const NodeId node;
   uint32_t restarts = 0;
   MemoryDisk disk;
+  std::shared_ptr<HostPage> page;  // without one, each start follows a reboot
   // What it sends of these kinds to these members is lost without notice.
   std::set<std::pair<NodeId, MessageKind>> muted;
   std::map<StreamId, OpenFailure> failures;

@@ -166,6 +166,10 @@ TEST(StoredValues, Header) {
                    "012000180a2204080b100c2801300f38103a080d00000000000000100e");
 }
 
+TEST(StoredValues, ProvedHeader) {
+  expect_stored_as(Provenance{.proved = true, .date_bound_wall = 2}, "40014802");
+}
+
 TEST(StoredValues, OldRetention) {
   expect_stored_as(OldRetention{.retention = 2, .agreed = true, .guessed = false}, "080210011800");
 }
@@ -203,7 +207,7 @@ TEST(StoredValues, EveryFieldHasACase) {
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 12, 5, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
-              ElementsAre(2, 7, 7, 4, 2));
+              ElementsAre(2, 7, 9, 4, 2));
   EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(3, 3, 4, 4));
 }
 

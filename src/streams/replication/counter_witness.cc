@@ -1,0 +1,74 @@
+#include "streams/replication/counter_witness.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/tagged.h"
+
+namespace moehub {
+namespace {
+
+// A member that starts waits a second for an absent peer, and should have heard this by then.
+constexpr Micros kPeriod = 200 * kMillisecond;
+constexpr Micros kWaitForDisk = 10 * kMillisecond;
+
+uint64_t checksum_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+}  // namespace
+
+CounterWitness::CounterWitness(GroupId group, std::vector<NodeId> members, WitnessDisk& disk,
+                               const Clock& clock, Transport& transport)
+    : members_(std::move(members)), disk_(disk), clock_(clock), transport_(transport), memory_{group} {}
+
+bool CounterWitness::is_member(NodeId node) const { return std::ranges::count(members_, node) > 0; }
+
+void CounterWitness::on_message(const Envelope& envelope) {
+  envelope.handle<WriteCounter>([&](const WriteCounter& told) {
+    const NodeId from = envelope.from.node();
+    if (!on_disk_ || !is_member(from)) return;
+    Known& teller = *std::ranges::find(memory_.known, from, &Known::member);
+    teller.counter = std::max(teller.counter, told.counter);
+    if (!told.current) return;
+    heard_current_.insert(from);
+    teller.left_out = false;
+    for (Known& known : memory_.known) known.left_out |= !is_member(known.member);
+  });
+}
+
+Micros CounterWitness::poll() {
+  if (members_.empty()) return kNever;
+  if (clock_.now() < remind_at_) return remind_at_;
+  if (!on_disk_ && !load()) return remind_at_ = clock_.now() + kWaitForDisk;
+  for (const auto& [member, counter, left_out] : memory_.known) {
+    if (is_member(member))
+      transport_.send(Address::of(member), WriteCounter{counter, heard_current_.contains(member), left_out});
+  }
+  if (Bytes contents = encoded(); contents != *on_disk_ && disk_.write(contents))
+    on_disk_ = std::move(contents);
+  return remind_at_ = clock_.now() + kPeriod;
+}
+
+bool CounterWitness::load() {
+  on_disk_ = disk_.read();
+  if (!on_disk_) return false;
+  ByteView body = *on_disk_;
+  uint64_t checksum = 0;
+  if (Memory stored; wire::decode_prefix(body, checksum) && checksum == checksum_of(body) &&
+                     tagged::decode(body, stored) && stored.group == memory_.group)
+    memory_ = std::move(stored);
+  for (const NodeId member : members_) {
+    if (std::ranges::count(memory_.known, member, &Known::member) == 0) memory_.known.push_back({member});
+  }
+  return true;
+}
+
+Bytes CounterWitness::encoded() const {
+  const Bytes body = tagged::encode(memory_);
+  Bytes contents;
+  wire::encode(checksum_of(body), contents);
+  contents.insert(contents.end(), body.begin(), body.end());
+  return contents;
+}
+
+}  // namespace moehub
