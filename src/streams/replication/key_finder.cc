@@ -204,13 +204,14 @@ void KeyFinder::on_asked(Seat from, uint64_t search, const KeyQuery& query) {
                    table_.index().keys().old_keys().may_have_other_model(
                        query.owner, query.unmarked.key_seconds, query.unmarked.model_fingerprint),
                    clock_.now() < epochs_differ_until_, !claims_.note(query) || may_have_lost_a_rival(query)};
+  const bool has_own_attempt = answer.id.has_value();
   // It is about to be denied, or else chosen. Another body may have left one with this id.
   if (answer.id ? has_lapsed(*answer.id) : query.target() != query.id.group() && has_lapsed(query.id)) {
     answer.id.reset();
     answer.has_rival = true;
   }
   if (!answer.id) answer.joined = joined_before(query);
-  answer.is_taken = !answer.id && !answer.joined && is_taken(query);
+  answer.is_taken = !has_own_attempt && !answer.joined && is_taken(query);
   // Its key was free while this group was away, so a stream in another group comes first.
   if (answer.id && was_lost_in_a_removal(table_, *answer.id)) answer.joined = std::exchange(answer.id, {});
   std::optional<uint64_t> commit = 0;

@@ -349,9 +349,11 @@ TEST_F(OneKey, ItsStreamIsFoundUnderAnySaltAndModelAndKeepsOtherBodiesOutAlsoOnc
   }
 }
 
-TEST_F(OneKey, AStreamThatWasSavedWithoutItsKeysHashIsFoundByASaltedRetry) {
+// Nothing tells its key from any other, and refusing every new key would stop the upgrade.
+TEST_F(OneKey, AStreamThatWasSavedWithoutItsKeysHashIsFoundByASaltedRetryButRefusesNoBody) {
   begin_stream_with_digest(query_of(0).digest);
   EXPECT_EQ(outcome_of(query_of(0, 1, 1)).id, kId);
+  EXPECT_FALSE(outcome_of(query_of(1)).is_taken);
 }
 
 TEST_F(OneKey, AnotherBodyWaitsForAClaimAlsoAcrossRestartsButNotOnceItIsWithdrawn) {
@@ -399,6 +401,21 @@ TEST_F(OneKey, AnAttemptThatOnlyAnAbsentMemberHoldsDoesNotOutliveAnotherBody) {
   network_.heal();
   wait();
   EXPECT_EQ(open(c_), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(OneKey, ARetryDoesNotTakeItsOwnLapsedAttemptForAnotherRequest) {
+  save(c_, query_of(0));
+  network_.isolate(c_.node);
+  for (SimMember* peer : {&a_, &b_}) restart(*peer);
+  wait(kClaimLife);
+  outcome_of(query_of(0, 1));
+  wait();
+  network_.heal();
+  network_.isolate(b_.node);  // so it cannot be denied
+  wait();
+  const FindOutcome retry = outcome_of(query_of(0, 1));
+  EXPECT_TRUE(retry.has_rival);
+  EXPECT_FALSE(retry.is_taken);
 }
 
 TEST_F(OneKey, AnAttemptThatWasSavedButNeverChosenIsStillJoinedAfterARefusedBody) {
