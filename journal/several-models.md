@@ -28,6 +28,8 @@ An edit of a serving group's `model` is not followed until a restart. Otherwise 
 
 ## Idempotency keys
 
+Since 0.14.0 [a key with another model's name gets 409](one-key-one-request.md). The digest and the epoch are still as follows.
+
 A key's digest left `model` out, so one key would have joined another model's stream. Hashing the fingerprint would make a retry after a switch run twice. So the digest has
 the name as it was sent. The epoch hashes the whole map of names: with the request's fingerprint, two models would have made every group's epoch mixed, and every search visit every group.
 

@@ -8,6 +8,6 @@ Suspected in a check by a model, as a gap in [the search for a key's stream](key
 
 **Fix.** The digest leaves out null fields and `model`, and writes whole numbers one way, at every depth.
 
-**Limit.** A body that adds a field with its default value is another body. The default may be another under the new model.
+A body that adds a field with its default value may mean something else under the new model. It once ran as another request. Now a key names [one request](../one-key-one-request.md), so it gets 409.
 
-**Test.** `test_after_a_change_of_model`, in `tests/cluster/one_ending/test_keyed_retries.py`.
+**Tests.** `test_after_a_change_of_model` and `test_another_salt_joins_after_a_change_of_model`, in `tests/cluster/one_ending/test_keyed_retries.py`.

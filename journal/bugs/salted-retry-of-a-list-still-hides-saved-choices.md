@@ -1,6 +1,6 @@
 # A keyed list's retry with another `cache_salt` does not name its saved choices
 
-Rank 3, open.
+Rank 3, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes: 6 times of 6, streamed or not. It is what [an earlier fix](keyed-list-retry-hides-saved-choices.md) left.
 
@@ -9,6 +9,8 @@ Rank 3, open.
 **Cause.** `Readers::find_saved` believes a search, and `KeyFinder::look_up` matches by digest, which the salt changes. An ordinary retry joins by id when it is submitted, which a search never does.
 By reading, a search that gets 503 also counts as finding nothing.
 
-No fix has been tried. A poll of each id that the search missed would find these choices, but its 404 would bar the id of one that was never saved.
+**Fix.** A search also matches [the digest without the salt](../one-key-one-request.md). If a search gets 503, so does the list, in place of a final error that would leave choices out.
 
-**Test.** `test_a_retry_with_another_salt_names_them_too` is expected to fail.
+**Limit.** A list that 0.13.1 stored with a salt has no such digest, so only a retry with that salt names its choices.
+
+**Tests.** `test_a_retry_with_another_salt_names_them_too` and `ApiLists.AStreamedRetryThatFailsLooksForItsOtherChoicesAndBeginsNone`.
