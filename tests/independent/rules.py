@@ -16,7 +16,7 @@ from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, 
 from .record import Period, Record
 from .schema_rules import valid
 from .subjects import exercised
-from .usage_rules import awaits_a_coordinator, cached, usage
+from .usage_rules import cached, usage
 
 
 def seconds_in(key: str) -> int:
@@ -411,9 +411,7 @@ def unnoticed(history: History):
             e = r.exchange
             failed = e.status == 503 or (r.error and r.error["resumable"] and e.status == 200)
             spared = failed and e.node not in struck and period.covers(e.closed)
-            if spared and not (
-                queued_through_an_outage(history, e) or awaits_a_coordinator(history, e, struck)
-            ):
+            if spared and not queued_through_an_outage(history, e):
                 yield f"{r}: {r.error} {e.closed - period.start:.1f} s into {period.note}"
 
 

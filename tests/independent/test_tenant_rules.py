@@ -217,52 +217,13 @@ def test_a_doctored_record_fails(rule, words, doctor):
     assert any(words in sentence for sentence in violations(History(story.record)).get(rule, []))
 
 
-def usage_refused_after_a_delete(
-    path: str = "0000p",
-    status: int = 200,
-    erased_at: float = 31,
-    asked_at: float = 35,
-    away: str = "c1",
-    parent: str | None = None,
-    lost_reply: str | None = None,
-) -> Record:
-    """A peer is away from 30 to 40. The turn p still runs in its group, and q and r in another."""
+def test_usage_may_not_wait_for_a_peer_that_missed_a_running_streams_erasure():
     story = Tenancy()
-    story.record.groups |= {"c1": 0, "d0": 1}
+    story.record.groups |= {"c1": 0}
     story.during("unnoticed", 30, end=50)
-    story.during("dead", 30, end=40, node=away)
-    story.turn("0001q", 19)
-    story.turn("0001r", 20, "0001q")
-    turn = story.turn("0000p", 21, parent)
-    if lost_reply:
-        turn.status, turn.headers, turn.outcome = None, {}, lost_reply
-    user = "payer-a" if path == "0000a" else "family"
-    story.add(user, None, "DELETE", f"/v1/responses/resp_{path}", erased_at, [], {}, status)
-    story.add("", None, "GET", "/usage", asked_at, [], None, 503)
-    return story.record
-
-
-@pytest.mark.parametrize(
-    ("is_excused", "changes"),
-    [
-        (True, {}),
-        (True, {"path": "0001q" + ERASE, "parent": "0001q"}),
-        (True, {"path": "0001q" + ERASE, "parent": "0001r"}),
-        (True, {"path": "0001q" + ERASE, "parent": "0001q", "lost_reply": "broken"}),
-        (False, {"path": "0001q" + ERASE, "parent": "0001q", "lost_reply": "refused"}),
-        (False, {"path": "0001q" + ERASE, "lost_reply": "broken"}),
-        (False, {"path": "0001q" + ERASE}),
-        (False, {"path": "0001r" + ERASE, "parent": "0001q"}),
-        (False, {"path": "0001q?follow_ups=keep", "parent": "0001q"}),
-        (False, {"path": "0001q"}),
-        (False, {"path": "0000a"}),
-        (False, {"status": 409}),
-        (False, {"erased_at": 25}),
-        (False, {"erased_at": 38}),
-        (False, {"asked_at": 45}),
-        (False, {"away": "d0"}),
-    ],
-)
-def test_usage_may_wait_only_for_a_peer_that_missed_a_running_streams_erasure(is_excused, changes):
-    found = violations(History(usage_refused_after_a_delete(**changes)))
-    assert ("unnoticed" not in found) == is_excused
+    story.during("dead", 30, end=40, node="c1")
+    story.turn("0000p", 21)
+    story.add("family", None, "DELETE", "/v1/responses/resp_0000p", 31, [], {}, 200)
+    assert "unnoticed" not in violations(History(story.record))
+    story.add("", None, "GET", "/usage", 35, [], None, 503)
+    assert "unnoticed" in violations(History(story.record))

@@ -6,10 +6,8 @@ import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
-from math import inf
 
 from .dialogues import TEAMS
-from .follow_up_rules import Family
 from .history import History, group_of
 from .reading import Reading
 from .record import Exchange
@@ -121,48 +119,6 @@ def _falls(audits: list[tuple[Exchange, dict]]):
         for (name, counter), high in highest.items():
             if (now := keys.get(name, {}).get(counter, 0)) < high:
                 yield f"{name}'s {counter} fell from {high} to {now} at {e.node}, asked at {e.sent:.3f}"
-
-
-def _may_erase_a_running_stream(delete: Reading, readings: list[Reading], group: int) -> bool:
-    e = delete.exchange
-    if e.stranger or e.outcome == "refused" or e.status not in (None, 200, 404, 503):
-        return False
-    streams = _streams_of(readings)
-    covered = {stream for stream in streams if stream in e.path}
-    if e.path.endswith("follow_ups=erase"):
-        family = Family(readings)
-        later = [r for r in family.posts if delete.stream in family.ancestors(r)]
-        # One whose reply was lost may run in any group.
-        lost = (r.exchange for r in later if r.exchange.status is None and r.exchange.outcome != "refused")
-        if any(post.sent < e.closed for post in lost):
-            return True
-        covered |= {r.stream for r in later if r.stream}
-    return any(
-        group_of(stream) == group
-        and any(r.exchange.sent < e.closed for r in streams[stream])
-        and not any(r.ending and r.exchange.closed < e.sent for r in streams[stream])
-        for stream in covered
-    )
-
-
-def awaits_a_coordinator(history: History, e: Exchange, struck: set[str]) -> bool:
-    """Whether it asks for usage while a peer is away that may have held more of a stream erased meanwhile."""
-    record = history.record
-    if e.path != "/usage":
-        return False
-    group, slack_s = record.groups[e.node], record.slack_s
-    absences = [
-        p.start
-        for p in record.periods_of("dead", "frozen", "draining", "cut", "damaged")
-        if p.node in struck and record.groups.get(p.node) == group and p.overlap(e.sent - slack_s, e.closed)
-    ]
-    since = min(absences, default=inf) - slack_s
-    return any(
-        _may_erase_a_running_stream(r, readings, group)
-        for readings in history.by_user.values()
-        for r in readings
-        if r.erases and since < r.exchange.closed and r.exchange.sent < e.closed
-    )
 
 
 def usage(history: History):

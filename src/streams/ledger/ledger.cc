@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/check.h"
+#include "streams/ledger/usage_rows.h"
 #include "streams/store/committer.h"
 
 namespace moehub {
@@ -23,9 +25,10 @@ std::string stored_key_of(const RowKey& key) {
 
 bool merge_into(LedgerRow& row, const LedgerRow& other) {
   const auto order = std::tie(other.version, other.value) <=> std::tie(row.version, row.value);
-  if (order < 0) return false;
+  if (order < 0) return keep_saved_tokens(row, other);
   if (order > 0) {
-    row = other;
+    const LedgerRow replaced = std::exchange(row, other);
+    keep_saved_tokens(row, replaced);
     return true;
   }
   bool changed = row.counts.size() < other.counts.size();

@@ -1,15 +1,17 @@
 #include "streams/ledger/running_charges.h"
 
 #include <algorithm>
+#include <array>
+#include <functional>
+
+#include "streams/replication/group.h"
 
 namespace moehub {
 namespace {
 
-// As if that member let the stream go now.
-void note_copy(Charge& charge, Seat holder, Seat members, uint64_t tokens) {
-  charge.counts[kCompletionTokens] = std::max(charge.counts[kCompletionTokens], tokens);
-  charge.held.members = members;
-  charge.held.tokens[holder] = tokens;
+bool are_one_stream(const Charge& one, const Charge& other) {
+  return !is_later_stream(one.created_wall, other.created_wall, other.expires_wall) &&
+         !is_later_stream(other.created_wall, one.created_wall, one.expires_wall);
 }
 
 }  // namespace
@@ -28,32 +30,44 @@ MemberSet RunningAnswers::whole() const {
   return members;
 }
 
-std::vector<Charge> RunningAnswers::charges(MemberSet trusted, const auto& add_copy) const {
-  std::vector<Charge> all;
+// A trusted member that lists no copy has either never had one, or has charged its own at full length.
+std::vector<Charge> RunningAnswers::on_a_majority(MemberSet trusted, const ReplicaGroup& group,
+                                                  uint64_t RunningCharge::* length, uint64_t untold) const {
+  std::map<OwnedId, std::vector<std::pair<Seat, const RunningCharge*>>> by_id;
   for (const auto& [member, pages] : pages_) {
     for (const auto& [number, page] : pages) {
-      for (const RunningCharge& one : page.charges) {
-        Charge& charge = all.emplace_back(one.saved);
-        if ((trusted & only(member)) != 0) add_copy(charge, member, one);
-      }
+      for (const RunningCharge& copy : page.charges)
+        by_id[{copy.saved.account.owner, copy.saved.id}].emplace_back(member, &copy);
     }
   }
-  return all;
+  std::vector<Charge> charges;
+  for (const auto& [id, copies] : by_id) {
+    for (const auto& [holder, copy] : copies) {
+      Charge& charge = charges.emplace_back(copy->saved);
+      if ((trusted & only(holder)) == 0) continue;
+      std::array<uint64_t, kMaxMembers> lengths{};
+      for (Seat member = 0; member < group.size(); ++member)
+        lengths[member] = (trusted & only(member)) == 0 ? untold : 0;
+      for (const auto& [member, other] : copies) {
+        if ((trusted & only(member)) != 0 && are_one_stream(charge, other->saved))
+          lengths[member] = other->*length;
+      }
+      std::ranges::sort(lengths, std::greater());
+      charge.counts[kCompletionTokens] = std::max(charge.tokens(), lengths[group.majority() - 1]);
+    }
+  }
+  return charges;
 }
 
 // The only member that knew of a stream's last save may have gone, but a majority's disks show it too.
-std::vector<Charge> RunningAnswers::least(MemberSet trusted, Seat members) const {
-  return charges(trusted, [members](Charge& charge, Seat holder, const RunningCharge& copy) {
-    charge.held.tokens.fill(0);
-    note_copy(charge, holder, members, copy.tokens_on_disk);
-  });
+std::vector<Charge> RunningAnswers::least(MemberSet trusted, const ReplicaGroup& group) const {
+  std::vector<Charge> charges = on_a_majority(trusted, group, &RunningCharge::tokens_on_disk, /*untold=*/0);
+  for (Charge& charge : charges) charge = charge.standing_alone();
+  return charges;
 }
 
-std::vector<Charge> RunningAnswers::most(MemberSet trusted, Seat members) const {
-  return charges(trusted, [members](Charge& charge, Seat holder, const RunningCharge& copy) {
-    if (copy.tokens_held || copy.tokens_on_disk > 0)
-      note_copy(charge, holder, members, copy.tokens_held.value_or(copy.tokens_on_disk));
-  });
+std::vector<Charge> RunningAnswers::most(MemberSet trusted, const ReplicaGroup& group) const {
+  return on_a_majority(trusted, group, &RunningCharge::tokens_held, /*untold=*/UINT64_MAX);
 }
 
 }  // namespace moehub

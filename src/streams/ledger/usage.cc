@@ -17,8 +17,6 @@ constexpr Micros kFoldingGap = 10 * kMillisecond;
 constexpr size_t kRunningChargesPerPage = 16384;
 // The first wait, which is about one commit. Later ones grow with the time that has passed.
 constexpr Micros kTimeForSaves = 10 * kMillisecond;
-// As often as peers pull.
-constexpr Micros kNotingPeriod = 250 * kMillisecond;
 
 // It has the time before which that member has charged all the streams that it held, and its last_expiries_.
 RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
@@ -57,12 +55,10 @@ void Usage::read(ReadDone done) { ask({std::move(done), clock_.now() + timeout_}
 void Usage::ask(Reading reading) {
   const uint64_t number = ++numbers_;
   answers_[number];
-  group_.send(group_.peers(),
-              AskRunningCharges{number, table_.tally().rows_awaiting_notes(group_.live_peers())});
+  group_.send(group_.peers(), AskRunningCharges{number});
   ledger_.read([this, number, reading = std::move(reading)](MemberSet read) mutable {
     RunningAnswers answers = std::move(answers_.extract(number).mapped());
     if (read == 0) return reading.done({});
-    write_owed_notes();
     answers.add(group_.self(), {.charges = running(), .may_lack_some = !group_.current()});
     if (try_to_show(reading, answers, read & answers.whole())) return;
     const Micros left = reading.fail_at - clock_.now();
@@ -74,11 +70,8 @@ void Usage::ask(Reading reading) {
 // A longer copy may have been saved together with a member that is away. Repair soon puts it on the rest.
 bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted) {
   if (!group_.is_majority(trusted)) return false;
-  // They may have yet to see those rows, which the next question brings.
-  if (reading.rounds++ == 0 && !table_.tally().rows_awaiting_notes(trusted & group_.peers()).empty())
-    return false;
-  UsageSums most = sums(answers.most(trusted, group_.size()), /*awaited=*/0);
-  UsageSums saved = sums(answers.least(trusted, group_.size()), awaited_besides(trusted));
+  UsageSums most = sums(answers.most(trusted, group_));
+  UsageSums saved = sums(answers.least(trusted, group_));
   if (!reading.owed) reading.owed = most;
   for (auto& [owner, owed] : *reading.owed) {
     std::ranges::transform(owed, most[owner], owed.begin(), std::ranges::min);
@@ -90,27 +83,22 @@ bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberS
 
 void Usage::on_message(Seat from, const Envelope& envelope) {
   unheard_ &= ~only(from);
-  note_contacts();
-  envelope.handle<AskRunningCharges>([&](const AskRunningCharges& question) {
-    for (const LedgerRow& row : question.unnoted) table_.ledger().merge(row);
-    answer(from, question.number);
-  });
+  envelope.handle<AskRunningCharges>(
+      [&](const AskRunningCharges& question) { answer(from, question.number); });
   envelope.handle<RunningCharges>([&](RunningCharges& page) {
     const auto answers = answers_.find(page.number);
     if (answers != answers_.end()) answers->second.add(from, std::move(page));
   });
 }
 
-// Releases up to 0.12.0 keep only the page that comes last, so that is a full one.
 void Usage::answer(Seat asker, uint64_t number) {
-  write_owed_notes();
-  std::vector<RunningCharge> charges = running();
+  const std::vector<RunningCharge> charges = running();
   const auto last_page = static_cast<uint32_t>(charges.size() / kRunningChargesPerPage);
-  for (uint32_t page = last_page + 1; page-- > 0;) {
-    const auto first = std::next(charges.begin(), static_cast<ptrdiff_t>(page * kRunningChargesPerPage));
+  for (uint32_t page = 0; page <= last_page; ++page) {
+    const auto rest = std::span(charges).subspan(page * kRunningChargesPerPage);
+    const auto part = rest.first(std::min(rest.size(), kRunningChargesPerPage));
     group_.send(only(asker),
-                RunningCharges{number, {first, charges.end()}, page, last_page, !group_.current()});
-    charges.erase(first, charges.end());
+                RunningCharges{number, {part.begin(), part.end()}, page, last_page, !group_.current()});
   }
 }
 
@@ -119,14 +107,11 @@ std::vector<RunningCharge> Usage::running() const {
   for (const auto& [id, record] : table_.in_memory()) {
     auto charge = charge_for(id, record->origin, record->progress, record->length());
     if (!charge || record->ended() || record->dropped) continue;
-    const uint64_t held = std::exchange(charge->counts[kCompletionTokens], charge->held.saved);
-    charge->held.votes[group_.self()] = last_vote_of(*record);
+    const uint64_t held = std::exchange(charge->counts[kCompletionTokens], charge->saved.count);
     const bool counts = !record->writing && !record->sealed() && !record->diverged;
     const AnswerLayout layout(record->origin.request.generation);
     charges.push_back({*charge, counts ? layout.shown_tokens_in(record->written) : 0, held});
   }
-  for (const Charge& charge : table_.tally().owed_notes().pending())
-    charges.push_back({charge, 0, charge.held.tokens[group_.self()].value_or(0)});
   return charges;
 }
 
@@ -135,32 +120,8 @@ void Usage::note_begun(const StreamId& id) {
     table_.tally().charge_beginning(*record);
 }
 
-void Usage::note_contacts() {
-  table_.tally().contacts().note(group_.peers() & ~group_.alive(), table_.in_memory());
-}
-
-void Usage::write_owed_notes() {
-  const auto fate_of = [this](const Charge& charge) {
-    if (table_.entry_held(charge.id)) {
-      const Record* record = table_.find(charge.id);
-      return record != nullptr && is_untouched(record->progress) ? OwedNotes::Fate::kMayYetCome
-                                                                 : OwedNotes::Fate::kHeld;
-    }
-    const bool is_kept_out =
-        charge.expires_wall <= group_.time().confirmed_wall() ||
-        table_.erasure_over(charge.id, charge.account.owner, charge.created_wall, /*ended=*/false, {});
-    return is_kept_out ? OwedNotes::Fate::kKeptOut : OwedNotes::Fate::kMayYetCome;
-  };
-  if (table_.ready()) table_.tally().write_owed_notes(group_, fate_of, margin_);
-  note_at_ = clock_.now() + kNotingPeriod;
-}
-
-MemberSet Usage::awaited_besides(MemberSet heard) const {
-  return group_.everyone() & ~heard & ~group_.lost();
-}
-
-UsageSums Usage::sums(const std::vector<Charge>& running, MemberSet awaited) const {
-  UsageSums sums = table_.tally().sums_at(group_.time().confirmed_wall(), running, awaited);
+UsageSums Usage::sums(const std::vector<Charge>& running) const {
+  UsageSums sums = table_.tally().sums_at(group_.time().confirmed_wall(), running);
   for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage))
     add(sums[owner_in(row.key)], counts_in(row.counts));
   // An earlier reading may have heard a member that is now away.
@@ -257,8 +218,6 @@ std::set<OwnerId> Usage::owners() const {
 }
 
 Micros Usage::poll() {
-  note_contacts();
-  if (clock_.now() >= note_at_) write_owed_notes();
   const auto next_reading = [this] {
     return awaiting_saves_.empty() ? kNever : awaiting_saves_.begin()->first;
   };
@@ -299,7 +258,6 @@ void Usage::note_members_heard() {
 void Usage::begin_folding() {
   Micros wall = group_.time().confirmed_wall() - margin_;
   if (!table_.tally().has_charges_before(wall)) return;
-  write_owed_notes();
   for (const RunningCharge& one : running()) wall = std::min(wall, one.saved.fold_wall);
   LedgerRow own_mark{.key = key_of_mark(group_.node(group_.self())), .counts = {static_cast<uint64_t>(wall)}};
   own_mark.counts.insert(own_mark.counts.end(), last_expiries_.begin(), last_expiries_.end());
@@ -311,7 +269,6 @@ void Usage::begin_folding() {
   ledger_.read([this, wall, marks](MemberSet read) {
     if (read == 0) return;
     folding_ = folding_times(wall, marks, read);
-    folding_.awaited = awaited_besides(read);
     if (folding_.before != 0) fold_at_ = 0;
   });
 }

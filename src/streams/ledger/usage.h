@@ -54,7 +54,6 @@ class Usage {
   struct Reading {
     ReadDone done;
     Micros fail_at = 0;
-    uint32_t rounds = 0;
     std::optional<UsageSums> owed;  // no more had been delivered when it began
   };
 
@@ -62,15 +61,12 @@ class Usage {
   bool try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted);
   void answer(Seat asker, uint64_t number);
   std::vector<RunningCharge> running() const;
-  MemberSet awaited_besides(MemberSet heard) const;
-  UsageSums sums(const std::vector<Charge>& running, MemberSet awaited) const;
+  UsageSums sums(const std::vector<Charge>& running) const;
   void show(const UsageSums& sums, const ReadDone& done);
   LedgerRow since_row() const;
   std::string name_of(OwnerId owner) const;
   std::string name_in_ledger(const OldUsage& old) const;
   Micros fold();
-  void note_contacts();
-  void write_owed_notes();
   void note_members_heard();
   void begin_folding();
 
@@ -85,7 +81,6 @@ class Usage {
   std::multimap<Micros, Reading> awaiting_saves_;
   uint64_t numbers_ = 0;
   Micros fold_at_ = 0;
-  Micros note_at_ = 0;
   FoldingTimes folding_;
   MemberSet unheard_ = 0;  // since folding last began; none before that
   std::array<Micros, kMaxMembers>

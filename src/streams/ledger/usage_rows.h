@@ -2,6 +2,7 @@
 
 // How usage is kept in the ledger; docs/ledger.md lists the rows.
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,7 +12,6 @@
 #include "protocol/records.h"
 #include "protocol/usage.h"
 #include "streams/records/record.h"
-#include "streams/replication/member_set.h"
 
 namespace moehub {
 
@@ -29,33 +29,13 @@ struct Account {
   auto operator<=>(const Account&) const = default;
 };
 
-// What one member can add to the number of tokens that it held. It has had the record in one boot only, so it
-// delivered no more than it knew to be saved.
-struct LastTold {
-  MemberSet unreached = 0;  // with itself, or empty if it can add nothing
-  uint32_t tokens = 0;      // those peers never heard that it held more
+// So many of a stream's tokens are known to be saved, so they count whatever its ending is.
+struct SavedTokens {
+  uint64_t count = 0;
 };
 
-// The last ballot that one member accepted. If its value is an ending, no ballot up to it saved more tokens.
-struct LastVote {
-  uint64_t ballot = UINT64_MAX;  // if it has not said
-  uint32_t tokens = UINT32_MAX;  // of that ending
-};
-
-// What the members held when they let a stream go without an ending, and so gave up saving it.
-struct LastHeld {
-  uint64_t saved = 0;  // as far as any knew
-  uint64_t members = 0;
-  std::array<std::optional<uint64_t>, kMaxMembers> tokens;  // by seat
-  std::array<LastTold, kMaxMembers> told;
-  std::array<LastVote, kMaxMembers> votes;
-  // Such an ending has no row of its own, which would replace the one that says that the prompt was begun.
-  bool ended_empty = false;
-
-  // Those that a majority is known to have held, or that any member may have delivered. One that has not said
-  // may have held any number.
-  uint64_t tokens_that_count() const;
-};
+// The `folded_at` of a receipt that has moved from another era.
+constexpr Micros kFoldedElsewhere = 1;
 
 // What one member knows of one stream's cost. One with nothing but a verdict has no `created_wall`.
 struct Charge {
@@ -66,22 +46,23 @@ struct Charge {
   Micros created_wall = 0;
   Micros expires_wall = 0;
   Micros refusable_until = 0;
-  std::optional<uint64_t> tokens_counted_before;  // by an earlier release, together with the request
+  std::optional<uint64_t> tokens_counted_before;  // with the request, by an earlier release or a total
   ListVerdict verdict = ListVerdict::kNone;
   Micros spread = 0;     // another attempt's copy may have a `fold_wall` this much later
   Micros folded_at = 0;  // only in a receipt: the total took the stream with this `fold_wall`
-  LastHeld held;
-  UsageCounts counts{};
+  SavedTokens saved;
+  UsageCounts counts{};        // without an ending, those of the longest copy
   bool needs_verdict = false;  // as in Request
+  // Such an ending is not `ended`, since its row would replace the one that says that the prompt was begun.
+  bool ended_empty = false;
 
   bool awaits_verdict() const { return refusable_until != 0 && verdict == ListVerdict::kNone; }
-  // The members that have not said what they held, if that could lower its cost.
-  MemberSet awaited_notes() const;
-  // As it would be if those members, unless they have said otherwise, held no token.
-  Charge if_none_held_by(MemberSet members) const;
+  uint64_t tokens() const { return std::max(saved.count, ended_empty ? 0 : counts[kCompletionTokens]); }
+  // As a charge that cuts no other and that no other cuts, so that the greater stands.
+  Charge standing_alone() const;
   // What it adds to its owner's usage at that time.
   UsageCounts cost_at(Micros wall) const;
-  // Stays when the stream is folded, so that a copy with a later date does not count again.
+  // Stays when the stream is folded, so that a copy with a later date or era does not count again.
   Charge receipt() const;
 };
 
@@ -89,7 +70,6 @@ struct Charge {
 // record does not show whether its prompt was begun.
 std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                                  const RecordProgress& progress, size_t words);
-LastVote last_vote_of(const Record& record);
 // What a stream costs from the first row of its prompt on.
 UsageCounts cost_of_beginning(const Request& request);
 
@@ -99,6 +79,8 @@ std::vector<Charge> streams_among(std::vector<Charge> charges);
 
 LedgerRow row_of(const Charge& charge);
 Charge charge_in(const LedgerRow& row);
+// Call when `row` takes the place of a lower version, of any kind. Returns whether it changed.
+bool keep_saved_tokens(LedgerRow& row, const LedgerRow& replaced);
 
 // When counting began, and for which group.
 LedgerRow row_of_start(Micros wall, std::optional<GroupId> group = {});

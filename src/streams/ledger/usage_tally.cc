@@ -2,25 +2,21 @@
 
 #include <algorithm>
 
-#include "base/answer_layout.h"
 #include "base/probe.h"
-#include "streams/ledger/draft_notes.h"
 #include "streams/replication/group.h"
 
 namespace moehub {
 namespace {
 
-// These keep one turn of the lane under a millisecond.
+// This keeps one turn of the lane under a millisecond.
 constexpr size_t kFoldedPerTurn = 64;
-constexpr size_t kMostRowsAwaitingNotes = 512;
 constexpr Micros kShortestRenewal = 30 * kSecond;
 // Below any restore's era, which is its time.
 constexpr uint64_t kFirstEras = uint64_t{1} << 48;
 
-UsageCounts cost_of(std::vector<Charge> charges, Micros wall = kNever, MemberSet awaited = 0) {
+UsageCounts cost_of(std::vector<Charge> charges, Micros wall = kNever) {
   UsageCounts cost{};
-  for (const Charge& stream : streams_among(std::move(charges)))
-    add(cost, stream.if_none_held_by(awaited).cost_at(wall));
+  for (const Charge& stream : streams_among(std::move(charges))) add(cost, stream.cost_at(wall));
   return cost;
 }
 
@@ -35,16 +31,20 @@ std::optional<Charge> stream_of(const Charge& charge, std::vector<Charge> charge
 
 // Only the total of a stream's lowest era takes it, so its other rows move there.
 Charge moved_to(const Charge& stream, Charge charge) {
+  if (charge.created_wall != 0) {
+    charge.counts = stream.counts;
+    charge.ended_empty = false;
+    charge = charge.standing_alone();
+  }
   charge.account = stream.account;
   charge.fold_wall = std::max(charge.fold_wall, stream.fold_wall);
-  charge.folded_at = std::min<Micros>(charge.folded_at, 1);
+  charge.folded_at = std::min(charge.folded_at, kFoldedElsewhere);
   return charge;
 }
 
 // A list's first choices can expire before its last one begins.
-bool may_yet_change(const Charge& stream, Micros wall, MemberSet awaited) {
-  return (stream.awaits_verdict() && stream.refusable_until >= wall) ||
-         stream.if_none_held_by(awaited).cost_at(kNever) != stream.cost_at(kNever);
+bool may_yet_change(const Charge& stream, Micros wall) {
+  return stream.awaits_verdict() && stream.refusable_until >= wall;
 }
 
 // One that must stay moves on in whole steps, so that members which fold at once make the same rows.
@@ -109,63 +109,17 @@ void UsageTally::stamp(RecordOrigin& origin, const ReplicaGroup& group) const {
 }
 
 void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
-  std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
+  const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
   if (!charge) return;
-  if (progress.tokens.empty()) charge->held.ended_empty = std::exchange(charge->ended, false);
-  const LedgerRow row = row_of(*charge);
+  // Another restore can bring another course of a stream that is older than the last one.
+  const Micros restored = restored_era();
+  const LedgerRow row =
+      row_of(restored == 0 || origin.usage_era == restored ? *charge : charge->standing_alone());
   // A refill has pulled it already, and an old row is found far sooner by id than by key.
   for (const LedgerCopy::Slot slot : by_id_.candidates(id)) {
     if (ledger_.packed().unpack(slot) == row) return;
   }
   ledger_.merge(row);
-}
-
-void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
-  if (record.ended()) return this->charge(record.id, record.origin, record.progress);
-  std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, record.length());
-  if (!charge) return;
-  Charge noted = *charge;
-  const LastTold told = noted.held.told[group.self()] = contacts_.told_of(record, group);
-  noted.held.members = group.size();
-  noted.held.votes[group.self()] = last_vote_of(record);
-  // What it has merged since a start stands in for what its disk may have lost.
-  noted.held.tokens[group.self()] =
-      AnswerLayout(record.origin.request.generation)
-          .shown_tokens_in(told.unreached != 0 ? record.written : record.length());
-  // Until every peer has been heard, this disk may be a snapshot that has forgotten later tokens.
-  const bool is_trusted = group.trust_for(record.origin) == Trust::kFull;
-  ledger_.merge(row_of(is_trusted && !record.diverged ? noted : *charge));
-  owed_notes_.remove(noted);
-  if (is_trusted || record.diverged) return;
-  if (group.disk() == DiskState::kIntact) ledger_.merge(with_note_as_draft(row_of(noted), group));
-  owed_notes_.add(noted);
-}
-
-void UsageTally::write_owed_notes(const ReplicaGroup& group, const OwedNotes::FateOf& fate_of,
-                                  Micros margin) {
-  for (const Charge& noted : owed_notes_.take_due(group, fate_of, margin)) ledger_.merge(row_of(noted));
-  const bool has_lost_writes = group.disk() != DiskState::kIntact || group.has_recovered();
-  if (!has_lost_writes && !group.current()) {
-    for (const Charge& noted : owed_notes_.new_drafts(group, fate_of, margin))
-      ledger_.merge(with_note_as_draft(row_of(noted), group));
-    return;
-  }
-  for (const LedgerRow& row : rows_awaiting_notes(only(group.self()))) {
-    const std::optional<LedgerRow> settled =
-        has_lost_writes ? with_draft_withdrawn(row, group.self()) : with_draft_as_note(row, group);
-    if (settled && (has_lost_writes || fate_of(charge_in(row)) == OwedNotes::Fate::kKeptOut))
-      ledger_.merge(*settled);
-  }
-}
-
-std::vector<LedgerRow> UsageTally::rows_awaiting_notes(MemberSet members) const {
-  std::vector<LedgerRow> rows;
-  for (const auto& [stream, silent] : awaiting_notes_) {
-    if ((silent & members) == 0 || rows.size() >= kMostRowsAwaitingNotes) continue;
-    for (const LedgerCopy::Slot slot : by_id_.candidates(stream.second))
-      rows.push_back(ledger_.packed().unpack(slot));
-  }
-  return rows;
 }
 
 Micros UsageTally::counts_as_refused_from(const OwnedId& stream, const std::optional<Charge>& running) const {
@@ -180,7 +134,7 @@ Micros UsageTally::counts_as_refused_from(const OwnedId& stream, const std::opti
 void UsageTally::charge_beginning(const Record& record) {
   std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, 0);
   if (!charge) return;
-  charge->ended = false;
+  charge->ended_empty = false;
   charge->counts = cost_of_beginning(record.origin.request);
   ledger_.merge(row_of(*charge));
 }
@@ -208,7 +162,6 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after, Ledg
   } else {
     *std::ranges::find_if(former, is_it) = charge_in(*before);
   }
-  owed_notes_.on_change(former, present);
   subtract(sum, cost_of(std::move(former)));
   count_anew(stream, std::move(present), sum);
 }
@@ -222,15 +175,12 @@ UsageCounts& UsageTally::sum_for(const Account& account) {
 void UsageTally::count(const Charge& stream, UsageCounts& sum) {
   add(sum, stream.cost_at(kNever));
   if (stream.awaits_verdict()) awaiting_verdict_.emplace(stream.account.owner, stream.id);
-  if (const MemberSet silent = stream.awaited_notes())
-    awaiting_notes_[{stream.account.owner, stream.id}] |= silent;
   first_created_wall_ = std::min(first_created_wall_, stream.created_wall);
   group_ = stream.id.group();
 }
 
 void UsageTally::count_anew(const OwnedId& stream, std::vector<Charge> charges, UsageCounts& sum) {
   awaiting_verdict_.erase(stream);
-  awaiting_notes_.erase(stream);
   for (const Charge& one : streams_among(std::move(charges))) count(one, sum);
 }
 
@@ -243,13 +193,10 @@ std::vector<Charge> UsageTally::charges_of(const OwnedId& stream) const {
   return charges;
 }
 
-UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running, MemberSet awaited) const {
+UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) const {
   UsageSums sums = sums_;
   std::map<OwnedId, std::vector<Charge>> unsettled;
   for (const OwnedId& stream : awaiting_verdict_) unsettled[stream];
-  for (const auto& [stream, silent] : awaiting_notes_) {
-    if ((silent & awaited) != 0) unsettled[stream];
-  }
   for (const Charge& charge : running) {
     if (charge.fold_wall >= folded_before(charge.account))
       unsettled[{charge.account.owner, charge.id}].push_back(charge);
@@ -258,7 +205,7 @@ UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running, M
     const std::vector<Charge> summed = charges_of(stream);
     subtract(sums[stream.first], cost_of(summed));
     charges.insert(charges.end(), summed.begin(), summed.end());
-    add(sums[stream.first], cost_of(std::move(charges), wall, awaited));
+    add(sums[stream.first], cost_of(std::move(charges), wall));
   }
   return sums;
 }
@@ -328,7 +275,7 @@ UsageTally::Folding UsageTally::fold(const Account& account, const FoldingTimes&
     ++seen;
     reach = std::max(reach, charge.fold_wall);
     const std::optional<Charge> stream = stream_of(charge, charges_of({account.owner, charge.id}));
-    if (stream && may_yet_change(*stream, wall, times.awaited)) {
+    if (stream && may_yet_change(*stream, wall)) {
       reach = kNever;
       break;
     }

@@ -4,9 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "streams/ledger/last_contacts.h"
 #include "streams/ledger/ledger.h"
-#include "streams/ledger/owed_notes.h"
 #include "streams/ledger/usage_rows.h"
 #include "streams/records/id_index.h"
 
@@ -20,7 +18,6 @@ struct FoldingTimes {
   Micros before = 0;  // every charge before this that counts is in the ledger
   // A member that was not read may have a copy, in another era, of a keyed stream that was made before this.
   Micros unread_until = 0;
-  MemberSet awaited = 0;  // their notes may yet lower a charge
 };
 
 // The streams' charges in one member's ledger, added up as they change. So a reading takes time only for the
@@ -39,21 +36,12 @@ class UsageTally {
   // So that what the group does from now on shares no total with any backup.
   void begin_era(Micros wall);
 
-  // Call when a copy ends or is turned away, so that the same commit has its charge.
+  // Call when a copy ends, is dropped or is turned away, so that the same commit has its charge.
   void charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress);
-  // The same when this member drops its own, of which it will save no more.
-  void charge_own(const Record& record, const ReplicaGroup& group);
   // Call once some of its prompt has been computed.
   void charge_beginning(const Record& record);
-  LastContacts& contacts() { return contacts_; }
-  // Says what this member held of streams that it never had, or let go before it could trust its disk.
-  void write_owed_notes(const ReplicaGroup& group, const OwedNotes::FateOf& fate_of, Micros margin);
-  const OwedNotes& owed_notes() const { return owed_notes_; }
-  // Some of the rows that a note by one of those members could lower.
-  std::vector<LedgerRow> rows_awaiting_notes(MemberSet members) const;
 
-  // Each note that one of `awaited` has yet to write is taken to say that it held nothing.
-  UsageSums sums_at(Micros wall, const std::vector<Charge>& running, MemberSet awaited = 0) const;
+  UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
   // For lack of a verdict on its list. kNever if it needs none.
   Micros counts_as_refused_from(const OwnedId& stream, const std::optional<Charge>& running) const;
   // Of the streams that it has seen; kNever and empty if there were none.
@@ -83,14 +71,11 @@ class UsageTally {
   Folding fold(const Account& account, const FoldingTimes& times, size_t limit) const;
 
   LedgerCopy& ledger_;
-  LastContacts contacts_;
-  OwedNotes owed_notes_;
   UsageSums sums_;  // with those that await a verdict
   // Higher eras are folded first, since their rows can move to a lower one.
   std::set<Account, std::greater<>> accounts_;
   IdIndex by_id_;
   std::set<OwnedId> awaiting_verdict_;
-  std::map<OwnedId, MemberSet> awaiting_notes_;
   Micros first_created_wall_ = kNever;
   std::optional<GroupId> group_;
   Micros first_era_ = kNever;

@@ -193,11 +193,7 @@ void HeldRecords::drop(const StreamId& id) {
   Record* record = find(id);
   if (record == nullptr || record->dropped) return;
   record->dropped = true;
-  if (OwedNotes::knows_what_it_held(expiry_of(record->origin, record->progress), group_)) {
-    tally_.charge_own(*record, group_);
-  } else {
-    tally_.charge(id, record->origin, record->progress);
-  }
+  tally_.charge(id, record->origin, record->progress);
   committer_.mark(*record, Rewrite::kAll);
   observer_.on_record_changed(*record);
 }

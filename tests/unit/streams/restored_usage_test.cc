@@ -1,7 +1,5 @@
 // What a backup's unfinished streams cost when they have gone by the time of the restore.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/restored_disk.h"
 #include "unit/streams/usage_fixture.h"
 
@@ -15,8 +13,7 @@ class UsageOfAnEmptiedGroup : public Usages {
     begin(a_, 10, kId, /*keyed=*/true);
     wait();
     backup_ = a_.disk.contents;
-    for (const auto& member : members_) member->crash();
-    for (const auto& member : members_) wipe(*member);
+    lose_every_disk();
     wait();
   }
 
@@ -32,12 +29,12 @@ class UsageOfAnEmptiedGroup : public Usages {
   DiskContents backup_;
 };
 
-TEST_F(UsageOfAnEmptiedGroup, RestartedPeersDoNotSayThatTheyHeldNothingOfAnExpiredStream) {
+TEST_F(UsageOfAnEmptiedGroup, AnExpiredStreamCounts) {
   wait(kLongAfter);
   EXPECT_EQ(restore_and_read(), counts_of(1, 10));
 }
 
-TEST_F(UsageOfAnEmptiedGroup, NorOfAnErasedOne) {
+TEST_F(UsageOfAnEmptiedGroup, AnErasedStreamCounts) {
   EXPECT_EQ(restore_and_read({.erasures = {{kId, 0, a_->wall() + kLongAfter}}}), counts_of(1, 10));
 }
 
@@ -56,18 +53,15 @@ TEST_F(UsageOfAnEmptiedGroup, AStreamCountsThoughItsKeyWasUsedAgainAfterItWasEra
   EXPECT_EQ(restore_and_read({.erasures = {logged}}), counts_of(2, 15));
 }
 
-// A known issue: the two count as one stream, whose length is that of its ending.
-TEST_F(UsageOfAnEmptiedGroup, AShorterRetryThatEndedShouldNotHideAnExpiredStreamsTokens) {
+TEST_F(UsageOfAnEmptiedGroup, AShorterRetryThatEndedDoesNotHideAnExpiredStreamsTokens) {
   wait(kDeadline + kRetention / 2);
   begin(a_, 5, kId, /*keyed=*/true);
   cancel(a_);
   wait(kRetention / 2);
-  const uint64_t tokens = restore_and_read()[kCompletionTokens];
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(tokens, 10), "5 vs 10");
+  EXPECT_EQ(restore_and_read(), counts_of(1, 10));
 }
 
-// A known issue: the recovery is dated before the backup's streams.
-TEST_F(UsageOfAnEmptiedGroup, SlowClocksAtItsFirstStartShouldLoseNoTokens) {
+TEST_F(UsageOfAnEmptiedGroup, SlowClocksAtItsFirstStartLoseNoTokens) {
   for (const auto& member : members_) member->crash();
   for (const auto& member : members_) network_.set_wall_skew(member->node, -3600 * kSecond);
   for (const auto& member : members_) wipe(*member);
@@ -76,14 +70,13 @@ TEST_F(UsageOfAnEmptiedGroup, SlowClocksAtItsFirstStartShouldLoseNoTokens) {
   for (const auto& member : members_) network_.set_wall_skew(member->node, 0);
   for (const auto& member : members_) member->start();
   wait(kLongAfter);
-  const uint64_t tokens = restore_and_read()[kCompletionTokens];
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(tokens, 10), "0 vs 10");
+  EXPECT_EQ(restore_and_read(), counts_of(1, 10));
 }
 
 class UsageAfterARestoreAndACrash : public Usages, public testing::WithParamInterface<int> {};
 
 // The restored member becomes current at each part of its period of expiry.
-TEST_P(UsageAfterARestoreAndACrash, TheBackupsLengthIsNotNoted) {
+TEST_P(UsageAfterARestoreAndACrash, TheBackupsShorterCopyLowersNothing) {
   begin(a_, 10);
   ASSERT_EQ(open(c_), std::nullopt);
   wait();
@@ -105,6 +98,77 @@ TEST_P(UsageAfterARestoreAndACrash, TheBackupsLengthIsNotNoted) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, UsageAfterARestoreAndACrash, testing::Range(0, 250, 50));
+
+// A keyed stream takes several courses, each from a backup or from nothing, and each ends with a backup and
+// the loss of every disk. Then all the backups are restored, in any order and at any time.
+class AnyCourses : public Usages, public testing::WithParamInterface<uint32_t> {
+ protected:
+  struct Course {
+    DiskContents backup;
+    uint64_t delivered = 0;
+  };
+
+  uint32_t below(uint32_t count) { return random_() % count; }
+
+  void bring_back(const Course& course) {
+    const Micros wall = a_->wall();
+    for (const auto& member : members_) member->crash();
+    restore(a_, course.backup, {}, wall);
+    for (const auto& member : members_) member->start();
+    wait(2 * kSecond);
+  }
+
+  void take_a_course() {
+    if (courses_.empty() || below(2) == 0) {
+      begin(a_, 1, kId, /*keyed=*/true);
+      ++beginnings_;
+    } else {
+      bring_back(courses_[below(courses_.size())]);
+      if (open(a_) != std::nullopt) return;
+      a_->claim(kId);
+    }
+    if (ending(a_) == Finish::kNone) drive(a_, saved(a_) + below(30));
+    if (below(2) == 0) cancel(a_);
+    const uint64_t delivered = saved(a_);
+    if (below(3) == 0) erase(a_);
+    a_->close(kId);
+    wait();
+    if (below(4) == 0) wait(below(kLongAfter));
+    courses_.push_back({a_.disk.contents, delivered});
+  }
+
+  std::mt19937 random_{GetParam()};
+  std::vector<Course> courses_;
+  uint64_t beginnings_ = 0;
+};
+
+TEST_P(AnyCourses, CostAtLeastTheLongestAndNeverFall) {
+  for (int course = 0; course < 3; ++course) {
+    if (course > 0) lose_every_disk();
+    wait();
+    take_a_course();
+  }
+  uint64_t longest = 0;
+  if (below(2) == 0) lose_every_disk();
+  wait();
+  UsageCounts shown = read(b_);
+  std::ranges::shuffle(courses_, random_);
+  for (const Course& course : courses_) {
+    if (below(2) == 0) wait(below(kLongAfter));
+    bring_back(course);
+    longest = std::max({longest, course.delivered, shown[kRequests] == 1 ? shown[kCompletionTokens] : 0});
+    const UsageCounts before = std::exchange(shown, read(*members_[below(3)]));
+    EXPECT_THAT(shown, testing::Pointwise(testing::Ge(), before));
+    EXPECT_GE(shown[kCompletionTokens], longest);
+  }
+  longest = std::ranges::max(courses_, {}, &Course::delivered).delivered;
+  wait(2 * kLongAfter);
+  EXPECT_EQ(read(c_), shown);
+  EXPECT_LE(shown[kRequests], beginnings_);
+  EXPECT_LE(shown[kCompletionTokens], shown[kRequests] * longest);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyCourses, testing::Range(1U, 61U));
 
 }  // namespace
 }  // namespace moehub

@@ -1,7 +1,6 @@
 // What a stream costs when some members let it go without knowing of an ending.
 
-#include <gtest/gtest-spi.h>
-
+#include "protocol/driving.h"
 #include "unit/streams/usage_fixture.h"
 
 namespace moehub {
@@ -9,15 +8,6 @@ namespace {
 
 class UnendedUsage : public Usages {
  protected:
-  // Until then a new disk may be one that has lost the stream.
-  UnendedUsage() { wait(2 * kDeadline); }
-
-  void cut_off(SimMember& member) {
-    for (const auto& peer : members_) {
-      mute(member, *peer);
-      mute(*peer, member);
-    }
-  }
   void heal() {
     for (const auto& member : members_) member->muted.clear();
     wait();
@@ -61,159 +51,27 @@ TEST_F(UnendedUsage, ACancelByMembersThatKnewOfNoDriverCutsTheDriversTokens) {
   EXPECT_EQ(read(a_), counts_of(1, 0));
 }
 
-TEST_F(UnendedUsage, TokensThatCameDuringAVoteDoNotCountThoughNobodyLearnsItsOutcome) {
-  begin(a_, 10);
-  wait();
-  for (const auto& member : members_) member->disk.min_latency = member->disk.max_latency = 50 * kMillisecond;
-  a_->end(kId, Finish::kCancelled);
-  wait(75 * kMillisecond);
-  for (const auto& from : members_) {
-    for (const auto& to : members_) from->muted.emplace(to->node, DiskReports::kKind);
-  }
-  drive(a_, 40);
-  wait(200 * kMillisecond);
-  ASSERT_EQ(ending(a_), Finish::kNone);
-  erase(a_);
-  EXPECT_EQ(read(b_), counts_of(1, 10));
-}
+// The two that are left hold the same in both cases, so no rule can charge 10 in one and 74 in the other.
+class UsageBesideALostDisk : public UnendedUsage, public testing::WithParamInterface<bool> {};
 
-TEST_F(UnendedUsage, AReadingAsksAMemberThatNeverHadTheStreamAndKnowsNothingOfItsErasure) {
-  cut_off(c_);
+TEST_P(UsageBesideALostDisk, HasTheTokensThatItMayHaveHelpedToSave) {
+  const bool were_saved = GetParam();
   begin(a_, 10);
-  cut_off(a_);
-  drive(a_, 70);
-  for (SimMember* peer : {&a_, &b_}) {
-    peer->muted.emplace(c_.node, Erasures::kKind);
-    c_.muted.emplace(peer->node, PullRows::kKind);
-  }
-  erase(b_);
-  EXPECT_EQ(read(b_), counts_of(1, 10));
-}
-
-TEST_F(UnendedUsage, AWipedMemberDoesNotSayThatItHeldNothing) {
-  cut_off(b_);
-  begin(a_, 1);
   ASSERT_EQ(open(c_), std::nullopt);
+  wait();
+  cut_off(b_);
   mute(c_, a_);
-  drive(a_, 30);
-  ASSERT_EQ(saved(c_), 30);
-  ASSERT_EQ(saved(a_), 1);
+  if (!were_saved) mute(a_, c_);
+  drive(a_, 10 + kRunAhead);
+  ASSERT_EQ(saved(c_), were_saved ? 10 + kRunAhead : 10);
   c_.crash();
-  erase(a_);
+  wait(kLongAfter);
   wipe(c_);
   heal();
-  EXPECT_EQ(read(b_), counts_of(1, 30));
+  EXPECT_EQ(read(b_), counts_of(1, 10 + kRunAhead));
 }
 
-class UsageAfterRestart : public UnendedUsage {
- protected:
-  // Only a has more than 10 tokens. The stream is erased while c is away and b has restarted.
-  UsageAfterRestart() {
-    begin(a_, 10);
-    wait();
-    cut_off(a_);
-    drive(a_, 70);
-    c_.crash();
-    restart_b();
-    erase(a_);
-    wait();
-  }
-
-  void restart_b() {
-    b_.crash();
-    b_.start();
-    wait(3 * kSecond);
-  }
-  uint64_t tokens_once_all_are_back() {
-    heal();
-    c_.start();
-    wait(3 * kSecond);
-    return read(a_)[kCompletionTokens];
-  }
-};
-
-TEST_F(UsageAfterRestart, UnsavedTokensDoNotCount) { EXPECT_EQ(tokens_once_all_are_back(), 10); }
-
-TEST_F(UsageAfterRestart, UnsavedTokensDoNotCountAfterASecondOne) {
-  restart_b();
-  EXPECT_EQ(tokens_once_all_are_back(), 10);
-}
-
-// A known issue: c has heard the boot that wrote b's draft, and so remembers more than it began with.
-TEST_F(UsageAfterRestart, UnsavedTokensShouldNotCountAfterASecondOneOnceThePeerIsBack) {
-  heal();
-  a_.crash();
-  c_.start();
-  wait(10 * kSecond);
-  restart_b();
-  a_.start();
-  wait(3 * kSecond);
-  const uint64_t tokens = read(a_)[kCompletionTokens];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
-}
-
-// A known issue: this setting says that b's disk may have forgotten more tokens.
-TEST_F(UsageAfterRestart, UnsavedTokensShouldNotCountIfRestartsAreDistrusted) {
-  b_.options().distrusts_restarts = true;
-  restart_b();
-  const uint64_t tokens = tokens_once_all_are_back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
-}
-
-class UsageWithoutTheRecord : public UnendedUsage, public testing::WithParamInterface<int> {};
-
-// Member c is away for the stream's whole life, and b from its tenth token until c has started so many times.
-TEST_P(UsageWithoutTheRecord, UnsavedTokensDoNotCountHoweverOftenItStarts) {
-  c_.crash();
-  begin(a_, 10);
-  wait();
-  cut_off(a_);
-  drive(a_, 70);
-  b_.crash();
-  heal();
-  wait(kDeadline + kRetention + kSecond);
-  for (int start = 0; start < GetParam(); ++start) {
-    if (c_.is_up()) c_.crash();
-    c_.start();
-    wait(3 * kSecond);
-  }
-  b_.start();
-  wait(3 * kSecond);
-  EXPECT_EQ(read(a_), counts_of(1, 10));
-}
-
-INSTANTIATE_TEST_SUITE_P(Starts, UsageWithoutTheRecord, testing::Range(1, 4));
-
-// A known issue: c cannot tell its new group from an old one in which it has just lost its disk.
-TEST_F(Usages, UnsavedTokensShouldNotCountInAGroupThatHasJustBeenMade) {
-  for (SimMember* peer : {&a_, &b_}) mute(*peer, c_);
-  begin(a_, 10);
-  wait();
-  mute(a_, b_);
-  drive(a_, 70);
-  erase(b_);
-  for (const auto& member : members_) member->muted.clear();
-  wait();
-  const uint64_t tokens = read(a_)[kCompletionTokens];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
-}
-
-// A known issue: c's first start is stored as a recovery, so a restart does not end its doubt.
-TEST_F(Usages, UnsavedTokensShouldNotCountAfterARestartInAGroupThatHasJustBeenMade) {
-  wait();
-  c_.crash();
-  begin(a_, 10);
-  wait();
-  b_.crash();
-  drive(a_, 70);
-  wait(kDeadline + kRetention + kSecond);
-  for (SimMember* member : {&c_, &b_}) {
-    member->start();
-    wait(3 * kSecond);
-  }
-  const uint64_t tokens = read(a_)[kCompletionTokens];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tokens, 10), "Which is: 70");
-}
+INSTANTIATE_TEST_SUITE_P(DeliveredOrNot, UsageBesideALostDisk, testing::Bool());
 
 class UsageAfterSnapshot : public UnendedUsage {
  protected:
@@ -255,7 +113,7 @@ TEST_F(UsageAfterSnapshot, AStreamThatIsErasedMeanwhileCountsInFull) {
   EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
-TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountAfterAnotherRestart) {
+TEST_F(UsageAfterSnapshot, ItCountsInFullAfterAnotherRestart) {
   deliver_and_forget(/*a_can_notice=*/true);
   erase(c_);
   a_.start();
@@ -265,7 +123,7 @@ TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountAfterAnotherRestart) {
   EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
-TEST_F(UnendedUsage, ASnapshotFromBeforeAStreamDoesNotSayThatItHeldNothing) {
+TEST_F(UnendedUsage, ASnapshotFromBeforeAStreamLeavesNoTokenUncharged) {
   c_.crash();
   const auto snapshot = b_.disk.contents;
   begin(a_, 1);
@@ -289,7 +147,7 @@ TEST_F(UnendedUsage, ASnapshotFromBeforeAStreamDoesNotSayThatItHeldNothing) {
   EXPECT_EQ(read(a_), counts_of(1, 30));
 }
 
-TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountThoughLaterCommitsHideIt) {
+TEST_F(UsageAfterSnapshot, ItCountsInFullThoughLaterCommitsHideTheSnapshot) {
   deliver_and_forget(/*a_can_notice=*/true);
   erase(c_);
   for (int commit = 0; commit < 100; ++commit) {
@@ -302,7 +160,7 @@ TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountThoughLaterCommitsHideIt) {
   EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
-TEST_F(UsageAfterSnapshot, ItsDraftDoesNotCountThoughItRestartsAsItRecovers) {
+TEST_F(UsageAfterSnapshot, ItCountsInFullThoughTheMemberRestartsAsItRecovers) {
   deliver_and_forget(/*a_can_notice=*/true);
   erase(c_);
   a_.start();
@@ -321,58 +179,124 @@ TEST_F(UsageAfterSnapshot, AStreamThatExpiresMeanwhileIsNotFoldedShort) {
   EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
-// A known issue: every disk is as if b had crashed before those tokens came.
-TEST_F(UsageAfterSnapshot, OneThatNobodyEverNoticesShouldLeaveNoTokenUncharged) {
+TEST_F(UsageAfterSnapshot, OneThatNobodyEverNoticesLeavesNoTokenUncharged) {
   deliver_and_forget(/*a_can_notice=*/false);
   erase(c_);
   a_.start();
   wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(c_)[kCompletionTokens], 30), "Which is: 10");
+  EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
-TEST(LastHeld, AMemberThatRestartedMayHaveDeliveredMoreThanItsDiskHad) {
-  LastHeld held{.saved = 10, .members = 3, .tokens = {std::nullopt, 30, 10}};
-  held.told[1] = {.unreached = only(0) | only(1), .tokens = 10};
-  EXPECT_EQ(held.tokens_that_count(), 30);
+// Drivers run ahead of their saves while members crash, lose disks and miss messages. Then the stream goes.
+class AnyFate : public UnendedUsage, public testing::WithParamInterface<uint32_t> {
+ protected:
+  AnyFate() {
+    for (const auto& member : members_) {
+      member->on_view = [this](const RecordView& view) {
+        if (view.expired) return;
+        delivered_ = std::max<uint64_t>(delivered_, view.saved.size());
+        if (view.ending != Finish::kNone) ending_ = view.saved.size();
+      };
+    }
+  }
+
+  uint32_t below(uint32_t count) { return random_() % count; }
+
+  void act_as_a_client(SimMember& member) {
+    const std::optional<RecordView> view = member.replica().view(kId);
+    if (!view) return member->open(kId, /*for_client=*/false);
+    if (view->expired) return member->close(kId);
+    if (below(15) == 0) return member->end(kId, Finish::kCancelled);
+    if (below(15) == 0) return member->erase(0, kId, [](EraseOutcome) {});
+    const uint32_t first = view->saved.size();
+    if (member->claim(kId) == 0) return;
+    const uint32_t end = std::min(kLongest, first + 1 + below(kRunAhead));
+    for (uint32_t index = first; index < end; ++index)
+      member->append(kId, index, true_token(kId, index), Finish::kNone);
+  }
+
+  void inflict_a_fault(SimMember& member) {
+    const bool are_all_current = std::ranges::all_of(
+        members_, [](const auto& one) { return one->is_up() && one->replica().health().current; });
+    switch (below(6)) {
+      case 0:
+        return are_all_current ? wipe(member) : restart(member);
+      case 1:
+        return member.crash();
+      case 2:
+        return cut_off(member);
+      case 3:
+        return mute(member, *members_[below(3)]);
+      case 4:
+        return wait(below(kDeadline + kRetention));
+      default:
+        return bring_all_back();
+    }
+  }
+
+  void bring_all_back() {
+    for (const auto& member : members_) {
+      if (!member->is_up()) member->start();
+    }
+    heal();
+  }
+
+  // False if there was none.
+  bool check_a_reading(SimMember& member) {
+    const uint64_t least = std::max(delivered_, shown_);
+    std::optional<UsageSums> sums = try_reading(member);
+    if (!sums) return false;
+    shown_ = (*sums)[0][kCompletionTokens];
+    EXPECT_GE(shown_, least);
+    EXPECT_LE(shown_, delivered_ + kRunAhead);
+    EXPECT_LE((*sums)[0][kRequests], 1);
+    return true;
+  }
+
+  static bool has_ending_in_ledger(SimMember& member) {
+    return std::ranges::any_of(member->ledger().rows().rows_of(RowKind::kUsage), [](const LedgerRow& row) {
+      return row.key.serial != 0 && (charge_in(row).ended || charge_in(row).ended_empty);
+    });
+  }
+
+  static constexpr uint32_t kLongest = 1000;
+  std::mt19937 random_{GetParam()};
+  uint64_t delivered_ = 0;
+  uint64_t shown_ = 0;
+  std::optional<uint64_t> ending_;
+};
+
+TEST_P(AnyFate, CostsWhatWasDeliveredOrLittleMoreAndNeverFalls) {
+  Request request = request_at(a_);
+  request.generation.max_tokens = kLongest + 1;
+  begin(a_, request, below(3) * below(30), kId, /*keyed=*/below(2) == 0);
+  for (int step = 0; step < 60; ++step) {
+    SimMember& member = *members_[below(3)];
+    if (!member.is_up()) {
+      if (below(3) == 0) member.start();
+    } else if (below(7) == 0) {
+      inflict_a_fault(member);
+    } else if (below(15) == 0) {
+      check_a_reading(member);
+    } else {
+      act_as_a_client(member);
+    }
+    wait(below(2) == 0 ? below(500) : below(100 * kMillisecond));
+  }
+  bring_all_back();
+  wait(3 * kSecond);
+  // A count that was shown before anybody told of the ending stays.
+  const uint64_t shown_before = shown_;
+  const bool is_ending_known = ending_ && has_ending_in_ledger(a_);
+  for (const Micros later : {Micros{0}, kLongAfter}) {
+    wait(later);
+    ASSERT_TRUE(check_a_reading(*members_[below(3)]));
+    if (!is_ending_known) continue;
+    EXPECT_EQ(shown_, std::max(*ending_, shown_before));
+  }
 }
 
-class RandomUnendedUsage : public UnendedUsage, public testing::WithParamInterface<uint32_t> {};
-
-// A driver is cut off and runs ahead. The stream goes in one of many ways, and in the end every disk is back.
-TEST_P(RandomUnendedUsage, IsWhatAMajoritySaved) {
-  std::mt19937 random(GetParam());
-  const auto one_in = [&](uint32_t count) { return random() % count == 0; };
-  const bool third_holds_it = one_in(2);
-  if (!third_holds_it) cut_off(c_);
-  const uint32_t length = one_in(3) ? 0 : 1 + random() % 30;
-  begin(a_, length, kId, /*keyed=*/third_holds_it && one_in(2));
-  ASSERT_EQ(open(b_), std::nullopt);
-  cut_off(a_);
-  drive(a_, length + 1 + random() % 60);
-  if (third_holds_it && one_in(2)) {
-    b_->end(kId, Finish::kCancelled);
-    wait(static_cast<Micros>(random() % (5 * kMillisecond)));
-  }
-  const bool expires = one_in(2);
-  for (const auto& member : members_) {
-    if ((expires || member.get() == &a_) && one_in(2)) member->crash();
-  }
-  if (expires) {
-    wait(kDeadline + kRetention + kSecond);
-  } else {
-    erase(b_);
-  }
-  for (const auto& member : members_) {
-    if (!member->is_up()) member->start();
-  }
-  heal();
-  EXPECT_EQ(read(*members_[random() % 3]), counts_of(1, length));
-  wait(kLongAfter);
-  begin(b_, kMaxTokens, {2, 2});
-  EXPECT_EQ(read(*members_[random() % 3]), counts_of(2, length + kMaxTokens));
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomUnendedUsage, testing::Range(1U, 41U));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyFate, testing::Range(1U, 101U));
 
 }  // namespace
 }  // namespace moehub

@@ -62,6 +62,19 @@ class Usages : public GroupFixture {
     ASSERT_TRUE(*saved);
   }
 
+  void cut_off(SimMember& member) {
+    for (const auto& peer : members_) {
+      mute(member, *peer);
+      mute(*peer, member);
+    }
+  }
+  void lose_every_disk() {
+    for (const auto& member : members_) {
+      if (member->is_up()) member->crash();
+    }
+    for (const auto& member : members_) wipe(*member);
+  }
+
   void import(SimMember& member, OldUsage old) {
     std::optional<bool> saved;
     member->usage().import(std::move(old), [&](bool outcome) { saved = outcome; });

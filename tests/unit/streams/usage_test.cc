@@ -1,7 +1,5 @@
 #include "streams/ledger/usage.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/restored_disk.h"
 #include "unit/streams/usage_fixture.h"
 
@@ -74,54 +72,23 @@ TEST_F(Usages, AStreamCountsFromTheFirstRowOfItsPrompt) {
   EXPECT_EQ(read(b_), counts_of(4, 10));
 }
 
-TEST_F(Usages, TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk) {
+TEST_F(Usages, StreamsThatGoWithoutAnEndingCostTheirLongestCopiesThoughAMemberIsAway) {
   constexpr StreamId kExpiring{2, 2};
   for (const StreamId& id : {kId, kExpiring}) begin(a_, 10, id);
   c_.crash();
-  wait(kSecond);
   mute(a_, b_);
   for (const StreamId& id : {kId, kExpiring}) drive(a_, 70, id);
   erase(a_);
+  wait(kDeadline + kRetention + kSecond);
+  EXPECT_EQ(read(b_), counts_of(2, 140));
   wait(kLongAfter);
-  EXPECT_EQ(read(b_), counts_of(2, 20));
-}
-
-// The two that are left hold the same as if the third had saved and delivered these.
-TEST_F(Usages, TokensThatWereOnTheirWayToAMemberThatWentAwaitItsWord) {
-  begin(a_, 10);
-  wait();
-  mute(a_, b_);
-  mute(a_, c_);
-  drive(a_, 70);
-  c_.crash();
-  erase(a_);
-  EXPECT_EQ(try_reading(b_), std::nullopt);
-  wait(kLongAfter);
-  EXPECT_EQ(try_reading(a_), std::nullopt);
-  a_.muted.clear();
+  EXPECT_EQ(usage_rows(a_), 1);
   c_.start();
   wait();
-  EXPECT_EQ(read(b_), counts_of(1, 10));
-  wait(kLongAfter);
-  EXPECT_EQ(read(c_), counts_of(1, 10));
-  EXPECT_EQ(usage_rows(a_), 1);
+  EXPECT_EQ(read(c_), counts_of(2, 140));
 }
 
-// A known issue: no disk that is left tells this from AWipedMemberDoesNotSayThatItHeldNothing.
-TEST_F(Usages, TokensThatWereOnTheirWayToALostDiskShouldNotCount) {
-  begin(a_, 10);
-  mute(a_, b_);
-  mute(a_, c_);
-  drive(a_, 70);
-  c_.crash();
-  erase(a_);
-  a_.muted.clear();
-  wipe(c_);
-  wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(b_)[kCompletionTokens], 10), "Which is: 70");
-}
-
-TEST_F(Usages, ADriversUnsavedTokensDoNotCountWhileItsPeersHaveYetToHearOfAnErasure) {
+TEST_F(Usages, AReadingDoesNotWaitForEveryMemberToHearOfAnErasure) {
   begin(a_, 10);
   for (const SimMember* peer : {&b_, &c_}) {
     mute(a_, *peer);
@@ -131,7 +98,35 @@ TEST_F(Usages, ADriversUnsavedTokensDoNotCountWhileItsPeersHaveYetToHearOfAnEras
   b_.muted.emplace(c_.node, Erasures::kKind);
   mute(b_, c_);
   erase(b_);
-  EXPECT_EQ(read(b_), counts_of(1, 10));
+  EXPECT_THAT(read(b_), testing::AnyOf(counts_of(1, 10), counts_of(1, 70)));
+}
+
+// As 0.13.1 wrote it: a held 70 tokens, b and c noted 10, and 8 were known to be saved.
+TEST_F(Usages, TheNotesInAnEarlierReleasesRowAreIgnored) {
+  LedgerRow row =
+      row_of(Charge{.id = kId, .fold_wall = kNever, .created_wall = 1, .counts = counts_of(1, 70)});
+  row.counts.resize(15);
+  row.counts.insert(row.counts.end(), {8, 3, 71, 11, 11});
+  row.counts.resize(27, 1);
+  row.counts.resize(29);
+  row.counts.resize(65, 1);
+  save(row);
+  EXPECT_EQ(read(b_), counts_of(1, 70));
+}
+
+TEST(UsageRows, MergeAlikeInAnyOrderAndNoEndingCutsSavedTokens) {
+  const auto row = [](bool ended, uint64_t saved, uint64_t tokens) {
+    return row_of(Charge{
+        .fold_wall = 1, .ended = ended, .created_wall = 1, .saved = {saved}, .counts = counts_of(1, tokens)});
+  };
+  const std::array rows{row(false, 8, 70), row(true, 0, 10), row(false, 30, 30), row(true, 0, 12)};
+  std::array<size_t, 4> order{0, 1, 2, 3};
+  do {
+    LedgerRow merged = rows[order[0]];
+    for (const size_t next : order) merge_into(merged, rows[next]);
+    EXPECT_TRUE(merged == row(true, 30, 12));
+    EXPECT_EQ(charge_in(merged).cost_at(kNever), counts_of(1, 30));
+  } while (std::ranges::next_permutation(order).found);
 }
 
 TEST_F(Usages, AChoiceWhoseListNeverBeganCountsAsRefused) {
@@ -288,34 +283,56 @@ TEST_F(Usages, CopiesOfOneStreamThatDifferInTheirDatesCountOnceAtEveryStepOfFold
   EXPECT_EQ(usage_rows(b_), 1);
 }
 
-TEST_F(Usages, RowsOfOneStreamInTwoErasCountOnceWhicheverIsFoldedFirst) {
+TEST_F(Usages, RowsOfOneStreamInTwoErasCountOnceAtTheGreaterLengthWhicheverIsFoldedFirst) {
   uint64_t streams = 0;
+  uint64_t tokens = 0;
   for (const bool restored : {false, true}) {
     if (restored) save(row_of_restore(2));
     const Micros wall = a_->wall();
     for (const Micros later : {-kDeadline, Micros{0}, kDeadline / 2, kDeadline}) {
-      Charge charge = keyed_charge({2, ++streams}, /*era=*/1, wall);
-      save(row_of(charge));
-      charge.account.era = 2;
-      charge.fold_wall += later;
-      charge.ended = true;
-      charge.counts = counts_of(1, 10);
-      save(row_of(charge));
+      for (const bool has_longer_ending : {false, true}) {
+        Charge charge = keyed_charge({2, ++streams}, /*era=*/1, wall);
+        save(row_of(charge));
+        charge.account.era = 2;
+        charge.fold_wall += later;
+        charge.ended = true;
+        charge.counts = counts_of(1, has_longer_ending ? 14 : 10);
+        save(row_of(charge));
+        tokens += has_longer_ending ? 14 : 12;
+      }
     }
     while (a_->wall() < wall + 2 * kLongAfter) {
-      ASSERT_EQ(read(b_), counts_of(streams, 10 * streams));
+      ASSERT_EQ(read(b_), counts_of(streams, tokens));
       wait();
     }
   }
 }
 
-TEST_F(Usages, ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone) {
+TEST_F(Usages, ARowInAnotherEraAddsOnlyTheTokensThatItsStreamsReceiptLacks) {
+  for (const Micros era : {1, 3}) {
+    const UsageCounts before = read(b_);
+    Charge charge = keyed_charge({2, static_cast<uint64_t>(era)}, /*era=*/2, a_->wall());
+    save(row_of(charge));
+    wait(kDeadline + kRetention + kDeadline - kSecond);
+    for (int tries = 0; !a_->ledger().rows().find(row_of(charge.receipt()).key); wait())
+      ASSERT_LT(++tries, 20);
+    charge.account.era = era;
+    charge.counts = counts_of(1, 20);
+    save(row_of(charge));
+    for (int reading = 0; reading < 10; ++reading) {
+      ASSERT_EQ(read(b_), counts_of(before[kRequests] + 1, before[kCompletionTokens] + 20));
+      wait(kLongAfter / 8);
+    }
+  }
+}
+
+// A total has no ids, so this row looks just like that of a stream which only a backup knows.
+TEST_F(Usages, ARowInAnotherEraCountsIfItComesAfterItsStreamsReceiptHasGone) {
   const Micros wall = a_->wall();
   save(row_of(keyed_charge(kId, /*era=*/1, wall)));
   wait(2 * kLongAfter);
   save(row_of(keyed_charge(kId, /*era=*/2, wall)));
-  // A known issue: each era's total refuses only its own rows.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(b_)[kRequests], 1), "Which is: 2");
+  EXPECT_EQ(read(b_), counts_of(2, 24));
 }
 
 TEST_F(Usages, AKeyedStreamCountsOnceThoughAMemberWithALaterDateReturnsAfterItWasFolded) {
@@ -346,19 +363,6 @@ TEST_F(Usages, AKeyedStreamCountsOnceThoughAMemberWithALaterDateReturnsAfterItWa
   EXPECT_EQ(usage_rows(c_), 1);
 }
 
-TEST_F(Usages, TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding) {
-  constexpr StreamId kExpiring{2, 2};
-  for (const StreamId& id : {kId, kExpiring}) begin(a_, 10, id);
-  mute(a_, b_);
-  mute(a_, c_);
-  for (const StreamId& id : {kId, kExpiring}) drive(a_, 70, id);
-  erase(b_);
-  wait();
-  EXPECT_EQ(read(c_), counts_of(2, 20));
-  wait(kLongAfter);
-  EXPECT_EQ(read(a_), counts_of(2, 20));
-}
-
 TEST_F(Usages, ABallotThatComesAfterAnErasureDoesNotCountScoresAsTokens) {
   Request request = request_at(a_);
   request.generation.extras.emplace().top_logprobs = 4;  // ten words for each token
@@ -382,8 +386,6 @@ TEST_F(Usages, AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered) {
   a_.crash();
   b_.muted.clear();
   erase(b_);
-  EXPECT_EQ(try_reading(c_), std::nullopt);
-  ASSERT_TRUE(b_->declare_lost(a_.node));
   EXPECT_EQ(read(c_), counts_of(1, 30));
 }
 
@@ -462,8 +464,7 @@ TEST_F(Usages, ALateRestoreAddsToWhatAGroupHasCountedSinceItLostEveryDisk) {
   wait();
   const DiskContents backup = a_.disk.contents;
   wait();
-  for (const auto& member : members_) member->crash();
-  for (const auto& member : members_) wipe(*member);
+  lose_every_disk();
   wait();
   begin(a_, 5, {2, 4});
   wait(kLongAfter);
@@ -527,10 +528,6 @@ class TwoBackups : public Usages {
   DiskContents back_up() {
     wait();
     return a_.disk.contents;
-  }
-  void lose_every_disk() {
-    for (const auto& member : members_) member->crash();
-    for (const auto& member : members_) wipe(*member);
   }
   void bring_back(const DiskContents& backup) {
     a_.crash();
