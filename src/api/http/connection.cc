@@ -116,6 +116,9 @@ class Connection final : public std::enable_shared_from_this<Connection> {
       pollfd socket{.fd = connection_->socket_.native_handle(), .events = POLLRDHUP};
       return poll(&socket, 1, 0) > 0;
     }
+    void watch_input(std::function<void()> on_end) override {
+      if (!closed()) connection_->on_input_end_ = std::move(on_end);
+    }
     void watch(std::function<void()> on_change) override {
       if (!closed()) connection_->on_change_ = std::move(on_change);
     }
@@ -190,7 +193,9 @@ class Connection final : public std::enable_shared_from_this<Connection> {
     input_ended_ = true;
     if (phase_ == Phase::kReceiving) return backed_up() ? close() : linger();
     socket_.async_wait(HttpSocket::wait_error, [self = shared_from_this()](error_code) { self->close(); });
-    if (phase_ == Phase::kAnswering) knock_in(kFirstKnock);
+    if (phase_ != Phase::kAnswering) return;
+    knock_in(kFirstKnock);
+    if (const auto on_input_end = std::exchange(on_input_end_, nullptr)) on_input_end();
   }
 
   void knock_in(Micros delay) {
@@ -321,6 +326,7 @@ class Connection final : public std::enable_shared_from_this<Connection> {
     cors_ = cors_headers(parser_->get()[http::field::origin], site_->allowed_origins);
     parser_.reset();
     body_room_.reset();
+    on_input_end_ = nullptr;
     timer_.expires_at(Timer::time_point::max());
     if (input_ended_) knock_in(kFirstKnock);
   }
@@ -491,6 +497,7 @@ class Connection final : public std::enable_shared_from_this<Connection> {
   uint32_t pauses_ = 0;
   std::optional<size_t> paused_at_;  // where that write has stopped
   std::function<void()> on_change_;
+  std::function<void()> on_input_end_;
   uint64_t answers_sent_ = 0;
 };
 

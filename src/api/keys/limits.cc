@@ -126,9 +126,16 @@ uint64_t KeyLimits::take(const std::shared_ptr<Caller>& caller, const std::strin
 
 // The report waits for the poll, so that it names the next request in line.
 void KeyLimits::withdraw(OwnerId owner, uint64_t want) {
-  const auto account = accounts_.find(owner);
-  if (account == accounts_.end() || account->second.asking.erase(want) == 0) return;
-  account->second.renew_at = 0;
+  const auto found = accounts_.find(owner);
+  if (found == accounts_.end() || !found->second.asking.contains(want)) return;
+  Account& account = found->second;
+  const Asking asking = std::move(account.asking.extract(want).mapped());
+  if (asking.yet_to_consent) {
+    give_back(account.caller, account.key, asking.prompts);
+  } else if (asking.prompts > 0) {
+    account.withdrawn[want] = {asking.prompts, clock_.now() + kLongestWait};
+  }
+  account.renew_at = 0;
   poll_by(0);
 }
 
@@ -250,7 +257,7 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
   if (found == accounts_.end()) return;
   Account& account = found->second;
   const auto awaited = account.asking.find(counted.want);
-  if (awaited == account.asking.end()) return;
+  if (awaited == account.asking.end()) return undo_late_grant(account, counter, counted);
   Asking& asking = awaited->second;
   if (!asking.yet_to_consent) {
     if (asking.asked == counter) on_decided(account, asking, counted);
@@ -259,6 +266,15 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
     turn_down(account, counted);
   }
   use_grants(account);
+}
+
+// No other counter has heard of its prompts.
+void KeyLimits::undo_late_grant(Account& account, NodeId counter, const UseCounted& counted) {
+  const auto withdrawn = account.withdrawn.extract(counted.want);
+  if (withdrawn.empty() || counted.verdict != UseVerdict::kGranted) return;
+  KeyUse use = use_of(account);
+  use.prompts = -static_cast<int32_t>(withdrawn.mapped().prompts);
+  send(account, counter, use);
 }
 
 void KeyLimits::on_decided(Account& account, Asking& asking, const UseCounted& counted) {
@@ -349,7 +365,9 @@ bool KeyLimits::awaits_a_link(const Asking& asking) const {
 
 bool KeyLimits::is_idle(const Account& account) const {
   const Micros now = clock_.now();
-  if (!account.slots.empty() || !account.asking.empty() || account.paid_until > now) return false;
+  if (!account.slots.empty() || !account.asking.empty() || !account.withdrawn.empty() ||
+      account.paid_until > now)
+    return false;
   const auto is_silent = [this](NodeId node) { return silent_.contains(node); };
   return now >= account.used_at + kLongestLookOut ||
          std::ranges::none_of(counters_of(account.caller->owner()), is_silent);
@@ -357,6 +375,7 @@ bool KeyLimits::is_idle(const Account& account) const {
 
 void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
   const Micros now = clock_.now();
+  std::erase_if(account.withdrawn, [now](const auto& one) { return now >= one.second.forget_at; });
   for (const auto& [counter, number] : std::exchange(account.recounts, {})) {
     KeyUse use = use_of(account);
     use.recount = number;

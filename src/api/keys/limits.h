@@ -33,9 +33,9 @@ class KeyLimits final : public Actor {
   // are as in KeyWant. Returns the want's number, or 0 if `then` has been called.
   uint64_t take(const std::shared_ptr<Caller>& caller, const std::string& key, std::vector<StreamId> streams,
                 uint32_t prompts, Then then, SlotTurn turn = {}, bool waits = false);
-  // Its `then` is never called, unless it has been.
+  // Its `then` is never called, unless it has been, and its prompts do not count.
   void withdraw(OwnerId owner, uint64_t want);
-  // For prompts that were taken, and then found no room.
+  // For prompts that were taken, and then surely made no stream.
   void give_back(const std::shared_ptr<Caller>& caller, const std::string& key, uint32_t prompts);
   // When a request that had waited was last given slots, on any lane.
   Micros line_moved_at(OwnerId owner) const;
@@ -62,11 +62,17 @@ class KeyLimits final : public Actor {
     std::set<NodeId> passed;
     std::optional<std::vector<NodeId>> yet_to_consent;  // once `asked` has granted it
   };
+  // Its grant may be on its way.
+  struct Withdrawn {
+    uint32_t prompts = 0;
+    Micros forget_at = 0;
+  };
   struct Account {
     std::shared_ptr<Caller> caller;
     std::string key;  // which a gateway must show
     std::vector<std::weak_ptr<StreamId>> slots;
     std::map<uint64_t, Asking> asking;  // by number
+    std::map<uint64_t, Withdrawn> withdrawn;
     Micros paid_until = 0;
     std::map<NodeId, uint64_t> recounts;  // to be answered
     std::vector<NodeId> reported_to;
@@ -87,6 +93,7 @@ class KeyLimits final : public Actor {
   void ask(Account& account, uint64_t number, Asking& asking);
   static KeyWant want_of(const Account& account, uint64_t number, const Asking& asking);
   void on_counted(NodeId counter, const UseCounted& counted);
+  void undo_late_grant(Account& account, NodeId counter, const UseCounted& counted);
   void on_decided(Account& account, Asking& asking, const UseCounted& counted);
   bool has_consent(const Asking& asking) const;
   void use_grants(Account& account);

@@ -8,6 +8,8 @@ namespace moehub {
 namespace {
 
 constexpr Micros kLookPeriod = 100 * kMillisecond;
+// For a connection's first knock and its answer.
+constexpr Micros kDoubtTime = kSecond;
 
 auto revocation() { return refuse(401, "invalid_api_key", "the API key has been revoked"); }
 
@@ -38,6 +40,13 @@ void SlotLines::on_answer(const Place& place, ApiResult<std::vector<KeyLimits::S
   const OwnerId owner = std::get<0>(place);
   Waiter& waiter = found->second;
   waiter.is_asking = false;
+  if (waiter.place && slots) {
+    note_if_leaving(place);
+    if (!may_ask(waiter)) {
+      limits_.give_back(waiter.caller, waiter.key, waiter.prompts);
+      return let_first_ask(owner);
+    }
+  }
   if (waiter.place && waiter.caller->revoked()) slots = revocation();
   const auto lacks_slots = [&] { return !slots && slots.error().code == KeyLimits::kTooManyStreams; };
   // The limit may have been lowered since it came, and it would then keep all behind it waiting.
@@ -53,9 +62,11 @@ void SlotLines::on_answer(const Place& place, ApiResult<std::vector<KeyLimits::S
   if (is_full && waiter.place) {
     MOEHUB_PROBE("api.waited_for_a_slot");
     waiter.refusal = slots.error();
+    waiter.exchange->watch_input(std::bind_front(&SlotLines::note_if_leaving, this, place));
+    note_if_leaving(place);
     if (const FindStreams find = std::exchange(waiter.find, {}))
       find(std::bind_front(&SlotLines::on_found, this, place));
-    if (waiter.has_new_streams) ask(place, waiter);
+    if (waiter.has_new_streams && may_ask(waiter)) ask(place, waiter);
   } else {
     const Waiter done = std::move(waiters_.extract(found).mapped());
     if (is_full) log_refused_key(done.caller->holder().name, slots.error().code);
@@ -70,19 +81,36 @@ void SlotLines::on_found(const Place& place, std::vector<StreamId> streams) {
   Waiter& waiter = found->second;
   waiter.streams = std::move(streams);
   waiter.has_new_streams = true;
-  if (!waiter.is_asking) ask(place, waiter);
+  if (!waiter.is_asking && may_ask(waiter)) ask(place, waiter);
+}
+
+// A client that has hung up looks at first like one that has closed only its sending half. Others may go
+// ahead until that is known, since a grant would count against the rate and begin a stream for nobody.
+void SlotLines::note_if_leaving(const Place& place) {
+  const auto found = waiters_.find(place);
+  if (found == waiters_.end() || found->second.doubted_until != 0 || !found->second.exchange->may_have_left())
+    return;
+  found->second.doubted_until = clock_.now() + kDoubtTime;
+  next_look_ = 0;
+}
+
+bool SlotLines::may_ask(const Waiter& waiter) const {
+  return !waiter.exchange->closed() && clock_.now() >= waiter.doubted_until;
 }
 
 void SlotLines::let_first_ask(OwnerId owner) {
-  const auto first = waiters_.lower_bound({owner, {}, 0});
-  if (first != waiters_.end() && std::get<0>(first->first) == owner && !first->second.is_asking)
-    ask(first->first, first->second);
+  for (auto next = waiters_.lower_bound({owner, {}, 0});
+       next != waiters_.end() && std::get<0>(next->first) == owner; ++next) {
+    if (next->second.is_asking) return;
+    if (may_ask(next->second)) return ask(next->first, next->second);
+  }
 }
 
 bool SlotLines::has_waited_enough(const Place& place, const Waiter& waiter) const {
   const HttpLimits& limits = front_.options.listen.limits;
   const Micros now = clock_.now();
-  const Micros moved_at = std::max(waiter.came_at, limits_.line_moved_at(std::get<0>(place)));
+  const Micros moved_at =
+      std::max({waiter.came_at, waiter.doubted_until, limits_.line_moved_at(std::get<0>(place))});
   return now - waiter.came_at >= limits.deadline ||
          (!std::get<SlotTurn>(place).flex && now - moved_at >= limits.queue_timeout);
 }
@@ -91,25 +119,30 @@ void SlotLines::refuse_all(const ApiError& error) {
   for (auto& [place, waiter] : std::exchange(waiters_, {})) waiter.then(tl::unexpected(error));
 }
 
+// Refuses it if it may wait no longer. Also true if its client has gone.
+bool SlotLines::ends_wait(const Place& place, const Waiter& waiter) const {
+  if (waiter.caller->revoked()) {
+    waiter.then(revocation());
+    return true;
+  }
+  if (!has_waited_enough(place, waiter)) return waiter.exchange->closed();
+  log_refused_key(waiter.caller->holder().name, waiter.refusal.code);
+  waiter.then(tl::unexpected(waiter.refusal));
+  return true;
+}
+
 Micros SlotLines::poll() {
   if (waiters_.empty()) return kNever;
   if (clock_.now() < next_look_) return next_look_;
   std::set<OwnerId> owners;
-  std::erase_if(waiters_, [&](const auto& entry) {
-    const auto& [place, waiter] = entry;
-    if (!waiter.place) return false;
-    if (waiter.caller->revoked()) {
-      waiter.then(revocation());
-    } else if (has_waited_enough(place, waiter)) {
-      log_refused_key(waiter.caller->holder().name, waiter.refusal.code);
-      waiter.then(tl::unexpected(waiter.refusal));
-    } else if (!waiter.exchange->closed()) {
-      return false;
-    }
-    limits_.withdraw(std::get<0>(place), waiter.want);
+  for (auto at = waiters_.begin(); at != waiters_.end();) {
+    auto& [place, waiter] = *at;
     owners.insert(std::get<0>(place));
-    return true;
-  });
+    const bool leaves = waiter.place && ends_wait(place, waiter);
+    if ((leaves || (waiter.place && !may_ask(waiter))) && std::exchange(waiter.is_asking, false))
+      limits_.withdraw(std::get<0>(place), waiter.want);
+    at = leaves ? waiters_.erase(at) : std::next(at);
+  }
   for (const OwnerId owner : owners) let_first_ask(owner);
   return next_look_ = clock_.now() + kLookPeriod;
 }

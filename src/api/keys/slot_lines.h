@@ -40,13 +40,17 @@ class SlotLines {
     uint64_t want = 0;  // its latest
     bool is_asking = false;
     bool has_new_streams = false;  // for which it has not asked
+    Micros doubted_until = 0;      // by then a client that has left has answered a knock with a reset
   };
 
   void ask(const Place& place, Waiter& waiter);
   void on_answer(const Place& place, ApiResult<std::vector<KeyLimits::Slot>> slots);
   void on_found(const Place& place, std::vector<StreamId> streams);
+  void note_if_leaving(const Place& place);
+  bool may_ask(const Waiter& waiter) const;
   void let_first_ask(OwnerId owner);
   bool has_waited_enough(const Place& place, const Waiter& waiter) const;
+  bool ends_wait(const Place& place, const Waiter& waiter) const;
 
   const Front& front_;
   const Clock& clock_;

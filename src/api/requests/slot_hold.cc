@@ -61,11 +61,18 @@ bool SlotHold::outlasts_answer(Micros now) {
 
   const Term term = std::exchange(term_, Term::kAnswer);
   if (term == Term::kGrace) lane_.polled.erase(reading.id);
+  if (has_left_unsaved()) lane_.key_limits.give_back(reading.caller, reading.key, 1);
   // A retry that leaves before it is acknowledged keeps no slot, so it must keep nothing computing.
   const bool left_unseen = term == Term::kRetry && !trip_.may_be_saved();
   lane_.relay.detach(trip_, /*with_grace=*/term != Term::kGrace && term != Term::kNoGrace && !left_unseen);
   reading.slot = slot_ = nullptr;
   return false;
+}
+
+// One that a coordinator has yet to answer may be saved all the same. A refusal gives its prompt back itself.
+bool SlotHold::has_left_unsaved() const {
+  return reply_.reading().submitted_at != 0 && trip_.has<Submit>() && trip_.is_under_way() &&
+         !trip_.may_be_saved() && !trip_.is_unanswered();
 }
 
 void SlotHold::ask_for_grace() {

@@ -39,6 +39,7 @@ class SlotHold {
 
   Term first_term() const;
   bool is_owed_a_grace() const;
+  bool has_left_unsaved() const;
   void ask_for_grace();
   bool renew_earlier_grace();
   void watch_for_end();

@@ -37,6 +37,8 @@ class FakeClient final : public HttpExchange {
   }
   bool backed_up() const override { return stalled && !gone; }
   bool closed() const override { return gone; }
+  bool may_have_left() const override { return gone || input_ended; }
+  void watch_input(std::function<void()> callback) override { on_input_end = std::move(callback); }
   void watch(std::function<void()> callback) override { on_change = std::move(callback); }
 
   std::string header(const std::string& name) const {
@@ -58,10 +60,12 @@ class FakeClient final : public HttpExchange {
   bool complete = false;
   bool stalled = false;
   bool gone = false;
+  bool input_ended = false;
   bool can_pause = false;  // for tests that answer AskWhichErased
   std::weak_ptr<void> paused;
   int writes = 0;
   std::function<void()> on_change;
+  std::function<void()> on_input_end;
   std::function<void()> on_complete;
 };
 
