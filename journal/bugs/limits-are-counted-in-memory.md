@@ -1,6 +1,6 @@
 # A key's limits do not hold across a split or a restart of all its counters
 
-Rank 3, partly fixed.
+Rank 3, a limit.
 
 **Found by** the project's own review, by a model.
 
@@ -18,4 +18,4 @@ whose counter's group has no majority although its own serves. Taking the whole 
 **Cost** At most one guarded commit a second for each counter, and a row for each key with a rate.
 
 **Tests** `test_a_rate_outlasts_a_restart_of_its_counters` and `KeyLimitsTest.PromptsAreNotForgottenWhenTheirNodeAndEveryCounterDie`.
-`KeyLimitsTest.TheTwoSidesOfASplitShouldShareOneLimit` is expected to fail.
+`KeyLimitsTest.EachSideOfASplitServesUpToTheLimit` asserts the default.

@@ -1,6 +1,6 @@
 # On a starved host a key gets more streams than its limit
 
-Rank 3, partly fixed.
+Rank 3, a limit.
 
 **Found by** a model that ran the cluster tests with six clusters on three cores. `test_limits_hold_over_groups_and_gateways_whichever_coordinator_fails` failed.
 
@@ -18,5 +18,5 @@ With four clusters on four cores, the test had exceeded the limit in 2 runs of 8
 
 **What is left.** A dial of over 3 s, or an answer of over 1 s, still looks like a split. Only a longer wait for every frozen counter would tell them apart.
 
-**Tests.** `KeyLimitsTest.ACounterThatServesIsNotPassedOverWhileItsLinkIsMade`. `test_a_limit_holds_on_a_starved_host` has the steps above and is expected to fail, but not
-strictly: it usually passes without the other clusters.
+**Tests.** `KeyLimitsTest.ACounterThatServesIsNotPassedOverWhileItsLinkIsMade`. `TheSlotOfALaneThatIsHeardTooLateIsGivenAwayAndThenCountsAgain` asserts the default, which is to serve.
+It replaced a test on real processes, which could neither be sure to fail nor to pass.

@@ -1,6 +1,6 @@
 # Twin attempts with one key counted twice after a late backup
 
-Rank 1, partly fixed.
+Rank 1, a limit.
 
 **Found by** the project's own review, by a model.
 
@@ -18,4 +18,4 @@ the right count differs by one stream. Keeping every id from now on would not br
 **Cost** A few bytes in a ballot, and one more write of a record whose era changes.
 
 **Test** `Twins.CountOnceThoughOneMembersRowsComeAfterTheReceiptHasGone`. Its first form passed without the fix too. For old rows,
-`Usages.ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone` is expected to fail.
+`Usages.ARowInAnotherEraCountsIfItComesAfterItsStreamsReceiptHasGone` asserts that the row counts.

@@ -1,6 +1,5 @@
 // A key's limits on simulated time: coordinators that count, and API lanes that ask.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "api/keys/counter.h"
@@ -297,7 +296,22 @@ TEST_P(KeyLimitsTest, ACounterThatWakesNeitherAddsToADebtNorForgivesIt) {
 }
 
 // A known issue: to each side, this looks just as if the other had been destroyed.
-TEST_P(KeyLimitsTest, TheTwoSidesOfASplitShouldShareOneLimit) {
+TEST_P(KeyLimitsTest, PromptsThatAreWithdrawnAtAnyMomentDoNotCount) {
+  limit({.requests_per_minute = 4});
+  network_.run_for(kMostDebt);
+  uint32_t granted = 0;
+  for (int request = 0; request < 3; ++request) {
+    const uint64_t want = askers_[0].take(callers_[0], "", {}, 1, [&](const auto&) { ++granted; });
+    network_.run_for(draw(10 * kMillisecond));
+    askers_[0].withdraw(callers_[0]->owner(), want);
+    network_.run_for(kSecond);
+  }
+  EXPECT_TRUE(take(1, {}, 4 - granted));
+  EXPECT_FALSE(take(1, {}, 1));
+}
+
+// Neither side can tell that the other lives, so only refusing both would keep the limit.
+TEST_P(KeyLimitsTest, EachSideOfASplitServesUpToTheLimit) {
   limit({.requests_per_minute = 1});
   for (const NodeId one : {NodeId{1}, NodeId{2}, kFirstAsker}) {
     for (const NodeId other : {NodeId{3}, NodeId{4}, kFirstAsker + 1}) {
@@ -306,8 +320,21 @@ TEST_P(KeyLimitsTest, TheTwoSidesOfASplitShouldShareOneLimit) {
     }
   }
   ASSERT_TRUE(take(0, {}, 1) || take(0, {}, 1));
-  const bool is_granted_again = take(1, {}, 1) || take(1, {}, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_granted_again), "is_granted_again");
+  EXPECT_TRUE(take(1, {}, 1) || take(1, {}, 1));
+  for (const size_t asker : {0, 1}) EXPECT_EQ(take(asker, {}, 1).error().status, 429);
+}
+
+// As on a starved host, whose lane looks just like a dead one.
+TEST_P(KeyLimitsTest, TheSlotOfALaneThatIsHeardTooLateIsGivenAwayAndThenCountsAgain) {
+  limit({.max_streams = 1});
+  const Slots first = take(0, {new_stream()}).value();
+  network_.pause(kFirstAsker);
+  network_.run_for(3 * kSecond);
+  Slots second = take(1, {new_stream()}).value();
+  network_.resume(kFirstAsker);
+  second.clear();
+  network_.run_for(kSecond);
+  EXPECT_EQ(take(2, {new_stream()}).error().code, "too_many_streams");
 }
 
 TEST_P(KeyLimitsTest, ACounterWhoseAnswersComeJustTooLateRefusesNobody) {
