@@ -58,6 +58,8 @@ the second part, 7 of 20 seeds of `RandomUsage` fail, since the one member that 
 
 ## Streams with no ending
 
+This section is how it was up to 0.13.1. Such a stream now [costs its longest copy](longest-copy.md).
+
 An erased or expired stream has no agreed length. It was first charged for its longest copy, and [a driver that was cut off added 60 tokens to 10](bugs/unsaved-tokens-are-charged.md).
 
 | Option | Trouble |
@@ -149,7 +151,7 @@ Both cures hold only once every member runs 0.12.0.
 
 Since 0.13.0 [twins share one era](bugs/twin-attempts-count-twice.md), and [a list is charged before it is answered](bugs/unheard-refusal-of-a-list-is-charged.md). For earlier releases' rows this is left.
 If such an unheard member's disk is replaced, and a backup of that disk with the second attempt is restored after the receipt has gone, the stream counts twice. Such a row looks just like a stream that
-only the backup knows. Telling them apart needs every keyed id for good, 100 bytes each without bound. `ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone` expects that failure.
+only the backup knows. Telling them apart needs every keyed id for good, 100 bytes each without bound. `ARowInAnotherEraCountsIfItComesAfterItsStreamsReceiptHasGone` asserts that it counts.
 
 ## Tests
 

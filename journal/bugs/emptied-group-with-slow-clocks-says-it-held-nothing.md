@@ -1,6 +1,6 @@
 # An emptied group that first starts with slow clocks notes that it held nothing
 
-Rank 1, open.
+Rank 1, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes: 2 runs of 2. It is what [an earlier fix](emptied-peers-say-they-held-nothing.md) leaves.
 
@@ -9,6 +9,6 @@ the expiry of the backup's unfinished streams charges 0 of their 200 delivered t
 
 **Cause,** by reading. The recovery is dated once, by the group's time. `may_have_lost` then takes the backup's streams for later ones.
 
-No further fix has been tried.
+**Fix.** No member says what it held, so no date is needed. A stream without an ending [costs its longest copy](../longest-copy.md).
 
-**Test.** `UsageOfAnEmptiedGroup.SlowClocksAtItsFirstStartShouldLoseNoTokens` expects the failure.
+**Test.** `UsageOfAnEmptiedGroup.SlowClocksAtItsFirstStartLoseNoTokens`.

@@ -1,6 +1,6 @@
 # A restore dropped the charge of an unfinished stream whose key was used again
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes. 0.13.0 has it too.
 
@@ -11,7 +11,8 @@ Usage then had one request and 7 tokens.
 
 **Fix.** The merge charges each copy that it leaves out, as a running member does.
 
-**What remains.** If the retry began before the first stream's expiry, the ledger takes both for one stream, and the retry's ending replaces the longer count.
-Writing the row, as the fix does, does not help there. Taking the greater count would charge the unsaved tokens of ordinary cancels, since a row does not say that it is from another history. That was not built.
+**The rest.** If the retry began before the first stream's expiry, the ledger took both for one stream, and the retry's ending replaced the longer count.
+An ending now [replaces only rows of its own era](../longest-copy.md#two-courses-of-one-stream), and an emptied group has a new one. A receipt says how many tokens it stands for.
 
-**Tests.** `UsageOfAnEmptiedGroup.AStreamCountsThoughItsKeyWasUsedAgainAfterItExpired` and `AStreamCountsThoughItsKeyWasUsedAgainAfterItWasErased`. `AShorterRetryThatEndedShouldNotHideAnExpiredStreamsTokens` is expected to fail.
+**Tests.** `UsageOfAnEmptiedGroup.AStreamCountsThoughItsKeyWasUsedAgainAfterItExpired`, `AStreamCountsThoughItsKeyWasUsedAgainAfterItWasErased` and `AShorterRetryThatEndedDoesNotHideAnExpiredStreamsTokens`.
+`AnyCourses` checks the whole kind.

@@ -12,3 +12,5 @@ So it noted the backup's length, and with a peer that had died early that made a
 **Cost.** As after any lost disk, such a stream can count 64 unsaved tokens. At first [a restart just then](restart-just-after-a-late-restore-notes-the-backups-length.md) still wrote the short note.
 
 **Test.** `UsageAfterALateRestore.ABackupsShortCopyDoesNotOutvoteDeliveredTokens`.
+
+**Since 0.14.0** there are [no notes](../longest-copy.md), so that fix has gone too.

@@ -1,6 +1,6 @@
 # A sound draft is left out at a restart long after a peer's return
 
-Rank 3, open.
+Rank 3, a limit.
 
 **Found by** a tester of the fixes, a model, on real processes: 3 runs of 3. [A fix of ours](second-restart-turns-a-snapshots-draft-into-a-note.md) caused it.
 
@@ -9,6 +9,6 @@ The window lasts as long as c0 is away, since c2 cannot become current until the
 
 **Cause.** A draft's list of unheard peers never shrinks. c1 greets the boot that wrote the draft, and remembers its later writes. So the next boot takes the draft for a snapshot's.
 
-No fix has been tried. A draft would have to store which peers have since confirmed it. The fix that caused it stays, since without it any number of delivered tokens can go uncharged.
+**Now.** Drafts are gone, and a stream without an ending [costs its longest copy](../longest-copy.md). The 64 tokens are that rule's [bound](unsaved-tokens-are-charged.md).
 
-**Test.** `UsageAfterRestart.UnsavedTokensShouldNotCountAfterASecondOneOnceThePeerIsBack` is expected to fail.
+**Test.** `AnyFate.CostsWhatWasDeliveredOrLittleMoreAndNeverFalls`.

@@ -1,6 +1,6 @@
 # A stream with no ending was charged for tokens that were never saved
 
-Rank 1, partly fixed.
+Rank 1, a limit.
 
 Found by a model, by reading. A driver was cut off with 10 tokens saved, and computed 60 more. Once the stream was erased or had expired, it cost 70.
 
@@ -29,17 +29,7 @@ Reading for this also showed a count that could be too low: a member can deliver
 A member that was away was still taken to have held what was on its way to it, or anything if the driver had since restarted. Now, where its note could change a charge, a reading gives 503 and the charge is not folded.
 So the count is exact once it is back.
 
-**What remains.** The note never comes if that member's disk is lost or declared lost. The stream then costs the most that can have been delivered.
-[No rule over the disks that are left](../exact-usage.md#streams-with-no-ending) can do better. Saving the count on a majority before each delivery could, at a second commit and round trip for every token. That has not been built.
+**The limit.** Those notes bred seven more bugs, some of which left delivered tokens uncharged. They are gone. Such a stream again [costs its longest copy](../longest-copy.md), which is at most 64 tokens
+beyond what was saved. That page shows why no rule over the disks can be exact.
 
-**Cost.** Up to 16 more counts in such a row, and one pass over the records when a peer goes. One such stream makes its whole group's usage give 503 until the member returns or is declared lost.
-If its note was lost, that recurs at each absence until the charge is folded.
-
-**Tests.** `RandomUnendedUsage.IsWhatAMajoritySaved` and the scripts beside it, `Usages.TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding` and
-`TokensThatWereMadeAfterAMemberWentAreNotTakenToBeOnItsDisk`. `AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered` guards the other side.
-`TokensThatWereOnTheirWayToAMemberThatWentAwaitItsWord` shows the 503, and `TokensThatWereOnTheirWayToALostDiskShouldNotCount` is expected to fail.
-
-**A second restart.** A restarted member kept its note in memory until it had heard every peer, since its disk may be a snapshot. So a second restart lost the note.
-Now it saves a draft in the charge's row, in up to 26 more counts. The draft becomes its note once it has heard every peer, and is withdrawn if its disk proves to have lost writes.
-At first [a snapshot's draft could count](second-restart-turns-a-snapshots-draft-into-a-note.md) after another restart.
-The tests are `UsageAfterRestart.UnsavedTokensDoNotCountAfterASecondOne` and `UsageAfterSnapshot.ItsDraftDoesNotCountAfterAnotherRestart`.
+**Tests.** `UsageBesideALostDisk.HasTheTokensThatItMayHaveHelpedToSave` plays both histories of the argument. `AnyFate` and the simulator check the bound.

@@ -67,6 +67,11 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<TokensMade>([this](const TokensMade& made) {
     for (const TokenMade& token : made.tokens) note_token_made(token);
   });
+  envelope.handle<StartStream>(
+      [this](const StartStream& start) { note_saved(start.id, start.tokens.size()); });
+  envelope.handle<TokensSaved>([this](const TokensSaved& saved) {
+    for (const auto& [id, count] : saved.streams) note_saved(id, count);
+  });
   envelope.handle<BatchDone>([this](const BatchDone& done) {
     for (size_t index = 0; const Step& step : done.steps) {
       const size_t size = done.hidden.size() / done.steps.size();
@@ -500,6 +505,11 @@ void Clients::on_refused(const Refused& refused) {
   finish(refused.reader, refused.why == Refusal::kNotFound ? Outcome::kNotFound : Outcome::kRefused);
 }
 
+void Clients::note_saved(const StreamId& id, uint32_t tokens) {
+  User& user = users_.at(id);
+  user.tokens_saved = std::max(user.tokens_saved, tokens);
+}
+
 void Clients::note_token_made(const TokenMade& made) {
   MOEHUB_PROBE("sim.tokens_made");
   User& user = users_.at(made.id);
@@ -508,6 +518,11 @@ void Clients::note_token_made(const TokenMade& made) {
   if (user.background && !user.audit_pending && made.index >= user.tokens_made)
     last_news_at_ = cluster_.network.now();
   user.tokens_made = std::max(user.tokens_made, made.index + 1);
+  // Any of these may be charged, if the stream goes without an ending.
+  if (user.tokens_made > user.tokens_saved + kRunAhead) {
+    cluster_.violation(fmt::format("usage: {} has {} tokens, of which only {} are saved", made.id.to_string(),
+                                   user.tokens_made, user.tokens_saved));
+  }
 }
 
 // A wrong hidden state seldom changes the very next token, so look at the state itself.

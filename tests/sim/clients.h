@@ -91,6 +91,7 @@ class Clients final : public ApiClient {
     Micros retention = kNever;     // the shortest of the attempts that were shown
     Micros may_end_from = kNever;  // unless by its deadline
     uint32_t tokens_made = 0;
+    uint32_t tokens_saved = 0;  // as any hub was told
     uint32_t cancel_at_token = UINT32_MAX;
 
     void note_cause_to_end(Micros now) { may_end_from = std::min(may_end_from, now); }
@@ -166,6 +167,7 @@ class Clients final : public ApiClient {
   void on_delivered(Connection& connection, const Delivered& delivered);
   void on_ended(Connection& connection, const Ended& ended);
   void on_refused(const Refused& refused);
+  void note_saved(const StreamId& id, uint32_t tokens);
   void note_token_made(const TokenMade& made);
   void check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden);
   Micros kept_until(const User& user) const;

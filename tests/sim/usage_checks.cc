@@ -50,15 +50,7 @@ void Clients::read_usage(std::function<void()> then) {
       add(bounds[user.owner].second, most);
       if (!served.contains(id)) continue;
       // Its fate may have become uncertain meanwhile.
-      UsageCounts owed = std::min(least, served.at(id));
-      const auto erasure = history_.erasures.find(id);
-      const Micros may_go_at =
-          std::min(kept_until(user), erasure == history_.erasures.end() ? kNever : erasure->second);
-      // A known issue: no disk then shows that its last tokens were ever on a majority.
-      for (const auto& [rolled_back_at, caught_up_at] : cluster_.hidden_rollbacks) {
-        if (user.began < rolled_back_at && may_go_at <= caught_up_at) owed[kCompletionTokens] = 0;
-      }
-      add(bounds[user.owner].first, owed);
+      add(bounds[user.owner].first, std::min(least, served.at(id)));
     }
     for (const auto& [owner, range] : bounds)
       check_bounds(cluster_, owner, read[owner], range.first, range.second);

@@ -4,11 +4,14 @@ import concurrent.futures
 import contextlib
 import http.client
 import json
+import os
 import random
 import threading
 import time
 
-from harness import completion, moehub, wait_until
+import last_release
+import pytest
+from harness import MOEHUB, completion, moehub, wait_until
 
 COUNTS = ("requests", "prompt_tokens", "completion_tokens")
 NOT_ANSWERED = (ConnectionError, http.client.HTTPException)
@@ -68,6 +71,57 @@ def test_a_stream_that_is_left_or_erased_counts_all_that_was_delivered(start_clu
     assert left[:2] == (1, 20) and delivered <= left[2] <= delivered + 64
     assert third.request("DELETE", f"/v1/streams/{answer.stream_id}").status == 200
     assert left[2] <= usage_of(cluster)[2] <= delivered + 64
+
+
+SHORT_LIFE = ["deadline_s=4", "retention_s=1", "stall_timeout_s=2", "max_clock_skew_s=1"]
+
+
+def let_a_stream_expire_ahead_of_its_saves(cluster):
+    """The last coordinator is left dead. Returns the number of tokens that were delivered."""
+    first, second, third = cluster.coordinators
+    answer = first.stream(completion(1, max_tokens=30000)).read(45)
+    third.kill()
+    second.freeze()
+    delivered = len(answer.read().tokens)
+    time.sleep(6)  # for the deadline and the retention
+    second.wake()
+    wait_until(lambda: second.get(f"/v1/streams/{answer.stream_id}").status == 404, "the expiry")
+    return delivered
+
+
+def test_an_expired_stream_costs_at_most_64_more_and_waits_for_no_absent_peer(start_cluster):
+    cluster = start_cluster(rtt_ms=2, set=SHORT_LIFE)
+    cluster.wait_calm()
+    delivered = let_a_stream_expire_ahead_of_its_saves(cluster)
+    usage = usage_of(cluster)
+    assert usage[:2] == (1, 20) and delivered <= usage[2] <= delivered + 64
+    cluster.coordinators[2].restart()
+    cluster.wait_calm()
+    assert [counts_in(node.get("/usage").json()) for node in cluster.coordinators] == 3 * [usage]
+
+
+@pytest.mark.rebuilds
+@pytest.mark.parametrize("upgraded", [0, 1])
+def test_such_a_stream_counts_beside_the_last_release(start_cluster, upgraded):
+    program = os.environ.get("MOEHUB_LAST") or last_release.program()
+    cluster = start_cluster(rtt_ms=2, set=SHORT_LIFE, program=program)
+
+    def upgrade(node):
+        node.argv = [str(MOEHUB), *node.argv[1:]]
+        node.restart()
+        cluster.wait_calm()
+
+    cluster.wait_calm()
+    upgrade(cluster.coordinators[upgraded])
+    delivered = let_a_stream_expire_ahead_of_its_saves(cluster)
+    usage = counts_in(cluster.coordinators[upgraded].get("/usage").json())
+    assert usage[:2] == (1, 20) and delivered <= usage[2] <= delivered + 64
+    cluster.coordinators[2].restart()
+    cluster.wait_calm()
+    for node in cluster.coordinators:
+        assert [counts_in(one.get("/usage").json()) for one in cluster.coordinators] == 3 * [usage]
+        upgrade(node)
+    assert usage_of(cluster) == usage
 
 
 class Clients:
