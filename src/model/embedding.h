@@ -15,20 +15,20 @@ class Embedding {
  public:
   static Result<Embedding> read(const TensorSource& source);
 
-  // The compact hidden state with which `token` enters the first layer.
+  // The compact hidden state with which `token` enters the first layer. Reports a flipped bit in its row.
   Bytes hidden(Token token) const;
-  // Whether it is still what was read.
-  bool is_intact() const;
   size_t bytes() const { return matrix_.bytes() + values_.size() + exponents_.size(); }
 
  private:
+  uint8_t present_parity(Token token) const;
+
   Arithmetic arithmetic_ = Arithmetic::kNarrow;
   uint32_t width_ = 0;
   Matrix matrix_;
   // Version 4 stores the compact states themselves.
   Bytes values_;
   Bytes exponents_;
-  uint8_t compact_parity_ = 0;
+  Bytes parities_;  // by token
 };
 
 }  // namespace moehub

@@ -1,15 +1,20 @@
 #include "model/reference.h"
 
+#include <atomic>
 #include <map>
 
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/flipped_bit.h"
 #include "model/hidden.h"
 #include "model/reference_weights.h"
 
 namespace moehub {
 namespace {
+
+bool is_intact(const Vector& vector) { return byte_parity(parity_of(vector.values)) == vector.parity; }
+bool is_intact(const std::optional<Vector>& vector) { return !vector || is_intact(*vector); }
 
 using plain::Values;
 using plain::ValueView;
@@ -78,6 +83,13 @@ struct Pass {
     return threads.map(count, count * config.hidden * kWorkPerValue, make);
   }
 
+  // After their use. Every step also uses the tables and the configuration.
+  void check(const auto&... vectors) const {
+    if (!(is_intact(vectors) && ...)) report_flipped_bit("the reference's gains, sinks or preferences");
+    config.check();
+    check_tables();
+  }
+
   // The matrices are of one shape. Threads take some outputs each.
   void multiply(std::span<Product> products, OutputKind kind) const {
     constexpr size_t kWeightsInAPiece = 128 << 10;
@@ -90,15 +102,20 @@ struct Pass {
       product.outputs.assign(product.inputs.size(), Values(outputs));
       work += product.inputs.size() * like.weights.size();
     }
+    std::vector<std::atomic<uint8_t>> parities(products.size());
     threads.each(products.size() * pieces, work, [&](size_t index) {
       Product& product = products[index / pieces];
       const size_t first = index % pieces * piece;
       const size_t count = std::min(piece, outputs - first);
-      const Values some =
-          steps.multiply(product.matrix->view().some_outputs(first, count), product.inputs, kind);
+      const MatrixView matrix = product.matrix->view().some_outputs(first, count);
+      const Values some = steps.multiply(matrix, product.inputs, kind);
+      parities[index / pieces] ^= matrix.present_parity();
       for (size_t row = 0; row < product.inputs.size(); ++row)
         std::copy_n(&some[row * count], count, &product.outputs[row][first]);
     });
+    for (size_t i = 0; i < products.size(); ++i) {
+      if (parities[i] != products[i].matrix->parity) report_flipped_bit("the reference's weights");
+    }
   }
 
   Outputs multiply(const Matrix& matrix, Inputs inputs, OutputKind kind = OutputKind::kValues) const {
@@ -115,6 +132,8 @@ struct Pass {
         plain::add_weighted(attended[row], kWholeWeight, residuals[row]);
       return add_experts(layer, *weights, residuals).map([&] {
         hidden = map_rows(hidden.size(), [&](size_t row) { return steps.compact(residuals[row]); });
+        check(weights->attention_gains, weights->head_gains, weights->sinks, weights->expert_gains,
+              weights->preferences);
       });
     });
   }
@@ -122,7 +141,7 @@ struct Pass {
   Outputs attention(uint32_t layer, const ReferenceWeights::Layer& weights, const Outputs& residuals) {
     const size_t rows = residuals.size();
     const auto input = [&](size_t row) {
-      return steps.quantize(steps.normalize(residuals[row], weights.attention_gains.data()));
+      return steps.quantize(steps.normalize(residuals[row], weights.attention_gains.values.data()));
     };
     const Outputs qkv = multiply(weights.qkv, map_rows(rows, input));
     const auto head = [&](size_t row, size_t index) {
@@ -133,7 +152,7 @@ struct Pass {
       const bool is_key = index >= config.query_heads;
       const Rotation& rotation = rotations[row][is_key];
       if (!weights.head_gains) return steps.rotate(head(row, index), rotation);
-      const int32_t* gains = &(*weights.head_gains)[is_key ? config.head_size : 0];
+      const int32_t* gains = &weights.head_gains->values[is_key ? config.head_size : 0];
       return steps.rotate(steps.normalize(head(row, index), gains), rotation);
     };
     const size_t first_head = size_t{layer} * config.kv_heads;
@@ -150,7 +169,7 @@ struct Pass {
       for (uint32_t query = 0; query < config.query_heads; ++query) {
         const Values out = steps.attend(first_head + query / (config.query_heads / config.kv_heads),
                                         rotated_head(row, query), position - std::min(position, reach),
-                                        position, weights.sinks ? &(*weights.sinks)[query] : nullptr);
+                                        position, weights.sinks ? &weights.sinks->values[query] : nullptr);
         attended.insert(attended.end(), out.begin(), out.end());
       }
       return steps.quantize_attended(attended);
@@ -161,8 +180,9 @@ struct Pass {
 
   Result<> add_experts(uint32_t layer, const ReferenceWeights::Layer& weights, Outputs& residuals) const {
     const size_t rows = residuals.size();
-    const Outputs normalized = map_rows(
-        rows, [&](size_t row) { return steps.normalize(residuals[row], weights.expert_gains.data()); });
+    const Outputs normalized = map_rows(rows, [&](size_t row) {
+      return steps.normalize(residuals[row], weights.expert_gains.values.data());
+    });
     const auto quantized = [&](uint32_t outliers) {
       return map_rows(rows, [&](size_t row) { return steps.quantize(normalized[row], outliers); });
     };
@@ -174,7 +194,7 @@ struct Pass {
     }
     if (config.is_dense(layer)) return {};
     const Outputs logits = multiply(weights.router, inputs, OutputKind::kLogits);
-    const ValueView preferences = weights.preferences ? ValueView(*weights.preferences) : ValueView();
+    const ValueView preferences = weights.preferences ? ValueView(weights.preferences->values) : ValueView();
     std::map<uint32_t, Call> chosen;
     for (size_t row = 0; row < rows; ++row) {
       for (const Choice& choice : plain::route(logits[row], config.experts_per_token, preferences))
@@ -235,9 +255,11 @@ struct Pass {
 
   Outputs logits(const ReferenceWeights::Head& head, std::span<const Bytes> hidden) const {
     const auto input = [&](size_t row) {
-      return steps.quantize(steps.normalize(steps.expand(hidden[row]), head.gains.data()));
+      return steps.quantize(steps.normalize(steps.expand(hidden[row]), head.gains.values.data()));
     };
-    return multiply(head.output, map_rows(hidden.size(), input), OutputKind::kLogits);
+    Outputs logits = multiply(head.output, map_rows(hidden.size(), input), OutputKind::kLogits);
+    check(head.gains);
+    return logits;
   }
 };
 
@@ -300,7 +322,11 @@ Result<Values> ReferenceStream::logits() const {
 }
 
 Result<Token> ReferenceStream::next_token(const Sampling& sampling) const {
-  return logits().map([&](const Values& values) { return plain::sample(values, sampling, length_); });
+  return logits().map([&](const Values& values) {
+    const Token token = plain::sample(values, sampling, length_);
+    check_tables();
+    return token;
+  });
 }
 
 uint64_t ReferenceStream::checksum() const { return hidden_checksum(hidden()); }

@@ -15,10 +15,10 @@ struct TensorReader {
     bytes += matrix.bytes();
     return matrix;
   }
-  std::vector<int32_t> operator()(const TensorSpec& spec) {
+  Vector operator()(const TensorSpec& spec) {
     Vector vector;
     if (outcome) outcome = read_vector(source, spec, vector);
-    return std::move(vector.values);
+    return vector;
   }
   ReferenceWeights::Expert operator()(const ExpertSpec& spec) {
     return {(*this)(spec.gate_up), (*this)(spec.down)};

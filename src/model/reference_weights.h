@@ -21,19 +21,19 @@ class ReferenceWeights {
     Matrix down;
   };
   struct Layer {
-    std::vector<int32_t> attention_gains;
+    Vector attention_gains;
     Matrix qkv;
-    std::optional<std::vector<int32_t>> head_gains;
-    std::optional<std::vector<int32_t>> sinks;
+    std::optional<Vector> head_gains;
+    std::optional<Vector> sinks;
     Matrix attention_output;
-    std::vector<int32_t> expert_gains;
+    Vector expert_gains;
     Matrix router;  // empty in a dense layer
-    std::optional<std::vector<int32_t>> preferences;
+    std::optional<Vector> preferences;
     std::optional<Expert> shared;
   };
   struct Head {
     Embedding embedding;
-    std::vector<int32_t> gains;
+    Vector gains;
     Matrix output;
   };
   // Owns the part only if there was no room to keep it.

@@ -179,6 +179,7 @@ void TokenChoice::append_entry(std::span<int32_t> logits, const SteeredStream& s
     scores.append(raw[token], words);
   }
   words.push_back(token);
+  check_tables();
 }
 
 }  // namespace moehub

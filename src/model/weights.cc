@@ -65,7 +65,6 @@ class Packer {
             std::ranges::copy(hidden, take(hidden.size()));
             *take(1) = byte_parity(parity_of(embedding.hidden(token)));
           }
-          if (!embedding.is_intact()) report_flipped_bit("the embedding");
           check_tables();
         });
     return first;

@@ -174,6 +174,28 @@ TEST_P(FlippedWeightsTest, AFlipJustBeforeAnyReadIsReported) {
     }
   }
 }
+
+TEST_P(FlippedWeightsTest, AFlipWhilePackingNeverBecomesTheTruth) {
+  Dice dice(static_cast<int>(std::get<Isa>(GetParam())), arithmetic());
+  const StoredMatrix stored(dice, form(), 20, 64);
+  MatrixView view = stored.view();
+  view.parity = view.present_parity();
+  const size_t bytes = PackedMatrix::bytes_for(20, 64, form());
+  const Pages right = allocate_lazy_pages(bytes);
+  const int32_t last =
+      flip_during_reads(right.get(), SIZE_MAX, [&] { PackedMatrix::pack(view, right.get()); }) - 1;
+  for (int trial = 0; trial < 20; ++trial) {
+    const Pages memory = allocate_lazy_pages(bytes);
+    const int32_t access = dice.between(trial % 2 * last * 3 / 4, last);
+    flip_during_reads(memory.get(), access, [&] {
+      const bool is_reported = !reported_by([&] { PackedMatrix::pack(view, memory.get()); }).empty();
+      const bool will_be_reported = parity_of(memory.get(), bytes) != 0;
+      EXPECT_TRUE(is_reported || will_be_reported ||
+                  std::equal(right.get(), right.get() + bytes, memory.get()))
+          << "access " << access << " of " << last + 1;
+    });
+  }
+}
 #endif
 
 TEST_P(FlippedWeightsTest, PackingReportsAFlipSinceTheMatrixWasVerified) {

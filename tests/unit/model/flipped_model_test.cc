@@ -8,6 +8,7 @@
 
 #include "base/flipped_bit.h"
 #include "model/presets.h"
+#include "model/reference.h"
 #include "model/sampler.h"
 #include "model/synthetic.h"
 #include "model/tensors.h"
@@ -221,6 +222,23 @@ TEST_P(FlippedModelTest, AFlipWhileLoadingIsReportedOrRefused) {
       if (model) run_every_step(*model, left);
     });
     EXPECT_TRUE(is_refused || !place.empty()) << tensor.name;
+  }
+}
+
+TEST(FlippedReferenceTest, AFlipInAnyTensorIsReportedOrRefused) {
+  for (const char* name : {"small_experts", "wide", "whole_rows"}) {
+    ModelConfig config = config_named(name);
+    config.experts_per_token = config.experts;
+    const SyntheticWeights whole(config);
+    for (uint64_t index = 0; const TensorSpec& tensor : model_tensors(config)) {
+      const FlippingSource source(whole, tensor.name, random_at(1, index++));
+      const ReferenceModel model(source, SIZE_MAX, 1);
+      ReferenceStream stream(model);
+      bool is_refused = false;
+      const std::string place =
+          place_of_stop([&] { is_refused = !stream.feed(5) || !stream.next_token({}); });
+      EXPECT_TRUE(is_refused || !place.empty()) << name << " " << tensor.name;
+    }
   }
 }
 
