@@ -63,7 +63,7 @@ void multiply_one_block(const Strip& strip, const QuantizedRow* rows, int32_t* o
   check_block(same, 0);
 }
 
-template <int Rows, int Vectors, bool FetchesFar = false>
+template <int Rows, int Vectors, bool FetchesFar = false, bool MayCheck = true>
 void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t* out, size_t out_stride) {
   const uint32_t blocks = block_count(strip.inputs);
   int tops[Rows] = {};
@@ -92,7 +92,7 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
       MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
         MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) totals[r][v] = sums[r][v];
       }
-      check_block(strip, block);
+      if (MayCheck) check_block(strip, block);
       continue;
     }
     const Strip same = strip;
@@ -101,7 +101,7 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
         store(rescale(sums[r][v], same, v, tops[r], headroom), out + r * out_stride + v * kLanes);
       }
     }
-    check_block(same, block);
+    if (MayCheck) check_block(same, block);
   }
 }
 
@@ -138,6 +138,8 @@ MOEHUB_INLINE void multiply_fetching_far(const Strip& strip, const QuantizedRow*
   if constexpr (Rows > 1) {
     if (count < Rows) return multiply_fetching_far<Rows - 1>(strip, rows, count, out, out_stride);
   }
+  // Most passes check nothing, and the mere chance of it costs them up to a tenth in registers.
+  if (strip.check == nullptr) return multiply_many_blocks<Rows, kVectorsAtOnce, true, false>(strip, rows, out, out_stride);
   multiply_many_blocks<Rows, kVectorsAtOnce, true>(strip, rows, out, out_stride);
 }
 
