@@ -83,28 +83,24 @@ def test_a_wait_that_an_operator_ended_does_not_begin_again_before_the_next_boot
     assert mark.startswith("%t/") and waiter["Unit"]["ConditionPathExists"] == f"!{mark}"
 
 
-def limit_at_boot(folder, outcome):
+def boot(folder, outcome):
+    """The wait prints its limit, and ends with that outcome."""
     command = unit("moehub-clock.service")["Service"]["ExecStart"].replace("$$", "$")
     assert command.startswith("/bin/sh -c ")
     stand_in = f'timeout() {{ printf "$1"; {outcome}; }}; '
-    return subprocess.check_output(["sh", "-c", stand_in + shlex.split(command)[-1]], cwd=folder, text=True)
+    argv = ["sh", "-c", stand_in + shlex.split(command)[-1]]
+    return subprocess.run(argv, cwd=folder, text=True, capture_output=True, check=True)
 
 
 def test_a_host_that_has_ever_set_its_clock_waits_for_it_without_a_limit(tmp_path):
-    assert [limit_at_boot(tmp_path, outcome) for outcome in ("false", "true", "true")] == ["120", "120", "0"]
+    boots = [boot(tmp_path, outcome) for outcome in ("true", "true", "false")]
+    assert [one.stdout for one in boots] == ["120", "0", "0"]
+    assert not boots[0].stderr
 
 
-@pytest.mark.xfail(reason="its clock may be wrong", raises=AssertionError, strict=True)
-def test_a_host_whose_time_server_stays_away_starts_its_nodes_by_itself(tmp_path):
-    limit_at_boot(tmp_path, "true")
-    assert limit_at_boot(tmp_path, "false") != "0"
-
-
-@pytest.mark.xfail(reason="a host with no time server would never serve", raises=AssertionError, strict=True)
-def test_a_node_does_not_start_on_a_clock_that_was_never_set():
-    """systemd holds a unit back only if one that it requires fails."""
-    wait = unit("moehub-clock.service")["Service"]["ExecStart"]
-    failure_counts = not wait.startswith("-") and "moehub-clock" in unit("moehub@.service")["Unit"].get(
-        "Requires", ""
-    )
-    assert failure_counts or "timeout" not in wait
+def test_a_host_that_has_never_set_its_clock_starts_its_nodes_with_a_warning(tmp_path):
+    """It may have no time server."""
+    for _ in range(2):
+        timed_out = boot(tmp_path, "false")
+        assert timed_out.stdout == "120" and timed_out.stderr.startswith("<4>the clock was never set")
+    assert "moehub-clock" not in unit("moehub@.service")["Unit"].get("Requires", "")
