@@ -1,6 +1,6 @@
 # A forgotten group that returned showed streams whose erasure had been confirmed
 
-Rank 1, partly fixed.
+Rank 1, fixed by default. What an operator can still accept is a limit.
 
 **Found by** a tester of upgrades, a model, on real processes before the release, from another's lead. A group was down and forgotten, `moehub erase` succeeded, the group's hosts booted, and the stream was read with 200.
 
@@ -10,11 +10,13 @@ Rank 1, partly fixed.
 At first a group that died before it had saved one, as 0.12.0 never does, passed for new. Streams found at a start now stop a group that is out of the census.
 Passing the missed erasures on instead would need the others to save one for each 404 in a group that they have been told is gone.
 
-A group that `--lose-streams` had removed was at first excepted, so that `moehub group switch --to` could call the removal off, and that showed its streams again. Now the switch has it erase them first. Their keys then get 404, even one that ran again meanwhile.
+A group that `--lose-streams` had removed was at first excepted, so that `moehub group switch --to` could call the removal off, and that showed its streams again. Having the switch erase them [barred their keys](switch-back-makes-a-live-retry-404.md), so now there is no exception.
 
 **Cost.** Such a group is out of service for up to `deadline_s` plus `retention_s`, unless its folders are emptied. That also holds for one that is restored after it was forgotten.
 
-**Still open.** Until it hears from another group, it serves clients that call it directly. It cannot tell being forgotten from the others being down, in which case it must serve, so no fix is possible there.
-Nor can 0.12.0 be made to stop. Once upgraded, such a group [goes by the removal's time](upgrade-hides-streams-of-a-group-that-was-once-forgotten.md), if 0.13.1 or later noted that.
+**The limit.** Until it hears from another group, it serves clients that call it directly. It sees the same whether it was forgotten or the others are down, and in that case it must serve. So no fix is possible there.
 
-**Tests.** `test_forgotten_groups.py`; `test_its_streams_stay_hidden_before_it_hears_of_that` is expected to fail.
+**The default.** `moehub group forget` therefore refuses until the group has been silent for its `deadline_s` plus `retention_s`. A group that was down for that long has no stream left to show. `--accept-undone-erasures` skips the wait.
+Only silence that the coordinator has witnessed since its own start counts. A group that is cut off, but runs and has clients of its own, goes on making streams; nobody can tell that from its being down.
+
+**Tests.** `test_forgotten_groups.py`. `test_it_is_forgotten_unasked_only_once_its_streams_have_expired` asserts the default, and `test_one_that_was_forgotten_sooner_serves_until_it_hears_of_that` the limit.

@@ -11,4 +11,4 @@ of 42 tokens as the whole.
 removed groups from every answer. It reports the sum as incomplete if no coordinator tells of them and a group's number is missing. The released
 0.11.0 cannot be changed, so its own command still shows the lower sum after a removal under 0.12.0; the rows survive.
 
-**Test.** `UsageReport.CoordinatorsThatLeaveRemovedGroupsOutDoNotLowerTheSumUnnoticed`.
+The check and its test [went with the older releases](../one-release-back.md).

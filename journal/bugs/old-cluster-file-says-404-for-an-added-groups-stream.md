@@ -1,6 +1,6 @@
 # A node whose file lacked a group said "gone" and "erased" for it
 
-Rank 1, fixed.
+Rank 1, fixed but for a limit.
 
 **Found by** two models, which checked clients' histories and tested changes of groups.
 
@@ -18,6 +18,7 @@ Rank 1, fixed.
 
 **Cost.** A few commits for each change of groups. A lone group's control lane now sends its API lanes a table four times a second. A group that is deleted from the file by hand needs `moehub group forget`.
 
-**Left.** A group cannot know of one that none of its coordinators' files has ever listed, and from which it has been cut off, with all that know of it, since that one's start.
+**The limit.** A group cannot know of one that none of its coordinators' files has ever listed, and from which it has been cut off, with all that know of it, since that one's start.
+It holds the same bytes, and gets the same messages, as in a cluster that has no such group. A 503 there would be a 503 for every mistyped id in every cluster, and no `DELETE` could ever be confirmed. So it gives 404 until it hears of the group.
 
-**Test.** `test_a_silent_group_is_not_taken_for_gone_even_after_a_restart`, `RelayTest.NoKeyIsSavedAndNoIdIsUnknownWhileTheListOfGroupsIsOld`, and `moehub_sim --changing-groups`.
+**Test.** `test_a_silent_group_is_not_taken_for_gone_even_after_a_restart`, `RelayTest.NoKeyIsSavedAndNoIdIsUnknownWhileTheListOfGroupsIsOld`, and `moehub_sim --changing-groups`. `test_a_group_of_which_nobody_has_heard_looks_like_none_until_it_is_heard` asserts the limit.

@@ -1,6 +1,6 @@
 # The simulator found rare silences in clusters with little cache memory
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** the simulator, in two of 16,000 seeds at 2c14c8cc, and traced by a developer, a model.
 
@@ -15,7 +15,7 @@ a token, a piece, or a hub's word that a pass or a mask is getting done. That al
 **Guessed wrongly.** Tight memory had nothing to do with the first seed. In the second, the request seemed to be kept out by its own room for another span, but a unit test refuted that.
 
 **Cost.** A stream that waits for room gets `stalled` if nothing in its group is computed for `stall_timeout_s`, or only by coordinators that its own cannot hear. A new flex request waits out a
-whole `stall_timeout_s` even in a group that has long been stalled. A keeper of 0.13.0 or earlier does not tell a newer host how long a flex request has waited, so during an upgrade that one can wait until its deadline.
+whole `stall_timeout_s` even in a group that has long been stalled. A keeper of 0.13.0 or earlier did not tell a newer host how long a flex request had waited. That [went with the older releases](../one-release-back.md); 0.13.1 tells it.
 
 **Tests.** `CoordinatorWatch.ALaneThatIsAlwaysLateStillFindsAFrozenCoordinatorGone`, `StreamServiceTest.AWaitForRoomIsAStallOnceNobodyInTheGroupComputes`, and the two
-`AFlexRequestThatKeepsComingBack...` of `QueueWaits` and `GuestsTest`. `AFlexRequestShouldLearnThatThoughNobodyTellsItsHostHowLongItHasWaited` is expected to fail.
+`AFlexRequestThatKeepsComingBack...` of `QueueWaits` and `GuestsTest`.

@@ -6,7 +6,7 @@ Rank 3, fixed.
 
 **Cause,** by the tester's reading. `Deletion::ask` lifts no bar when its search fails. [A fix](delete-erases-a-follow-up-that-a-snapshot-hid.md) made that search fail while follow-ups can still be saved.
 
-**Fix.** A `DELETE` that fails after raising its bars, and before ordering the erasure, lifts them before it answers. One [whose client has left](abandoned-delete-still-bars-follow-ups.md) does not.
+**Fix.** A `DELETE` that fails after raising its bars, and before ordering the erasure, lifts them before it answers. One [whose client has left](abandoned-delete-still-bars-follow-ups.md) did not, at first.
 
 **Cost.** That 503 comes one round later, which is one more timeout if a group has just gone silent.
 

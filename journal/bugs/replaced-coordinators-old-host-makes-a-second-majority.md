@@ -1,6 +1,6 @@
 # A replaced coordinator's old machine made a second majority
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a tester of the operator's tools, a model, as a lead. It was then shown on real processes.
 
@@ -15,6 +15,6 @@ So the acceptor calls the listed address, and also accepts the one that answers 
 
 **Cost.** A node that missed the push refuses the new machine until it gets the file. A node behind a proxy loses its first link to each peer. A host name is looked up for links in both directions.
 
-**What remains.** An old machine that runs 0.13.0 or earlier tells no address, and is accepted as before, since an upgrade must roll. A connection's source is no substitute: a host with several addresses, or a proxy, shows another.
+**Older releases.** An old machine that ran 0.13.0 or earlier told no address, and was accepted so that an upgrade could roll. That [went with the older releases](../one-release-back.md): their protocol is refused, and a hello without an address gets no exception.
 
-**Tests.** `test_a_replaced_coordinator_makes_no_second_majority`, whose case with 0.13.0 is expected to fail, `NetworkTest.AReplacedMachineDoesNotSpeakForItsSuccessor`, `AMachineLosesItsLinksWhenItIsReplaced` and `ANodeBehindAProxyIsCalledBackAndThenAccepted`.
+**Tests.** `test_a_replaced_coordinator_makes_no_second_majority`, also with an old machine that runs 0.13.1, `NetworkTest.AReplacedMachineDoesNotSpeakForItsSuccessor`, `AMachineLosesItsLinksWhenItIsReplaced` and `ANodeBehindAProxyIsCalledBackAndThenAccepted`.

@@ -1,16 +1,17 @@
-# After a switch back to a group that lost its streams, their keys get 404
+# After a switch back to a group that lost its streams, their keys got 404
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** an independent tester, a model, on real processes. A group was removed with `--lose-streams`, and its keys ran again in another. The operator then listed it again and switched back. Retries with those keys got 404, though the new streams could be read by id. Keys that had not run again got 404 too.
 
-**Cause.** Our own fix: `Closure::erases_lost_streams` makes ordinary erasures, which bar their keys until they expire. `Trip::on_searched` stops at the first group that has any trace of a key.
+**Cause.** Our own fix: the switch had the group erase its lost streams. Those were ordinary erasures, which bar their keys until they expire.
 
-**Fix.** A group that comes back saves the time in a ledger row. A search goes past its erasures from before that, and a stream in another group comes first. Searching past every erasure would let a retry outlive a real `DELETE`.
+**The first fix** saved the time of the return, and let a search go past earlier erasures. A key that had not run again still got 404. A later `DELETE` of a lost id barred its key again, so the retries of its live stream got 404 too.
 
-**What is left.** A key that has not run again gets 404 until its erasure lapses, as after a `DELETE`. Its new stream would have the lost one's id. A shorter erasure would not do: by reading, each member that holds a copy prolongs it, in 0.13.0 too.
-A `DELETE` of a lost id after the switch back bars its key again, so the retries of its live stream get 404: a tester, a model, showed that on real processes. By reading, so does a restore from before the switch. Undoing the first fix is worse: 0.13.0 shows the lost streams again, erased or not.
+**Fix.** A removed group no longer erases anything in order to return. Like a forgotten one, it opens only with empty folders, or once no trace of its streams or their keys is left.
+Waiting for the streams alone would not do: a group whose streams were all deleted before its removal still bars their keys. The time that 0.13.1 saved is still read.
 
-**To avoid it,** empty the group's folders before listing it again.
+**Cost.** To call off a `--lose-streams`, the operator empties the group's folders. The switch says so. It erased those streams anyway.
 
-**Tests.** `test_a_key_that_ran_again_after_lose_streams_is_joined_after_a_switch_back`. `test_a_switch_back_after_lose_streams_leaves_their_keys_free` is expected to fail.
+**Tests.** Every fourth seed of `moehub_sim --changing-groups` also loses a group and switches back to it. A key with a live stream must join that, and any other must be free.
+On real processes, `test_a_key_that_ran_again_after_lose_streams_is_joined_after_a_switch_back` and `test_a_switch_back_after_lose_streams_leaves_their_keys_free`.

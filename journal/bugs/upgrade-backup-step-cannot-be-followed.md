@@ -8,5 +8,4 @@ go back, for which the new restore is of no use.
 The upgrade stops every node anyway, so the step is now a copy of each coordinator's folder, and going back puts those in
 place. `moehub wait` no longer says that an older coordinator has not caught up, but that it cannot tell.
 
-Test: `test_wait_says_that_an_older_coordinator_cannot_tell` in `tests/cluster/operator_tools/test_renaming_and_going_back.py`. Going
-back was run with 0.7.0's program, which the tests do not have.
+That message and its test [went with the older releases](../one-release-back.md). Going back was run with 0.7.0's program, which the tests do not have.

@@ -175,8 +175,6 @@ Result<> ClusterClient::check_up(const std::string& node) const {
       return fail(
           fmt::format("{} is {}{}{}", node, row->value("state", ""), detail.empty() ? "" : ": ", detail));
     if (row->at("role") != "coordinator") return {};
-    if (!row->contains("caught_up"))
-      return fail("a version before 0.8.0 cannot tell whether " + node + " has caught up");
     if (row->at("caught_up") != true) return fail(node + " has not caught up with every other coordinator");
     return check_answers(node);
   });
@@ -364,7 +362,7 @@ Result<std::string> ClusterClient::erase_streams_of(const std::string& name) con
   while (true) {
     const Result<json> reply = fetch(best->second, path, ClientMethod::kPost, kErasingTimeout);
     for (const auto& [group, urls] : listed_urls_) {
-      if (reply && reply->contains("groups") && std::ranges::count(reply->at("groups"), json(group)) == 0)
+      if (reply && std::ranges::count(reply->at("groups"), json(group)) == 0)
         return fail(
             fmt::format("{} knows nothing of group {}, so that has erased nothing", best->second, group));
     }
@@ -384,10 +382,9 @@ Result<> await_drained(const ClusterClient& group, const std::string& node, Micr
     const json* entry = find_node(*status, node);
     if (!entry && lists_spare(*status, node)) return {};
     if (!entry || entry->at("state") == "down") return fail(node + " went down while draining");
-    if (entry->value("drained", entry->at("state") == "drained") && entry->at("safe_to_stop") == true)
-      return {};
+    if (entry->at("drained") == true && entry->at("safe_to_stop") == true) return {};
     // At first this coordinator may not have heard of it yet.
-    if (!entry->value("draining", true) && clock.now() >= began + kCommandTimeout)
+    if (entry->at("draining") == false && clock.now() >= began + kCommandTimeout)
       return fail(node + " has been put back in service");
     if (clock.now() >= began + timeout) {
       return fail(entry->at("safe_to_stop") == true

@@ -8,7 +8,8 @@
 namespace moehub {
 
 // One group's word is enough, since gossip takes it to those that are away.
-Result<> forget_groups(const std::vector<GroupId>& groups, const ClusterClient& cluster) {
+Result<> forget_groups(const std::vector<GroupId>& groups, const ClusterClient& cluster,
+                       bool accepts_undone_erasures) {
   const auto check_any_saved = [&](const auto& answers) {
     Result<> outcome = fail("no other group is known");
     for (const auto& [group, replies] : answers) {
@@ -19,10 +20,10 @@ Result<> forget_groups(const std::vector<GroupId>& groups, const ClusterClient& 
     return outcome;
   };
   for (const GroupId group : groups) {
+    const std::string path =
+        fmt::format("/admin/groups/{}/forget?accept_undone_erasures={}", group, accepts_undone_erasures);
     Result<> saved =
-        cluster
-            .post_to_every_group(fmt::format("/admin/groups/{}/forget", group), nlohmann::json::object(), "")
-            .and_then(check_any_saved);
+        cluster.post_to_every_group(path, nlohmann::json::object(), "").and_then(check_any_saved);
     if (!saved) return saved;
   }
   return {};

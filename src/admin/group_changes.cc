@@ -13,7 +13,6 @@
 #include "model/model_folder.h"
 #include "plan/group_edits.h"
 #include "plan/pools.h"
-#include "protocol/closure.h"
 
 namespace moehub {
 namespace {
@@ -178,28 +177,13 @@ Result<> check_runs_its_folder(const EditAttempt& attempt, GroupId group) {
   return fail(fmt::format("group {} runs another model than {} now holds; restart its nodes", group, folder));
 }
 
-// Up to 0.12.0 a name went to the first model that had it, whether as an alias or as its own.
-Result<> check_all_would_agree_on_names(const EditAttempt& attempt) {
-  const std::vector<Offer> offers = offers_of(attempt.edited);
-  for (const auto& [name, folder] : names_in(attempt.edited, attempt.own).folders) {
-    const auto has_name = [&](const Offer& offer) {
-      return attempt.own.at(offer.folder) == name || std::ranges::count(offer.aliases, name) > 0;
-    };
-    if (std::ranges::find_if(offers, has_name)->folder != folder)
-      return check_all_rank_aliases_first(name, attempt.statuses);
-  }
-  return {};
-}
-
 Result<> reopen(const EditAttempt& attempt, GroupId group) {
-  if (status_of(group, attempt.statuses)->value("store_format", 0U) < kFirstFormatThatCloses) return {};
   return check_is_open(group, put_in_state(group, "open", attempt.cluster));
 }
 
 Result<> prepare_switch(const Groups& from, const Groups& to, const EditAttempt& attempt) {
   return check_can_take_over(from, to, attempt.statuses)
       .and_then([&] { return check_each(to, std::bind_front(check_runs_its_folder, attempt)); })
-      .and_then([&] { return check_all_would_agree_on_names(attempt); })
       .and_then([&] { return pass_on_removed_usage(to, attempt.cluster); })
       .and_then([&] { return check_each(to, std::bind_front(reopen, attempt)); });
 }

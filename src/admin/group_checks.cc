@@ -68,7 +68,7 @@ Result<> check_is_ready(GroupId group, const json& status) {
     if (has(node.at("awaits_restart"), "model"))
       return fail(fmt::format("{} runs another model than the cluster file gives it; restart it", name));
     if (node.at("role") != "coordinator") continue;
-    vouching_less_others += node.value("knows_every_stream", node.at("caught_up")) == true ? 1 : -1;
+    vouching_less_others += node.at("knows_every_stream") == true ? 1 : -1;
     if (node.at("state") == "down") absent.push_back("; start " + name);
   }
   if (vouching_less_others > 0) return {};
@@ -115,17 +115,6 @@ Result<> check_can_take_over(const std::vector<GroupId>& from, const std::vector
       if (const json row = row_of(group, status); row.is_null() || row.at("state") == "silent")
         return fail(fmt::format("{} does not hear group {}", status.value("coordinator", ""), group));
     }
-  }
-  return {};
-}
-
-Result<> check_all_rank_aliases_first(const std::string& name, const RepliesByGroup& statuses) {
-  for (const json& status : answers_in(statuses)) {
-    // That field came with the same release.
-    if (status.at("nodes").at(0).contains("knows_every_stream")) continue;
-    return fail(
-        fmt::format("{} would lead the name {} to another model; upgrade every coordinator and gateway first",
-                    status.value("coordinator", ""), name));
   }
   return {};
 }

@@ -22,7 +22,6 @@ Result<nlohmann::json> status_of(GroupId group, const RepliesByGroup& statuses);
 // Only the groups of `to` need to run.
 Result<> check_can_take_over(const std::vector<GroupId>& from, const std::vector<GroupId>& to,
                              const RepliesByGroup& statuses);
-Result<> check_all_rank_aliases_first(const std::string& name, const RepliesByGroup& statuses);
 Result<> check_all_know_of_standby(const std::vector<GroupId>& groups, const RepliesByGroup& statuses);
 Result<> check_computes_nothing(GroupId group, const RepliesByGroup& statuses);
 // Whether no group of `edited` is left to compute that group's model. Fails while those that are do not

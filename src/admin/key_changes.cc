@@ -78,7 +78,7 @@ class KeyCluster {
     for (const auto& [group, replies] : groups) {
       lacking.insert(group);
       for (const Result<json>& reply : replies) {
-        if (reply && reply->contains("groups")) answers.push_back(*reply);
+        if (reply) answers.push_back(*reply);
       }
     }
     for (const json& answer : answers) lacking.insert(answer.at("groups").begin(), answer.at("groups").end());
@@ -123,8 +123,7 @@ Result<> check_name_is_new(const KeyCommand& command, KeyCluster& cluster) {
   if (answers || (!may_be_in_use && !cluster.has_answered())) return {};
   return fail(
       fmt::format("cannot ask the cluster whether {} had a key before: {}\nWith --offline the key is added "
-                  "anyway, and the cluster refuses it if it knows the name. While its nodes still run 0.9.0 "
-                  "or earlier, use --same-user instead",
+                  "anyway, and the cluster refuses it if it knows the name",
                   command.name, answers.error().message));
 }
 

@@ -57,24 +57,18 @@ std::map<json, json> counts_among(const std::vector<json>& answers) {
 json missing_among(const std::vector<json>& answers) {
   std::map<int, bool> has_answered;
   std::vector<std::string> failures;
-  bool any_tells_of_removals = false;
   for (const json& answer : answers) {
     if (!answer.contains("group")) {
-      failures.push_back(answer.value("error", "a coordinator runs an older version"));
+      failures.push_back(answer.value("error", "an answer has no counts"));
       continue;
     }
     for (const json& group : answer.at("groups")) has_answered.try_emplace(group);
     has_answered[answer["group"]] = true;
-    any_tells_of_removals |= answer.contains("removed_groups");
   }
   json missing = json::array();
   for (const auto& [group, answered] : has_answered) {
     if (!answered) missing.push_back(fmt::format("no coordinator of group {} gave its counts", group));
   }
-  if (!any_tells_of_removals && !has_answered.empty() &&
-      has_answered.rbegin()->first >= std::ssize(has_answered))
-    missing.push_back(
-        "a group seems to have been removed, and coordinators before 0.12.0 leave its counts out");
   if (has_answered.empty() || !missing.empty()) std::ranges::copy(failures, std::back_inserter(missing));
   return missing;
 }

@@ -15,7 +15,7 @@ namespace {
 using Step = Erase::Step;
 using Ids = std::vector<StreamId>;
 
-// Each step's callback keeps it alive.
+// The orders that are under way keep it alive.
 class Deletion : public std::enable_shared_from_this<Deletion> {
  public:
   Deletion(DeleteOrder order, SendErase send, DeleteDone done)
@@ -27,14 +27,27 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     look_around();
   }
 
+  void abandon() {
+    if (has_begun_erasing_ || std::exchange(is_abandoned_, true)) return;
+    if (has_barred_) send_all(orders_for(Step::kLiftBar, {}), sender(), [](const auto&) {});
+  }
+
  private:
   using Next = void (Deletion::*)();
+
+  SendErase sender() {
+    return [self = shared_from_this()](Erase order, TakeErasure take) {
+      self->send_(std::move(order), [self, take = std::move(take)](const ApiResult<EraseAnswer>& answer) {
+        if (!self->is_abandoned_) take(answer);
+      });
+    };
+  }
 
   // It bars nothing, which would hold up new follow-ups in other groups although the stream is to stay.
   void look_around() {
     const SendErase noting_silence = [this](Erase order, TakeErasure take) {
       const GroupId group = order.id.group();
-      send_(std::move(order), [this, group, take = std::move(take)](const ApiResult<EraseAnswer>& answer) {
+      sender()(std::move(order), [this, group, take = std::move(take)](const ApiResult<EraseAnswer>& answer) {
         if (answer || answer.error().status != 503) return take(answer);
         std::erase(groups_, group);
         silence_ = answer.error();
@@ -42,7 +55,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
       });
     };
     send_all(orders_for(Step::kFindFollowUps, {order_.id}), noting_silence,
-             [self = shared_from_this()](const auto& sum) { self->on_looked_around(sum); });
+             [this](const auto& sum) { on_looked_around(sum); });
   }
 
   void on_looked_around(const ApiResult<EraseAnswer>& sum) {
@@ -81,17 +94,13 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
 
   // A bar that this does not reach is lifted by its own group.
   void lift_bars() {
-    send_all(orders_for(Step::kLiftBar, {}), send_,
-             [self = shared_from_this()](const auto&) { self->find_all_in_the_way(); });
+    send_all(orders_for(Step::kLiftBar, {}), sender(), [this](const auto&) { find_all_in_the_way(); });
   }
 
   void erase_while_barred() {
     erase_stream(order_.follow_ups == FollowUps::kErase ? &Deletion::find_all_to_erase
-                                                        : &Deletion::bar_again);
+                                                        : &Deletion::erase_follow_ups);
   }
-  // A coordinator of 0.12.0 lets its bar lapse.
-  void bar_again() { search(Step::kBarAgain, &Deletion::erase_follow_ups, &Deletion::report_lapsed_bar); }
-  void report_lapsed_bar() { done_(tl::unexpected(failure({503, "", "one was begun meanwhile"}))); }
   void find_all_in_the_way() { find(&Deletion::report_follow_ups); }
   void find_all_to_erase() { found_.empty() ? erase_follow_ups() : find(&Deletion::erase_follow_ups); }
 
@@ -121,15 +130,15 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
 
   void erase_stream(Next next) {
     const bool was_erased = std::exchange(has_begun_erasing_, true);
-    send_({.id = order_.id, .owner = order_.owner, .ticket = ticket_},
-          [this, next, was_erased, self = shared_from_this()](const auto& answer) {
-            if (!answer && answer.error().status != 404)
-              return done_(tl::unexpected(was_erased ? failure(answer.error()) : answer.error()));
-            if (!answer) not_found_ = answer.error();
-            if (answer) created_wall_ = answer->created_wall;
-            // What has expired can live on in its follow-ups, also in those that are not saved yet.
-            (this->*next)();
-          });
+    sender()({.id = order_.id, .owner = order_.owner, .ticket = ticket_},
+             [this, next, was_erased](const auto& answer) {
+               if (!answer && answer.error().status != 404)
+                 return done_(tl::unexpected(was_erased ? failure(answer.error()) : answer.error()));
+               if (!answer) not_found_ = answer.error();
+               if (answer) created_wall_ = answer->created_wall;
+               // What has expired can live on in its follow-ups, also in those that are not saved yet.
+               (this->*next)();
+             });
   }
 
   // From the last generation back, so that a DELETE which is sent again still finds the way to what is left.
@@ -163,13 +172,12 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   std::vector<Erase> orders_for(Step step, const Ids& sources) const {
     std::vector<Erase> orders;
     orders.reserve(groups_.size());
-    const bool only_looks = step == Step::kFindFollowUps || step == Step::kBarAgain;
     for (const GroupId group : groups_)
       orders.push_back({.id = StreamId{}.in_group(group),
                         .owner = order_.owner,
                         .step = step,
                         .sources = sources,
-                        .ticket = only_looks ? std::nullopt : ticket_,
+                        .ticket = step == Step::kFindFollowUps ? std::nullopt : ticket_,
                         .excuse = ExcuseQuery{order_.id, created_wall_, groups_, has_barred_}});
     return orders;
   }
@@ -180,18 +188,16 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
   void ask(const std::vector<Erase>& orders, std::function<void(const EraseAnswer&)> then) {
-    send_all(orders, send_, [this, then = std::move(then), self = shared_from_this()](const auto& answer) {
+    send_all(orders, sender(), [this, then = std::move(then)](const auto& answer) {
       answer ? then(*answer) : fail(answer.error());
     });
   }
 
   // Once the erasure has been ordered, only its verdict may lift the bars.
   void fail(const ApiError& error) {
-    const auto report = [self = shared_from_this(), why = failure(error)] {
-      self->done_(tl::unexpected(why));
-    };
+    const auto report = [this, why = failure(error)] { done_(tl::unexpected(why)); };
     if (!has_barred_ || has_begun_erasing_) return report();
-    send_all(orders_for(Step::kLiftBar, {}), send_, [report](const auto&) { report(); });
+    send_all(orders_for(Step::kLiftBar, {}), sender(), [report](const auto&) { report(); });
   }
 
   ApiError failure(ApiError error) const {
@@ -218,6 +224,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   std::optional<DeleteTicket> ticket_;
   bool has_barred_ = false;
   bool has_begun_erasing_ = false;
+  bool is_abandoned_ = false;
   std::optional<ApiError> not_found_;
 };
 
@@ -246,8 +253,12 @@ void send_all(const std::vector<Erase>& orders, const SendErase& send, TakeErasu
   }
 }
 
-void delete_stream(DeleteOrder order, SendErase send, DeleteDone done) {
-  std::make_shared<Deletion>(std::move(order), std::move(send), std::move(done))->begin();
+AbandonDelete delete_stream(DeleteOrder order, SendErase send, DeleteDone done) {
+  const auto deletion = std::make_shared<Deletion>(std::move(order), std::move(send), std::move(done));
+  deletion->begin();
+  return [weak = std::weak_ptr(deletion)] {
+    if (const std::shared_ptr<Deletion> under_way = weak.lock()) under_way->abandon();
+  };
 }
 
 }  // namespace moehub

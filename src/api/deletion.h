@@ -11,7 +11,7 @@
 namespace moehub {
 
 using TakeErasure = std::function<void(ApiResult<EraseAnswer>)>;
-// Takes an order to the group of its id. The answer comes later, or never if the client has left.
+// Takes an order to the group of its id. The answer comes later.
 using SendErase = std::function<void(Erase, TakeErasure)>;
 
 // All at once, so that a group that is down holds up no other. `done` waits for them all, and gets a refusal
@@ -30,6 +30,10 @@ struct DeleteOrder {
 // Given the follow-ups that stand in the way, which are none once the stream is erased.
 using DeleteDone = std::function<void(ApiResult<std::vector<StreamId>>)>;
 
-void delete_stream(DeleteOrder order, SendErase send, DeleteDone done);
+// For when the client has left. A deletion that has ordered its erasure goes on to its end. Any other lifts
+// its bars and stops, without calling `done`.
+using AbandonDelete = std::function<void()>;
+
+AbandonDelete delete_stream(DeleteOrder order, SendErase send, DeleteDone done);
 
 }  // namespace moehub

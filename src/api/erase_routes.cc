@@ -4,11 +4,14 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
-#include "api/deletion.h"
+#include "api/erase_steps.h"
 #include "api/server.h"
 
 namespace moehub {
 namespace {
+
+// For each key and lane. No connection bounds the deletions whose clients have left.
+constexpr int kMostAbandonedDeletes = 64;
 
 HttpResponse report_of(const std::string& name, uint64_t erased, const std::vector<GroupId>& groups) {
   // A revoked key is in no file, so a misspelt name cannot be refused.
@@ -46,14 +49,15 @@ void refuse_for(const std::vector<StreamId>& follow_ups, Front& front, HttpExcha
   exchange.respond(response);
 }
 
-// On behalf of the client of that reading.
-SendErase sender_for(Reading reading, Readers& readers) {
-  return [reading = std::move(reading), &readers](Erase order, TakeErasure take) {
-    Reading step = reading;
-    step.id = order.id;
-    step.take_erasure = std::move(take);
-    readers.erase(std::move(step), std::move(order));
-  };
+ApiResult<> admit_deletion(const std::shared_ptr<HttpExchange>& client,
+                           std::vector<std::weak_ptr<HttpExchange>>& under_way) {
+  std::erase_if(under_way, [](const auto& other) { return other.expired(); });
+  const auto has_left = [](const auto& other) { return other.lock()->closed(); };
+  if (std::ranges::count_if(under_way, has_left) >= kMostAbandonedDeletes)
+    return refuse(429, "overloaded",
+                  "too many of this key's DELETEs are still under way, though their clients have left");
+  under_way.push_back(client);
+  return {};
 }
 
 }  // namespace
@@ -61,6 +65,8 @@ SendErase sender_for(Reading reading, Readers& readers) {
 ApiResult<> ApiServer::erase_stream(Call& call) {
   const ApiResult<FollowUps> follow_ups = parse_follow_ups(call.request);
   if (!follow_ups) return tl::unexpected(follow_ups.error());
+  if (ApiResult<> admitted = admit_deletion(call.exchange, deleting_[call.caller->owner()]); !admitted)
+    return admitted;
   return reading_of(call, Reading::Form::kEnding).map([&](const Reading& reading) {
     const auto answer = [this, exchange = call.exchange, id = call.name,
                          object = reading.as_response ? "response" : "stream"](const auto& in_the_way) {
@@ -69,8 +75,7 @@ ApiResult<> ApiServer::erase_stream(Call& call) {
       exchange->respond({.body = json_text({{"id", id}, {"object", object}, {"deleted", true}})});
     };
     const auto begin = [this, reading, follow_ups = *follow_ups, answer] {
-      delete_stream({reading.id, reading.caller->owner(), follow_ups, readers_.groups()},
-                    sender_for(reading, readers_), answer);
+      delete_for(reading, follow_ups, readers_, answer);
     };
     *follow_ups == FollowUps::kKeep ? begin() : readers_.with_all_groups(call.exchange, begin);
   });

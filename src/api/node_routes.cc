@@ -128,7 +128,8 @@ ApiResult<> ApiServer::administer(Call& call) {
     return refuse(503, "unavailable", "this node was frozen while it held the command; give it again");
   admin_queries_[++last_query_] = call.exchange;
   transport_.send(control_lane(), AdminCommand{last_query_, action, call.name, call.key,
-                                               std::string(call.request.parameter("ticket").value_or(""))});
+                                               std::string(call.request.parameter("ticket").value_or("")),
+                                               call.request.parameter("accept_undone_erasures") == "true"});
   return {};
 }
 

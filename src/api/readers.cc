@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/http/no_client.h"
 #include "api/requests/choice_list.h"
 #include "protocol/backlog.h"
 #include "protocol/scheduling.h"
@@ -13,23 +14,6 @@ using Form = Reading::Form;
 
 constexpr Micros kShortestFreeze = 4 * kLongestSweepPeriod;
 constexpr size_t kBytesThatASocketTakes = 64 << 10;
-
-// For an order that this lane gives by itself.
-class NoClient final : public HttpExchange {
- public:
-  explicit NoClient(std::function<void(bool)> done = [](bool) {}) : done_(std::move(done)) {}
-
-  void respond(const HttpResponse& response) override { done_(response.status == 200); }
-  void begin_events(const HttpHeaders& /*headers*/) override {}
-  void write(std::string_view /*events*/, bool /*last*/) override {}
-  void abort() override {}
-  bool backed_up() const override { return false; }
-  bool closed() const override { return false; }
-  void watch(std::function<void()> /*on_change*/) override {}
-
- private:
-  std::function<void(bool)> done_;
-};
 
 Reading errand_for(const Reading& clients, const std::function<void(bool)>& done) {
   return {.form = Form::kEnding,

@@ -140,6 +140,8 @@ class ApiServer final : public Actor, public HttpHandler {
   std::unordered_map<uint64_t, std::shared_ptr<HttpExchange>> admin_queries_;
   std::unordered_map<uint64_t, std::function<void(const KeyFactsSaved&)>> key_queries_;
   std::vector<HeldCall> held_calls_;
+  // The clients of each owner's DELETEs. A deletion keeps its client until it has ended.
+  std::unordered_map<OwnerId, std::vector<std::weak_ptr<HttpExchange>>> deleting_;
 };
 
 // `work` returns an ApiResult, and runs off the lane unless `bytes` is small. `then` takes its value.

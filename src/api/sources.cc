@@ -1,6 +1,7 @@
 #include "api/sources.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -63,7 +64,8 @@ void Sources::add(const Mention& mention, const Request& earlier) {
     std::ranges::for_each(earlier.sources, note_group);
   }
   if (!earlier.cache_salt.empty()) salts_.insert(earlier.cache_salt);
-  oldest_wall_ = std::min(oldest_wall_, earlier.created_wall);
+  Micros& oldest_wall = oldest_walls_.try_emplace(mention.stream.group(), kNever).first->second;
+  oldest_wall = std::min(oldest_wall, earlier.created_wall);
   shortest_deadline_ = std::min(shortest_deadline_, earlier.deadline_wall - earlier.created_wall);
   if (mention.part == Mention::Part::kEverything) add_previous(mention.stream, earlier);
   if (mention.part == Mention::Part::kTurn && behind_items_.size() <= kUsualMostSources)
@@ -77,6 +79,7 @@ void Sources::add(const Mention& mention, const Request& earlier) {
 SourcesRead Sources::read_for(const Request& request) const {
   SourcesRead read{static_cast<uint32_t>(std::set(mentioned_.begin(), mentioned_.end()).size()),
                    shortest_deadline_};
+  for (const auto& [group, wall] : oldest_walls_) read.oldest.push_back({group, wall});
   if (read_in_.size() > kMostSourcesTraced) return read;
   for (const StreamId& source : request.sources) read.read_in.push_back(read_in_.at(source));
   return read;
@@ -148,7 +151,7 @@ ApiResult<> Sources::give_to(Request& request) const {
     own.save_over(request.presentation);
   }
   if (request.cache_salt.empty()) request.cache_salt = salt_for_all(salts_);
-  request.created_wall = oldest_wall_;
+  request.created_wall = std::ranges::min(std::views::values(oldest_walls_));
   return {};
 }
 

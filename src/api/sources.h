@@ -39,9 +39,9 @@ class Sources {
   std::vector<uint32_t> earlier_ages_;   // of those
   std::optional<StreamId> previous_;
   bool previous_may_be_first_ = false;
-  std::set<std::string> salts_;        // of those mentioned
-  Micros oldest_wall_ = kNever;        // of those mentioned
-  Micros shortest_deadline_ = kNever;  // likewise
+  std::set<std::string> salts_;             // of those mentioned
+  std::map<GroupId, Micros> oldest_walls_;  // of those mentioned, by each group's own clock
+  Micros shortest_deadline_ = kNever;       // of those mentioned
 };
 
 }  // namespace moehub

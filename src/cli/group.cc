@@ -19,6 +19,7 @@ struct GroupArguments {
   std::vector<GroupId> coming;
   bool coordinators_too = false;
   bool loses_streams = false;
+  bool accepts_undone_erasures = false;
   uint32_t wait_s = 10800;  // outlasts a stream, by the default settings
 };
 
@@ -53,7 +54,9 @@ Result<> forget(const GroupArguments& arguments, const ClusterClient& cluster) {
         return fail(fmt::format("{} still lists group {}", arguments.file, group));
     }
     // One that has just died still seems to be in service.
-    return try_until_it_works([&] { return forget_groups(arguments.leaving, cluster); }, 2 * kNewsLife);
+    return try_until_it_works(
+        [&] { return forget_groups(arguments.leaving, cluster, arguments.accepts_undone_erasures); },
+        2 * kNewsLife);
   });
 }
 
@@ -90,6 +93,9 @@ CommandAction declare(CLI::App& app) {
                          "Stop asking groups that were deleted from the file by hand. A retry with an "
                          "Idempotency-Key that they held then starts a second stream");
   forgetting->add_option("groups", arguments->leaving, "Their numbers")->required();
+  forgetting->add_flag("--accept-undone-erasures", arguments->accepts_undone_erasures,
+                       "Do not wait until their streams have expired. If their hosts return, they can show "
+                       "streams that were erased meanwhile");
   addresses[forgetting] = add_cluster_options(*forgetting);
   forgetting->get_option("--config")->required();
   return [=]() -> Result<> {

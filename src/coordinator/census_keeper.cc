@@ -5,8 +5,6 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include "coordinator/removed_groups.h"
-#include "protocol/closure.h"
 #include "streams/erasure/erasure_log.h"
 #include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_exchange.h"
@@ -66,7 +64,6 @@ void CensusKeeper::update(const GroupTable& table) {
     census.merge(GroupFact{.group = target.group});
   // Until then a row that is missing may only not have been read.
   if (ledger.heard_as_of() != 0) {
-    note_earlier_removals(table);
     note_listings(table);
     note_moving_keys(table.home);
   }
@@ -77,18 +74,6 @@ void CensusKeeper::update(const GroupTable& table) {
   if (!unsaved_.empty() && !std::exchange(is_saving_, true))
     ledger.save(unsaved_, [this](bool) { is_saving_ = false; });
   unsaved_.clear();
-}
-
-// 0.12.0 saved a removal only as the group's usage, and its members may still tell of keys that went there.
-void CensusKeeper::note_earlier_removals(const GroupTable& table) {
-  for (const GroupNews& row : table.groups) {
-    const bool is_only_rumoured = row.coordinators.empty() && !row.fresh() && gossiper_.has_listened();
-    // Only a group itself sets its common format, so one that has this one has outlasted 0.12.0.
-    const GroupFact fact = gossiper_.census().of(row.group);
-    if (is_only_rumoured && fact.generation == 1 && fact.common_format < kFirstFormatThatCloses &&
-        std::ranges::count(removed_groups_in(replica_.ledger().rows()), row.group, &RemovedGroup::group) > 0)
-      gossiper_.census().remove(row.group, 0);
-  }
 }
 
 // A file that still lists a removed group is old. One that lists it again has given its number to a new
@@ -103,10 +88,8 @@ void CensusKeeper::note_listings(const GroupTable& table) {
       want_saved(unlisted);
     } else if (replica_.ledger().rows().find(unlisted.key) == unlisted) {
       gossiper_.census().bring_back(fact.group);
-    } else if (row->fresh() && !row->standby &&
-               (row->birth == fact.birth || row->store_format < kFirstFormatThatCloses)) {
-      // The operator has switched back to it, or it runs 0.12.0 and cannot put itself back. But this news may
-      // be from before its removal.
+    } else if (row->fresh() && !row->standby && row->birth == fact.birth) {
+      // The operator has switched back to it. But this news may be from before its removal.
       const Micros since = in_service_since_[fact.group] =
           earlier.try_emplace(fact.group, clock_.now()).first->second;
       if (clock_.now() - since >= kNewsLife) gossiper_.census().bring_back(fact.group);
@@ -131,7 +114,10 @@ void CensusKeeper::note_own_removal(const GroupTable& table) {
   if (tenure == 0 && *began_with_streams_ &&
       (!own.exists() || holds_a_stream_from_before(own.removed_wall, replica_)))
     tenure = 1;
-  const bool holds_none = health.has_majority && !health.catching_up && replica_.keys_held() && !has_streams;
+  // An erased key would get 404 here, though it may have run again in another group.
+  const std::optional<KeysHeld> keys = replica_.keys_held();
+  const bool holds_none =
+      health.has_majority && !health.catching_up && !has_streams && keys && !keys->any_digest;
   if (tenure != 0 && (tenure % 2 == 0 || own.generation > tenure) && !holds_none)
     return want_saved(row_of_tenure(tenure + tenure % 2));
   // A new group's number may have been used before, which only the others can tell it.
@@ -192,6 +178,16 @@ void CensusKeeper::forget(Address asker, const AdminCommand& command) {
     return reply(AdminOutcome::kRefused, fmt::format("group {} is in service", group));
   if (!runs && !gossiper_.has_listened())
     return reply(AdminOutcome::kUnavailable, "this coordinator has only just started");
+  // Should its hosts return, it shows its streams until it hears from another group.
+  const Micros streams_last_for = gossiper_.longest_life_in(group) - gossiper_.silence_of(group);
+  if (!runs && streams_last_for > 0 && gossiper_.census().of(group).exists() &&
+      !command.accepts_undone_erasures) {
+    return reply(
+        AdminOutcome::kRefused,
+        fmt::format("if group {} returned, it could show streams that were erased meanwhile; wait {} s "
+                    "until they have expired, or give --accept-undone-erasures",
+                    group, streams_last_for / kSecond + 1));
+  }
   // One that was taken for lost counts again if it returns.
   gossiper_.census().remove(group, runs ? row->birth : 0, replica_.wall());
   gossiper_.tell_api_lanes();

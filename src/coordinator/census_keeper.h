@@ -10,7 +10,8 @@
 
 namespace moehub {
 
-// The group has been out of the census, so erasures may have passed over the streams that it holds.
+// The group has been out of the census, so erasures may have passed over the streams that it holds, and
+// their keys may have run again elsewhere.
 bool holds_forgotten_streams(const LedgerCopy& ledger);
 
 // Keeps the Gossiper's census and the group's ledger in step, so that every member knows of every group that
@@ -25,7 +26,6 @@ class CensusKeeper {
   void forget(Address asker, const AdminCommand& command);
 
  private:
-  void note_earlier_removals(const GroupTable& table);
   void note_listings(const GroupTable& table);
   void note_own_removal(const GroupTable& table);
   void note_moving_keys(GroupId home);

@@ -1,12 +1,9 @@
 #include "coordinator/closure.h"
 
 #include <map>
-#include <memory>
 
 #include "coordinator/census_keeper.h"
-#include "streams/ledger/census_rows.h"
 #include "streams/ledger/ledger_exchange.h"
-#include "streams/ledger/loss_row.h"
 #include "streams/ledger/usage_rows.h"
 
 namespace moehub {
@@ -16,16 +13,9 @@ namespace {
 constexpr Micros kLease = 8 * kSecond;
 // A request that was begun at the lease's last moment is acknowledged, or not, within this.
 constexpr Micros kLongestOpening = 6 * kSecond;
-// The command asks again several times a second.
-constexpr size_t kErasedAtOnce = 256;
 
 LedgerRow row_of(const ClosureOrder& order) {
   return {{RowKind::kClosure}, order.version, {static_cast<uint8_t>(order.state)}};
-}
-
-bool has_left_the_census(const LedgerCopy& ledger, GroupId home) {
-  const auto fact = ledger.find(key_of(CensusRowName{CensusRowName::kFact, home}));
-  return holds_forgotten_streams(ledger) || (fact && fact->version % 2 == 0);
 }
 
 }  // namespace
@@ -40,35 +30,12 @@ bool Closure::is_forgotten() const { return holds_forgotten_streams(replica_.led
 
 bool Closure::is_known() const { return replica_.ledger().heard_as_of() > clock_.now() - kLease; }
 
-// Once the group has left the census, erasures pass over them.
-bool Closure::erases_lost_streams(GroupId home) {
-  if (order().state != ClosureState::kStopped || !has_left_the_census(replica_.ledger().rows(), home))
-    return false;
-  if (erasing_ > 0) return true;
-  // The fastest member's clock dates an erasure.
-  const auto latest_wall = std::make_shared<Micros>(0);
-  for (const auto& [owner, id] : replica_.some_streams(kErasedAtOnce)) {
-    ++erasing_;
-    replica_.erase(owner, id, [this, latest_wall](const EraseOutcome& outcome) {
-      *latest_wall = std::max({*latest_wall, replica_.wall(), outcome.cut_off_wall + kMillisecond});
-      if (--erasing_ == 0) replica_.ledger().save({row_of_loss(*latest_wall)}, [](bool) {});
-    });
-  }
-  return erasing_ > 0 || is_forgotten();
-}
-
-void Closure::save(const ClosureOrder& wanted, GroupId home, const std::function<void(ClosureReply)>& done) {
+void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureReply)>& done) {
   const ReplicaHealth health = replica_.health();
   if (health.catching_up || !health.has_majority || !health.store_error.empty())
     return done({.failure = "this coordinator is not in step with a majority of its group"});
-  if (wanted.state != ClosureState::kOpen && health.format < kFirstFormatThatCloses)
-    return done({.failure = "a group closes only once each of its coordinators has run 0.13.0 or later, or "
-                            "is declared lost"});
-  if (wanted.version > 0 && wanted.state == ClosureState::kOpen) {
-    if (wanted > order() && erases_lost_streams(home))
-      return done({.failure = "it is erasing the streams that --lose-streams gave up"});
-    if (is_forgotten()) return done({.failure = kHoldsForgottenStreams});
-  }
+  if (wanted.version > 0 && wanted.state == ClosureState::kOpen && is_forgotten())
+    return done({.failure = kHoldsForgottenStreams});
   const ClosureOrder latest = std::max(wanted, order());
   const auto answer = [this, latest, done](bool is_saved) {
     if (!is_saved) return done({.failure = "no majority of this group's coordinators saved it in time"});
@@ -78,11 +45,7 @@ void Closure::save(const ClosureOrder& wanted, GroupId home, const std::function
           .kept_models = replica_.kept_models()});
   };
   if (latest == saved_ && latest == order()) return answer(true);
-  std::vector rows{row_of(latest)};
-  if (latest.state == ClosureState::kOpen && order().state == ClosureState::kStopped &&
-      has_left_the_census(replica_.ledger().rows(), home))
-    rows.push_back(row_of_loss(replica_.wall()));
-  replica_.ledger().save(rows, answer);
+  replica_.ledger().save({row_of(latest)}, answer);
 }
 
 uint64_t count_uncharged_choices(Replica& replica) {

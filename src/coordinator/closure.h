@@ -17,24 +17,20 @@ class Closure {
   ClosureOrder order() const;
   bool is_open() const { return order().state == ClosureState::kOpen && !is_forgotten(); }
   bool is_stopped() const { return order().state == ClosureState::kStopped || is_forgotten(); }
-  // It holds streams from before it was taken out of the census. No order opens it meanwhile.
+  // The group holds streams or keys from before it left the census. No order opens it meanwhile.
   bool is_forgotten() const;
   // Otherwise the group may have closed behind this member's back, so it must begin no stream.
   bool is_known() const;
 
   // Takes `wanted` unless a later order stands. `done` gets the one that does once a majority has saved it,
-  // and adds the obligations. A stopped group that has been removed opens only once it has erased its
-  // streams, and each order to open erases some.
-  void save(const ClosureOrder& wanted, GroupId home, const std::function<void(ClosureReply)>& done);
+  // and adds the obligations.
+  void save(const ClosureOrder& wanted, const std::function<void(ClosureReply)>& done);
 
  private:
-  bool erases_lost_streams(GroupId home);
-
   Replica& replica_;
   const Clock& clock_;
   ClosureOrder saved_;
   Micros saved_at_ = 0;
-  size_t erasing_ = 0;
 };
 
 // Linear in the ledger's charges.

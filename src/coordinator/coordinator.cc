@@ -117,10 +117,9 @@ void Coordinator::assess() {
                        membership_.peers_seem_to_serve() || !covered_, membership_.lag());
   const GroupTable& table = streams_.hosts().groups();
   const Closure& closure = streams_.closure();
-  const bool can_open = !closure.is_forgotten() || closure.order().state == ClosureState::kStopped;
   if (condition.health.serving && !closure.is_open() &&
       !std::ranges::find(table.groups, table.home, &GroupNews::group)->standby)
-    condition.health = {false, can_open ? kClosedInService : kHoldsForgottenStreams};
+    condition.health = {false, closure.is_forgotten() ? kHoldsForgottenStreams : kClosedInService};
   condition.may_lack_models = streams_.hosts().groups().lacks_a_group();
   streams_.set_condition(condition);
   membership_.gossiper().set_group_time(streams_.replica().wall());

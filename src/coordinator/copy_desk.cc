@@ -9,12 +9,17 @@
 namespace moehub {
 namespace {
 
-// Every coordinator of a group that has this one asks before it copies.
-constexpr uint32_t kFormatWithCopyMarks = 6;
-
 std::span<const StreamId> sources_read_for(const Submit& submit) {
   const std::span sources(submit.request.sources);
   return sources.first(std::min<size_t>(submit.sources_read.count, sources.size()));
+}
+
+// By that group's clock, or 0 if no source was read there.
+Micros date_of_oldest_source(const Submit& submit, GroupId group) {
+  const std::vector<OldestSource>& oldest = submit.sources_read.oldest;
+  if (oldest.empty()) return submit.request.created_wall;
+  const auto found = std::ranges::find(oldest, group, &OldestSource::group);
+  return found != oldest.end() ? found->created_wall : 0;
 }
 
 std::set<StreamId> sources_to_mark(const Submit& submit, const Replica& replica, const GroupTable& table) {
@@ -46,16 +51,16 @@ void CopyDesk::on_submit(Address from, Submit& submit) {
 }
 
 void CopyDesk::ask(uint64_t number, Held& held) {
-  const AskToCopy question{number,
-                           table_.home,
-                           held.submit.request.owner,
-                           {held.unmarked.begin(), held.unmarked.end()},
-                           held.submit.age,
-                           held.submit.request.created_wall};
+  AskToCopy question{number,
+                     table_.home,
+                     held.submit.request.owner,
+                     {held.unmarked.begin(), held.unmarked.end()},
+                     held.submit.age};
   std::set<GroupId> groups;
   for (const StreamId& source : held.submit.request.sources) groups.insert(source.group());
   for (const GroupNews& news : table_.groups) {
     if (news.group == table_.home || !groups.contains(news.group)) continue;
+    question.copies_from_wall = date_of_oldest_source(held.submit, news.group);
     // At first only one is asked.
     for (const CoordinatorLoad& coordinator : news.coordinators) {
       if (held.turn == 0 && !coordinator.serving && &coordinator != &news.coordinators.back()) continue;
@@ -113,8 +118,7 @@ void CopyDesk::on_marked(const CopyMarked& answer) {
   if (found == held_.end()) return;
   Held& held = found->second;
   if (!answer.doomed.empty()) return deny(answer.number, held);
-  if (answer.wall != 0)
-    held.leads[answer.group] = answer.wall - replica_.wall() + (clock_.now() - held.came_at);
+  held.leads[answer.group] = answer.wall - replica_.wall() + (clock_.now() - held.came_at);
   const std::span read = sources_read_for(held.submit);
   for (const StreamId& source : answer.marked) {
     if (source.group() == answer.group || std::ranges::count(read, source) == 0) held.unmarked.erase(source);
@@ -138,18 +142,13 @@ void CopyDesk::release(uint64_t number) {
   if (!entry) return;
   Held& held = entry.mapped();
   // Its sources' date will be compared with this group's cut-offs.
-  std::set<Micros> leads;
-  for (const StreamId& source : sources_read_for(held.submit)) leads.insert(held.leads[source.group()]);
-  Micros& copies_from_wall = held.submit.request.created_wall;
-  if (copies_from_wall != 0 && !leads.empty()) copies_from_wall -= *leads.rbegin();
+  Micros oldest_wall = kNever;
+  for (const StreamId& source : sources_read_for(held.submit)) {
+    if (const Micros date = date_of_oldest_source(held.submit, source.group()); date != 0)
+      oldest_wall = std::min(oldest_wall, date - held.leads[source.group()]);
+  }
+  if (oldest_wall != kNever) held.submit.request.created_wall = oldest_wall;
   pass_on_(held.key.lane, held.submit);
-}
-
-// 0.12.0 would never answer. A group takes every stream from before its format rose to be marked.
-bool CopyDesk::predates_marks(const StreamId& source, Micros read_at) const {
-  const GroupNews* news = table_.find(source.group());
-  return news != nullptr && news->age <= clock_.now() - read_at && !keep_marks_.contains(news->group) &&
-         table_.is_whole_for(read_at) && !table_.all_have_reached(kFormatWithCopyMarks);
 }
 
 void CopyDesk::release_those_that_need_no_marks() {
@@ -157,19 +156,14 @@ void CopyDesk::release_those_that_need_no_marks() {
   for (auto& [number, held] : held_) {
     // This member may only now have got the earlier follow-up for which the marks were made.
     const std::set<StreamId> needed = sources_to_mark(held.submit, replica_, table_);
-    std::erase_if(held.unmarked, [&](const StreamId& source) {
-      return !needed.contains(source) || predates_marks(source, held.came_at);
-    });
+    std::erase_if(held.unmarked, [&](const StreamId& source) { return !needed.contains(source); });
     if (held.unmarked.empty() && !held.is_doomed) free.push_back(number);
   }
   for (const uint64_t number : free) release(number);
 }
 
 void CopyDesk::tick() {
-  for (const GroupNews& news : table_.groups) {
-    if (news.store_format >= kFormatWithCopyMarks) keep_marks_.insert(news.group);
-  }
-  note_formats();
+  keep_marks_in_force();
   release_those_that_need_no_marks();
   std::erase_if(held_, [this](const auto& entry) {
     const Held& held = entry.second;
@@ -181,7 +175,7 @@ void CopyDesk::tick() {
   for (auto& [number, held] : held_) ask(number, held);
 }
 
-void CopyDesk::note_formats() {
+void CopyDesk::keep_marks_in_force() {
   CopyMarks* marks = replica_.copy_marks();
   const ReplicaHealth health = replica_.health();
   if (marks == nullptr || health.catching_up || health.time_unknown) return;
@@ -189,12 +183,9 @@ void CopyDesk::note_formats() {
   for (const GroupNews& news : table_.groups) {
     if (news.group == table_.home) continue;
     others.push_back(news.group);
-    // A new group has the older format until its coordinators have met.
-    const bool asks = news.store_format >= kFormatWithCopyMarks;
-    if (news.fresh() && (asks || std::ranges::any_of(news.coordinators, &CoordinatorLoad::serving)))
-      marks->note_whether_it_asks(news.group, asks, replica_.wall());
+    if (news.fresh()) marks->note_heard(news.group, replica_.wall());
   }
-  if (health.current && health.format >= kFormatWithCopyMarks && table_.whole_at != 0) marks->begin(others);
+  if (health.current && table_.whole_at != 0) marks->begin(others);
 }
 
 }  // namespace moehub

@@ -49,9 +49,8 @@ class CopyDesk {
   void on_marked(const CopyMarked& answer);
   void deny(uint64_t number, Held& held);
   void release(uint64_t number);
-  bool predates_marks(const StreamId& source, Micros read_at) const;
   void release_those_that_need_no_marks();
-  void note_formats();
+  void keep_marks_in_force();
 
   const Clock& clock_;
   Transport& transport_;
@@ -60,7 +59,6 @@ class CopyDesk {
   const PassOn pass_on_;
   std::map<uint64_t, Held> held_;
   uint64_t numbers_;
-  std::set<GroupId> keep_marks_;  // though a member that has just started may tell an earlier format
 };
 
 }  // namespace moehub

@@ -49,10 +49,11 @@ void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transpo
           from, EraseAnswer{.reader = reader, .follow_ups = std::move(*ids), .created_wall = created_wall});
     transport.send(from, Refused{reader, Refusal::kUnavailable, kNoMajority});
   };
-  replica.find_follow_ups(
-      {erase.owner, erase.sources, erase.step != Step::kFindFollowUps, erase.step == Step::kBarAgain,
-       erase.ticket, erase.excuse ? erase.excuse->created_wall : created_wall},
-      answer);
+  replica.find_follow_ups({.owner = erase.owner,
+                           .sources = erase.sources,
+                           .ticket = erase.ticket,
+                           .created_wall = erase.excuse ? erase.excuse->created_wall : created_wall},
+                          answer);
 }
 
 void save_erasure(const Erase& erase, Address from, Replica& replica, Transport& transport) {
@@ -102,7 +103,8 @@ void carry_out(const Erase& erase, Address from, GroupId home, Replica& replica,
   if (erase.step == Step::kExcuse && erase.excuse)
     return excuse(erase, *erase.excuse, from, replica, transport);
   if (erase.step == Step::kLiftBar) lift_bar(erase, replica);
-  if (erase.step != Step::kErase && erase.sources.empty())
+  // Only 0.13.1 bars again, and saved bars have kept out whatever that could find.
+  if (erase.step == Step::kBarAgain || (erase.step != Step::kErase && erase.sources.empty()))
     return transport.send(from, EraseAnswer{erase.reader});
   if (erase.step != Step::kErase && erase.step != Step::kEraseFollowUps)
     return find_follow_ups(erase, from, replica, transport);

@@ -136,7 +136,7 @@ void StreamService::on_erase(Address from, const Erase& erase) {
 
 void StreamService::on_closure_query(Address from, const ClosureQuery& query) {
   if (from.node() != transport_.self().node()) return;
-  closure_.save(query.order, hosts_.groups().home, [this, from, number = query.query](ClosureReply reply) {
+  closure_.save(query.order, [this, from, number = query.query](ClosureReply reply) {
     reply.query = number;
     if (reply.failure.empty()) reply.obligations = obligations();
     transport_.send(from, reply);

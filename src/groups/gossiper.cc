@@ -151,6 +151,11 @@ std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
   return std::nullopt;
 }
 
+Micros Gossiper::silence_of(GroupId group) const {
+  const auto heard = last_heard_at_.find(group);
+  return clock_.now() - (heard != last_heard_at_.end() ? heard->second : started_at_);
+}
+
 void Gossiper::on_message(const Envelope& envelope) {
   envelope.handle<AreYouThere>([&](const AreYouThere& question) {
     const Health health = observe_().health;
@@ -217,6 +222,7 @@ void Gossiper::merge(Gossip& gossip) {
     }
     any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
     if (news.keys) last_keys_[news.group] = {*news.keys, seen_at};
+    last_heard_at_[news.group] = now;
     known->second = {std::move(news), seen_at};
   }
   for (const auto& [group, keys, age] : gossip.last_keys) {

@@ -54,6 +54,8 @@ class Gossiper final : public Actor {
   Micros longest_life_in(GroupId group) const {
     return std::max(longest_life_, census_.of(group).longest_life);
   }
+  // For how long this node has had no news of it. Nothing from before this node's start counts.
+  Micros silence_of(GroupId group) const;
   // It has run for long enough to have heard every group within reach.
   bool has_listened() const { return clock_.now() >= started_at_ + kNewsLife; }
   // As in Gossip.
@@ -122,6 +124,7 @@ class Gossiper final : public Actor {
   std::vector<NodeId> strangers_;  // every other group's
   std::vector<Partner> partners_;
   std::map<GroupId, Heard> heard_;
+  std::map<GroupId, Micros> last_heard_at_;  // which outlasts the news
   std::map<GroupId, LastKeys> last_keys_;
   std::set<GroupId> past_key_holders_;
   Micros knows_past_key_holders_at_ = kNever;  // from its own disk, or else from gossip

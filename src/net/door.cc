@@ -255,7 +255,7 @@ class AsioDoor final : public Door {
     if (!link.transmit()) return give_up(*attempt);
     attempt->hello = *hello;
     const DirectoryEntry* entry = link.from_gateway() ? nullptr : find(attempt->peer.node());
-    if (!entry || hello->identity.address.empty()) return hand_over(*attempt);
+    if (!entry) return hand_over(*attempt);
     if (!attempt->dialling) return locate(*entry, attempt);
     answering_addresses_[attempt->reached] = hello->identity.address;
     hand_over(*attempt);

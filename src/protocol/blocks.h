@@ -89,7 +89,7 @@ struct FoundKept {
   GroupId group = 0;
   Address runner;
   std::vector<uint8_t> is_kept;      // for each of those
-  std::vector<Micros> expires_wall;  // likewise, but none from 0.12.0
+  std::vector<Micros> expires_wall;  // for each of those
 };
 
 }  // namespace moehub

@@ -11,15 +11,12 @@
 
 namespace moehub {
 
-// Of the store. An earlier release would keep the row, and go on taking streams.
-constexpr uint32_t kFirstFormatThatCloses = 6;
-
 // Reasons not to serve.
 constexpr const char* kClosedInService =
     "`moehub group remove` has closed this group; `moehub group switch --to` opens it";
 constexpr const char* kHoldsForgottenStreams =
     "this group was forgotten or removed, so its streams may have missed erasures; it serves again once they "
-    "have expired, or with empty folders";
+    "and their keys have expired, or with empty folders";
 
 // Stored. Of two with one version, the later in this list stands.
 enum class ClosureState : uint8_t {

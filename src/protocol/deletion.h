@@ -38,8 +38,8 @@ struct AskToCopy {
   GroupId group = 0;  // the sender's
   OwnerId owner = 0;
   std::vector<StreamId> sources;
-  Micros age = 0;  // these two are as in Submit
-  Micros copies_from_wall = 0;
+  Micros age = 0;               // as in Submit
+  Micros copies_from_wall = 0;  // the date of the oldest source that was read in the receiver's group, or 0
 };
 
 struct CopyMarked {
@@ -48,7 +48,7 @@ struct CopyMarked {
   std::vector<StreamId> marked;  // those that are the sender's, or that it holds a follow-up of
   std::vector<StreamId> doomed;  // by a DELETE, which may have done without the receiver
   GroupId group = 0;             // the sender's
-  Micros wall = 0;               // that group's time; 0.13.0 does not tell it
+  Micros wall = 0;               // that group's time
 };
 
 // Whether a DELETE may do without the groups that have not answered it.

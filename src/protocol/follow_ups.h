@@ -13,11 +13,11 @@ namespace moehub {
 struct FollowUpQuery {
   OwnerId owner = 0;
   std::vector<StreamId> sources;
-  bool bars = false;  // a member that holds none takes no new one for a few seconds
-  // So an untouched copy is one that the bar has kept from a majority, and is not listed. Otherwise the
-  // search would wait for a member that has died, and comes back without its bar.
+  bool unused = false;
+  // Only from 0.13.1, which searches again after its erasure. An untouched copy is then one that the bar has
+  // kept from a majority, and is not listed.
   bool were_barred = false;
-  // Each member saves this bar before it answers, in place of that one. 0.12.0 sends none.
+  // Each member saves this bar before it answers.
   std::optional<DeleteTicket> ticket;
   Micros created_wall = 0;  // of the ticket's stream, if that is known
 };

@@ -88,7 +88,7 @@ struct Erase {
     kErase,
     kFindFollowUps,
     kBarFollowUps,
-    kBarAgain,
+    kBarAgain,  // only from 0.13.1
     kEraseFollowUps,
     kTakeTicket,
     kLiftBar,
@@ -105,8 +105,7 @@ struct Erase {
   Micros cut_off_wall = 0;
   std::optional<Micros> sent_wall;
   Step step = Step::kErase;
-  // The four middle steps are about the follow-ups of these, and `id` then only names the group. The last
-  // three have none, so 0.12.0 answers them without doing anything.
+  // The four middle steps are about the follow-ups of these, and `id` then only names the group.
   std::vector<StreamId> sources;
   bool refused = false;  // it is a choice of a list that was refused, and so costs nothing
   // For such a choice that may never have been saved. The erasure of an unknown id is kept, and a key may

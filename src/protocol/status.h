@@ -90,6 +90,7 @@ struct AdminCommand {
   std::string node;
   std::string key;     // the admin's, which a gateway's control lane must pass on
   std::string ticket;  // from kGiveTicket; with it a declaration that is held up does nothing
+  bool accepts_undone_erasures = false;  // so a group may be forgotten while its streams can still be read
 };
 
 // As HTTP: 200 with {"message"}, then 404, 409 and 503 with {"error": {"message"}}.

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/erase_steps.h"
 #include "api/keys/counter.h"
 #include "base/probe.h"
 #include "protocol/gateway.h"
@@ -247,19 +248,13 @@ void SimApiLane::handle(ApiCall call, const std::shared_ptr<Socket>& socket) {
   Reading reading = reading_of(call, socket);
   if (call.route == Route::kCancel) return readers_.cancel(std::move(reading));
   if (call.route == Route::kDelete) {
-    const auto send = [this, reading](Erase order, TakeErasure take) {
-      Reading step = reading;
-      step.id = order.id;
-      step.take_erasure = std::move(take);
-      readers_.erase(std::move(step), std::move(order));
-    };
-    return delete_stream({call.id, call.owner, call.follow_ups, readers_.groups()}, send,
-                         [socket, reader = call.readers[0]](const auto& in_the_way) {
-                           if (in_the_way)
-                             socket->pass_on(EraseAnswer{.reader = reader, .follow_ups = *in_the_way});
-                           const bool not_found = !in_the_way && in_the_way.error().status == 404;
-                           socket->end(not_found ? Refusal::kNotFound : Refusal::kUnavailable);
-                         });
+    return delete_for(std::move(reading), call.follow_ups, readers_,
+                      [socket, reader = call.readers[0]](const auto& in_the_way) {
+                        if (in_the_way)
+                          socket->pass_on(EraseAnswer{.reader = reader, .follow_ups = *in_the_way});
+                        const bool not_found = !in_the_way && in_the_way.error().status == 404;
+                        socket->end(not_found ? Refusal::kNotFound : Refusal::kUnavailable);
+                      });
   }
   if (call.route == Route::kRead) {
     if (call.form != Reading::Form::kEvents) return readers_.attach(std::move(reading));

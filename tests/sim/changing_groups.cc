@@ -5,11 +5,13 @@
 #include "groups/lookout.h"
 #include "protocol/closure.h"
 #include "sim/keyed_users.h"
+#include "sim/switching_back.h"
 
 namespace moehub {
 namespace {
 
 constexpr uint32_t kGroups = 3;
+constexpr uint64_t kSeedsPerSwitchBack = 4;
 constexpr NodeId kGateway = 7;
 constexpr NodeId kOperator = 8;
 
@@ -131,7 +133,8 @@ class ChangingGroups {
     groups_.erase(group);
     for (const SimNode* node : coordinators()) {
       lane_of(kOperator).send(Address::of(node->id), AdminCommand{.action = AdminAction::kForgetGroup,
-                                                                  .node = std::to_string(group)});
+                                                                  .node = std::to_string(group),
+                                                                  .accepts_undone_erasures = true});
     }
     network_.run_for(kSecond);
     push(/*may_miss=*/true);
@@ -198,7 +201,12 @@ class ChangingGroups {
 }  // namespace
 
 Verdict simulate_changing_groups(Workload& workload, uint64_t seed, bool verbose) {
-  return ChangingGroups(workload, seed, verbose).run();
+  Verdict verdict = ChangingGroups(workload, seed, verbose).run();
+  if (seed % kSeedsPerSwitchBack != 0) return verdict;
+  const auto [violations, trace_hash] = simulate_switching_back(workload, seed, verbose);
+  std::ranges::copy(violations, std::back_inserter(verdict.violations));
+  verdict.trace_hash ^= trace_hash;
+  return verdict;
 }
 
 }  // namespace moehub

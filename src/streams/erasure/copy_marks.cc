@@ -9,8 +9,8 @@ namespace {
 // This row's version is odd while the marks count.
 constexpr const char* kBegun = "";
 
-// This row's version is odd while that group may copy without asking.
-std::string name_of_habit(GroupId group) { return std::to_string(group) + " asks"; }
+// This row's version is odd from when the marks begin until that group is heard.
+std::string name_of_unheard(GroupId group) { return std::to_string(group) + " asks"; }
 
 }  // namespace
 
@@ -48,7 +48,7 @@ bool CopyMarks::may_have_gone_elsewhere(const ExcuseQuery& query) const {
            const auto mark = marks.lower_bound({query.stream, 0});
            const auto all_before = static_cast<Micros>(version_of(std::to_string(group)));
            return (mark != marks.end() && mark->first == query.stream) ||
-                  version_of(name_of_habit(group)) % 2 == 1 ||
+                  version_of(name_of_unheard(group)) % 2 == 1 ||
                   (all_before != 0 && query.created_wall < all_before + margin_);
          });
 }
@@ -57,7 +57,7 @@ bool CopyMarks::may_have_gone_elsewhere(const ExcuseQuery& query) const {
 void CopyMarks::begin(std::span<const GroupId> others) {
   if (version_of(kBegun) % 2 == 1) return;
   for (const GroupId group : others)
-    ledger_.merge({{RowKind::kCopied, name_of_habit(group)}, version_of(name_of_habit(group)) | 1});
+    ledger_.merge({{RowKind::kCopied, name_of_unheard(group)}, version_of(name_of_unheard(group)) | 1});
   ledger_.merge({{RowKind::kCopied, kBegun}, version_of(kBegun) + 1});
 }
 
@@ -65,11 +65,11 @@ void CopyMarks::doubt() {
   if (version_of(kBegun) % 2 == 1) ledger_.merge({{RowKind::kCopied, kBegun}, version_of(kBegun) + 1});
 }
 
-void CopyMarks::note_whether_it_asks(GroupId group, bool asks, Micros wall) {
-  const uint64_t habit = version_of(name_of_habit(group));
-  if (asks == (habit % 2 == 0)) return;
-  if (asks) ledger_.merge({{RowKind::kCopied, std::to_string(group)}, static_cast<uint64_t>(wall)});
-  ledger_.merge({{RowKind::kCopied, name_of_habit(group)}, habit + 1});
+void CopyMarks::note_heard(GroupId group, Micros wall) {
+  const uint64_t unheard = version_of(name_of_unheard(group));
+  if (unheard % 2 == 0) return;
+  ledger_.merge({{RowKind::kCopied, std::to_string(group)}, static_cast<uint64_t>(wall)});
+  ledger_.merge({{RowKind::kCopied, name_of_unheard(group)}, unheard + 1});
 }
 
 void CopyMarks::forget_before(Micros wall) {

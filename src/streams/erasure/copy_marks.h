@@ -24,11 +24,11 @@ class CopyMarks {
   // Whether a group other than these may have copied the stream, or a follow-up of it, from this one.
   bool may_have_gone_elsewhere(const ExcuseQuery& query) const;
 
-  // Once all of this group's members ask for marks. Until they are heard to do so too, the others may not.
+  // Marks count from now on. Each of the others may hold a copy of any stream from before it is next heard.
   void begin(std::span<const GroupId> others);
   // Some may have been lost, so none counts until they begin again.
   void doubt();
-  void note_whether_it_asks(GroupId group, bool asks, Micros wall);
+  void note_heard(GroupId group, Micros wall);
   void forget_before(Micros wall);
 
  private:

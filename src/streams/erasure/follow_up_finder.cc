@@ -39,7 +39,6 @@ FollowUpFinder::Listed FollowUpFinder::list(const FollowUpQuery& query) {
     return record != nullptr && !may_have_been_shown(record->progress);
   });
   if (ids.size() > kMostListed) ids.resize(kMostListed);
-  if (query.bars && !query.ticket && ids.empty()) table_.pledges().bar_follow_ups(query.owner, query.sources);
   return ids;
 }
 

@@ -103,23 +103,4 @@ bool Pledges::is_overtaken(const RecordQuestion& request) const {
   return request.copies_from_wall < cut_off && request.sent_wall < later_by(cut_off, margin_);
 }
 
-void Pledges::bar_follow_ups(OwnerId owner, std::span<const StreamId> sources) {
-  const Micros now = clock_.now();
-  for (; !bars_by_end_.empty() && bars_by_end_.front().first <= now; bars_by_end_.pop_front()) {
-    const auto bar = barred_until_.find(bars_by_end_.front().second);
-    if (bar != barred_until_.end() && bar->second <= now) barred_until_.erase(bar);
-  }
-  for (const StreamId& source : sources) {
-    barred_until_[{owner, source}] = now + promise_time_;
-    bars_by_end_.emplace_back(now + promise_time_, Source{owner, source});
-  }
-}
-
-bool Pledges::bars(OwnerId owner, std::span<const StreamId> sources) const {
-  return std::ranges::any_of(sources, [&](const StreamId& source) {
-    const auto bar = barred_until_.find({owner, source});
-    return bar != barred_until_.end() && clock_.now() < bar->second;
-  });
-}
-
 }  // namespace moehub

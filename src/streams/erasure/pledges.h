@@ -1,9 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
-#include <span>
 
 #include "streams/erasure/held_erasures.h"
 #include "streams/erasure/recent_walls.h"
@@ -51,13 +49,7 @@ class Pledges {
   void load(const SavedPledge& pledge);
   void forget_lapsed();
 
-  // Keeps out untouched copies with one of these sources, for the rest of a search and the erasure after it.
-  void bar_follow_ups(OwnerId owner, std::span<const StreamId> sources);
-  bool bars(OwnerId owner, std::span<const StreamId> sources) const;
-
  private:
-  using Source = std::pair<OwnerId, StreamId>;
-
   Micros last_cut_off(OwnerId owner) const;
 
   ReplicaGroup& group_;
@@ -74,8 +66,6 @@ class Pledges {
   std::set<std::pair<Micros, StreamId>> saved_by_lapse_;
   RecentWalls dates_ahead_;
   Micros latest_date_at_start_ = 0;
-  std::map<Source, Micros> barred_until_;
-  std::deque<std::pair<Micros, Source>> bars_by_end_;
 };
 
 }  // namespace moehub

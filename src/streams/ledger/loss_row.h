@@ -4,9 +4,8 @@
 
 namespace moehub {
 
-// The group has come back from a removal. What it erased until `wall` may have run again in another group.
-inline LedgerRow row_of_loss(Micros wall = 0) {
-  return {{RowKind::kClosure, "lost"}, static_cast<uint64_t>(wall)};
-}
+// Only 0.13.1 wrote this row, when it erased a removed group's streams to open that again. What was erased
+// until the time in its version may have run again in another group.
+inline LedgerRow row_of_loss() { return {{RowKind::kClosure, "lost"}}; }
 
 }  // namespace moehub

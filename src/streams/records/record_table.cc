@@ -134,10 +134,6 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
   }
   if (is_denied(copy.origin, copy.progress, pledges_.denied_before(copy.id, theirs.owner))) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
-  if (!own && is_untouched(copy.progress) && pledges_.bars(theirs.owner, theirs.sources)) {
-    MOEHUB_PROBE("records.follow_up_barred");
-    return false;
-  }
   if (!own && observer_.keeps_out(copy)) return false;
   if (own && is_later_stream(own->created_wall, theirs)) return false;
   if (const Erasure* known = erasures_.find_stored({copy.id})) {

@@ -416,7 +416,7 @@ def test_a_restored_group_waits_for_a_group_that_one_of_its_files_lacks(start_cl
     for node in restored:
         node.restart()
     assert first_status_at(first, key) == 503
-    moehub("group", "forget", 1, "--config", config)
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", config)
     wait_until(lambda: all(status_at(node, cluster.api_key) == 200 for node in restored), "service")
 
 

@@ -22,7 +22,7 @@ def forget_second_group(start_cluster, *settings):
     files = Files(start_cluster(groups=2, workers=4, coordinators=1, set=["key_groups=1", *settings]))
     (staying,), (returning,) = files.first_group, files.others
     saved = respond_in(1, returning)
-    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", lose_second_group(files))
     return files, staying, returning, saved
 
 
@@ -80,9 +80,11 @@ def test_its_old_backup_is_refused_once_it_has_begun_anew(start_cluster):
     returning.kill(signal.SIGINT)
     logs = (files.cluster.dir / f"logs/{returning.name}.log").read_text() + log.read_text()
     restore = ["restore", "--config", files.shared, "--name", returning.name, "--from", backup, "--logs"]
-    assert "forgotten" in moehub(*restore, input=logs, check=False).stderr
     returning.wipe()
-    assert "forgotten" in moehub(*restore, input=logs, check=False).stderr
+    shutil.copytree(backup, returning.data_dir, dirs_exist_ok=True)
+    assert "forgotten" in moehub(*restore, "--without-streams", input=logs, check=False).stderr
+    returning.wipe()
+    assert "--accept-undone-erasures" in moehub(*restore, input=logs, check=False).stderr
     moehub(*restore, "--accept-undone-erasures", input=logs)
 
 
@@ -90,7 +92,7 @@ def test_new_keys_do_not_wait_for_the_next_group_with_its_number(start_cluster):
     files = Files(start_cluster(groups=2, workers=4, coordinators=1))
     (staying,) = files.first_group
     key_of_second_group(staying)
-    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", lose_second_group(files))
     files.give(staying, with_key_groups(files.whole, 1))
     wait_until(lambda: len(staying.status()["groups"]) == 2, "it to be listed again")
     assert send_keyed(staying, "new").status == 200
@@ -114,7 +116,7 @@ def test_an_old_folder_is_refused_once_the_others_have_begun_anew(start_cluster)
     files = Files(start_cluster(groups=2, workers=4, set="key_groups=1"))
     *emptied, late = files.others
     saved = f"/v1/responses/{respond_in(1, late)}"
-    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", lose_second_group(files))
     wait_until(lambda: files.first_group[0].request("DELETE", saved).status == 404, "its erasure")
     for node in files.first_group:
         files.give(node, files.whole)
@@ -157,6 +159,19 @@ def test_a_removed_coordinator_does_not_close_the_next_group_with_its_number(sta
     assert emptied[0].post("/admin/closure", {}).json()["state"] == "open"
 
 
+def switch_back_with_empty_folders(files, leaving, coming, returning):
+    """With its old folders, the group refuses."""
+    switch = ("group", "switch", "--from", leaving, "--to", coming, "--config", files.shared, "--wait")
+    refusal = moehub(*switch, 1, check=False)
+    assert refusal.returncode == 1 and "empty folders" in refusal.stderr
+    for node in returning:
+        node.kill()
+        node.wipe()
+    for node in returning:
+        node.restart()
+    moehub(*switch, 60)
+
+
 @pytest.mark.parametrize("coordinators", [1, 3])
 def test_a_switch_back_after_lose_streams_opens_it_without_them(start_cluster, coordinators):
     files = Files(start_cluster(groups=2, workers=4, coordinators=coordinators, set="key_groups=1"))
@@ -170,7 +185,7 @@ def test_a_switch_back_after_lose_streams_opens_it_without_them(start_cluster, c
     wait_until(lambda: len(files.first_group[-1].status()["groups"]) == 1, "the removal to be read")
     assert files.first_group[-1].request("DELETE", saved).status == 404
 
-    moehub("group", "switch", "--from", 0, "--to", 1, "--config", files.shared, "--wait", 30)
+    switch_back_with_empty_folders(files, 0, 1, files.others)
     for node in files.first_group:
         files.give(node, files.shared.read_text())
     assert respond_in(1, staying)
@@ -178,18 +193,36 @@ def test_a_switch_back_after_lose_streams_opens_it_without_them(start_cluster, c
     assert {node.get(saved).status for node in files.others} == {404}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/forgotten-group-returns-with-erased-streams.md")
-def test_its_streams_stay_hidden_before_it_hears_of_that(start_cluster):
+def test_it_is_forgotten_unasked_only_once_its_streams_have_expired(start_cluster):
+    settings = ["key_groups=1", "deadline_s=10", "retention_s=20", "max_clock_skew_s=1"]
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set=settings))
+    (staying,), (returning,) = files.first_group, files.others
+    saved = respond_in(1, returning)
+    forget = ("group", "forget", 1, "--config", lose_second_group(files))
+    wait_until(
+        lambda: "--accept-undone-erasures" in staying.post("/admin/groups/1/forget").text(), "a refusal"
+    )
+    wait_until(lambda: moehub(*forget, check=False).returncode == 0, "its streams to expire")
+    staying.kill()
+    returning.restart()
+    wait_until(returning.healthy)
+    assert returning.get(f"/v1/responses/{saved}").status == 404
+
+
+def test_one_that_was_forgotten_sooner_serves_until_it_hears_of_that(start_cluster):
+    """It sees the same as if the other groups were down."""
     _, staying, returning, saved = forget_second_group(start_cluster)
     staying.kill()
     returning.restart()
-    wait_until(lambda: returning.healthy() or has_stopped(returning))
-    assert returning.get(f"/v1/responses/{saved}").status != 200
+    wait_until(returning.healthy)
+    assert returning.get(f"/v1/responses/{saved}").status == 200
+    staying.restart()
+    wait_until(lambda: has_stopped(returning), "it to hear of that")
 
 
 def lose_streams_of(keys, start_cluster, coordinators):
     files = Files(start_cluster(groups=2, workers=4, coordinators=coordinators, set="key_groups=1"))
-    assert {send_keyed(files.first_group[0], key).status for key in keys} == {200}
+    lost = [id_once_served(files.first_group[0], key) for key in keys]
     moehub("group", "switch", "--from", 0, "--to", 1, "--config", files.shared)
     for node in files.others:
         pushed = files.give(node, files.shared.read_text())
@@ -197,11 +230,11 @@ def lose_streams_of(keys, start_cluster, coordinators):
     for node in files.others:
         files.give(node, pushed.read_text())
     wait_until(lambda: all(len(node.status()["groups"]) == 1 for node in files.others), "the removal")
-    return files
+    return files, lost
 
 
 def switch_back(files):
-    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared, "--wait", 30)
+    switch_back_with_empty_folders(files, 1, 0, files.first_group)
     for node in files.others:
         files.give(node, files.shared.read_text())
     wait_until(lambda: all(len(node.status()["groups"]) == 2 for node in files.others), "the switch")
@@ -223,15 +256,15 @@ def id_once_served(node, key):
 
 @pytest.mark.parametrize("coordinators", [1, 3])
 def test_a_key_that_ran_again_after_lose_streams_is_joined_after_a_switch_back(start_cluster, coordinators):
-    files = lose_streams_of("abc", start_cluster, coordinators)
+    files, lost = lose_streams_of("abc", start_cluster, coordinators)
     ids = [id_once_served(files.others[0], key) for key in "abc"]
     switch_back(files)
+    wait_until(lambda: files.first_group[0].request("DELETE", f"/v1/streams/{lost[0][-32:]}").status == 404)
     for node in files.cluster.coordinators:
         assert [id_once_served(node, key) for key in "abc"] == ids
 
 
-@pytest.mark.xfail(reason="journal/bugs/switch-back-makes-a-live-retry-404.md")
 def test_a_switch_back_after_lose_streams_leaves_their_keys_free(start_cluster):
-    files = lose_streams_of("k", start_cluster, coordinators=1)
+    files, _ = lose_streams_of("k", start_cluster, coordinators=1)
     switch_back(files)
     assert id_once_served(files.first_group[0], "k")

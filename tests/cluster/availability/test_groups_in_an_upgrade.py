@@ -61,7 +61,7 @@ def forget_and_list_again(start_cluster, last_program):
     (staying,), (returning,) = files.first_group, files.others
     upgrade(files.cluster, [staying])
     respond_in(1, returning)
-    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", lose_second_group(files))
     time.sleep(1)  # for the census to note that the file lacks it
     files.give(staying, files.whole)
     wait_until(lambda: len(staying.status()["groups"]) == 2, "it to be listed again")

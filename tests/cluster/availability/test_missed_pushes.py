@@ -105,6 +105,20 @@ def test_a_silent_group_is_not_taken_for_gone_even_after_a_restart(start_cluster
     ) == {503}
 
 
+def test_a_group_of_which_nobody_has_heard_looks_like_none_until_it_is_heard(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
+    (unaware,), (unheard,) = files.first_group, files.others
+    saved = f"/v1/responses/{respond_in(1, unheard)}"
+    unheard.kill()
+    unaware.kill()
+    unaware.wipe()
+    files.give(unaware, files.old)
+    wait_until(lambda: unaware.get(saved).status == 404, "the only answer that it can give")
+    unheard.restart()
+    wait_until(lambda: unaware.get(saved).status == 503, "it to hear of the group")
+    assert unheard.get(saved).status == 200
+
+
 def lose_second_group(files):
     """Returns the file that no longer lists it."""
     files.kill_others()
@@ -121,7 +135,7 @@ def test_a_lost_groups_keys_are_refused_until_the_operator_forgets_it(start_clus
     assert send_keyed(node, key).status == 503
     assert "still lists" in moehub("group", "forget", 1, "--config", files.shared, check=False).stderr
     assert "never" in moehub("group", "forget", 7, "--config", edited, check=False).stderr
-    moehub("group", "forget", 1, "--config", edited)
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", edited)
     node.restart()
     wait_until(node.healthy)
     assert (send_keyed(node, key).status, node.resume(lost).status) == (200, 404)
@@ -146,7 +160,7 @@ def test_a_number_that_is_used_again_is_a_new_group(start_cluster):
     stale = [files.first_group[0], cluster.gateway]
     for node in stale:
         files.give(node, files.whole)
-    moehub("group", "forget", 1, "--config", lose_second_group(files))
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", lose_second_group(files))
     files.give(cluster.gateway, files.old)
     for node in stale:
         wait_until(lambda node=node: node.resume("0001" + 28 * "f").status == 404, "the group to be gone")

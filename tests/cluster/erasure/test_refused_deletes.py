@@ -14,7 +14,7 @@ def restart_with_a_peer_away(coordinators, saved):
     first, restarted, absent = coordinators
     absent.kill()
     restarted.kill()
-    restarted.restart()
+    restarted.reboot()
     wait_until(lambda: statuses([first, restarted], saved) == {200}, "a majority")
 
 
@@ -36,7 +36,6 @@ def test_a_refused_delete_bars_no_follow_up(start_cluster):
     assert ask(home, "So?", first).status == 200
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="abandoned-delete-still-bars-follow-ups")
 def test_a_delete_whose_client_has_left_bars_no_follow_up(start_cluster):
     first, home, elsewhere = turn_that_a_second_group_cannot_vouch_for(start_cluster(groups=2, workers=4))
     with closing(elsewhere._send("DELETE", f"/v1/responses/{first}")) as connection:

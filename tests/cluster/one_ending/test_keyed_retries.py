@@ -108,7 +108,7 @@ def test_after_the_lowest_group_is_removed(start_cluster):
     for name in leaving:
         cluster.node(name).kill()
         edit(cluster, without_node(name))
-    moehub("group", "forget", 0, "--config", cluster.dir / "cluster.toml")
+    moehub("group", "forget", 0, "--accept-undone-erasures", "--config", cluster.dir / "cluster.toml")
     wait_until(lambda: len(node.status()["groups"]) == 2, "the edit")
     assert ids_and_tokens(node, kept) == kept != {}
 

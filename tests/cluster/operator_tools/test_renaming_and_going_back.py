@@ -1,10 +1,8 @@
-"""The operator's procedures with renamed nodes, racks and an older version."""
+"""The operator's procedures with renamed nodes and racks."""
 
-import http.server
 import json
 import shutil
 import signal
-import threading
 
 from harness import completion, moehub
 from procedures import commands_of, follow
@@ -41,24 +39,3 @@ def test_the_steps_for_a_new_model_call_hosts_and_not_racks(start_cluster, tmp_p
     noting = 'ssh() { echo "$2" >> called; }\n'
     follow(cluster, noting + restart, tmp_path, MOEHUB_CONFIG=str(cluster.dir / "cluster.toml"))
     assert (tmp_path / "called").read_text().split() == ["127.0.0.1"] * 6
-
-
-def test_wait_says_that_an_older_coordinator_cannot_tell(shared_cluster):
-    status = shared_cluster.coordinators[0].status()
-    status["nodes"] = [{"name": "c0", "role": "coordinator", "state": "up", "detail": ""}]
-
-    class OlderCoordinator(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            body = json.dumps(status).encode()
-            self.send_response(200)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-    with http.server.HTTPServer(("127.0.0.1", 0), OlderCoordinator) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        done = moehub(
-            "wait", "c0", "--url", f"http://127.0.0.1:{server.server_port}", "--wait", 0, check=False
-        )
-        server.shutdown()
-    assert done.returncode == 1 and "before 0.8.0" in done.stderr

@@ -26,14 +26,6 @@ TEST(UsageReport, ARemovedGroupCountsBesideALaterOneWithItsNumber) {
   EXPECT_EQ(sum_usage({heir, counts_of(1, 500, 300)})["total"]["requests"], 321);
 }
 
-TEST(UsageReport, CoordinatorsThatLeaveRemovedGroupsOutDoNotLowerTheSumUnnoticed) {
-  json newer = counts_of(1, 100, 1);
-  newer["removed_groups"].push_back(counts_of(0, 50, 20));
-  EXPECT_EQ(sum_usage({counts_of(1, 100, 1), newer})["total"]["requests"], 21);
-  EXPECT_EQ(sum_usage({counts_of(1, 100, 1)})["missing"].size(), 1);
-  EXPECT_EQ(sum_usage({counts_of(0, 100, 1)})["missing"].size(), 0);
-}
-
 TEST(UsageReport, AHandOverHasEveryCountInSmallPiecesAndOneRowOfAnUnusedGroup) {
   json used = counts_of(0, 1, 0);
   json unused = counts_of(1, 1, 0);

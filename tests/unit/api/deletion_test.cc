@@ -5,7 +5,6 @@
 #include <set>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "api/shapes/presentation.h"
 #include "api/sources.h"
@@ -124,15 +123,6 @@ TEST_F(Deleting, ErasesNothingWhileAGroupCannotBeAskedUnlessFollowUpsAreToStay) 
   EXPECT_THAT(streams_, IsEmpty());
 }
 
-TEST_F(Deleting, SparesAFollowUpThatAGroupWithoutSavedBarsAcknowledged) {
-  fails_ = [this](const Erase& order) {
-    if (order.step == Step::kErase) streams_[turn(1, 2)] = {kFirst};
-    return false;
-  };
-  EXPECT_EQ(run(FollowUps::kRefuse).error().code, "outcome_unknown");
-  EXPECT_TRUE(streams_.contains(turn(1, 2)));
-}
-
 TEST_F(Deleting, KeepsOutTheUnsavedFollowUpsOfAStreamThatHasExpired) {
   streams_.clear();
   for (const FollowUps follow_ups : {FollowUps::kRefuse, FollowUps::kErase}) {
@@ -186,6 +176,17 @@ TEST(Sources, AreWhatIsCopiedAndWhatThatWasCopiedFrom) {
   ASSERT_TRUE(sources.give_to(request));
   EXPECT_THAT(request.sources,
               ElementsAre(turn(0, 1), turn(0, 2), turn(0, 3), turn(0, 11), turn(0, 20), turn(0, 10)));
+}
+
+TEST(Sources, HaveAnOldestDateInEachGroup) {
+  Sources sources;
+  for (const auto& [id, created_wall] : {std::pair(turn(0, 1), 30), {turn(1, 2), 10}, {turn(0, 3), 20}})
+    sources.add({.stream = id, .part = Mention::Part::kTurn}, {.created_wall = created_wall});
+  Request request;
+  ASSERT_TRUE(sources.give_to(request));
+  EXPECT_THAT(sources.read_for(request).oldest,
+              ElementsAre(testing::FieldsAre(0, 20), testing::FieldsAre(1, 10)));
+  EXPECT_EQ(request.created_wall, 10);
 }
 
 TEST(Sources, OfAnEndlessConversationGoBackAsFarAsItsPromptCan) {

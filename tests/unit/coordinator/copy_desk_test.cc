@@ -7,9 +7,9 @@ namespace {
 
 // The group of a follow-up's source is in the news, but gives no mark.
 struct CopyDeskTest : testing::Test {
-  bool is_acknowledged(const GroupNews& other, uint32_t common_format = 0) {
-    const GroupNews own{.age = 0, .coordinators = {{1}}, .store_format = 6};
-    member.service.set_workers({.groups = {own, other}, .common_format = common_format}, Coverage::kWhole);
+  bool is_acknowledged(const GroupNews& other) {
+    const GroupNews own{.age = 0, .coordinators = {{1}}};
+    member.service.set_workers({.groups = {own, other}}, Coverage::kWhole);
     network.run_for(2 * kSecond);
     Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner};
     request.sources = {StreamId{2, ++readers}.in_group(1)};
@@ -24,22 +24,9 @@ struct CopyDeskTest : testing::Test {
   ReaderId readers = 0;
 };
 
-TEST_F(CopyDeskTest, NeedsNoMarkFromAGroupThatIsNotUpgraded) {
-  EXPECT_TRUE(is_acknowledged({.group = 1, .age = kGossipInterval, .store_format = 0}));
-  EXPECT_TRUE(is_acknowledged({.group = 1, .age = kGossipInterval, .store_format = 5}));
-}
-
-TEST_F(CopyDeskTest, NeedsOneIfItsNewsIsOlderThanTheRequest) {
-  EXPECT_FALSE(is_acknowledged({.group = 1, .age = 2 * kSecond, .store_format = 5}));
-}
-
-TEST_F(CopyDeskTest, NeedsOneFromAGroupThatHasEverBeenUpgraded) {
-  EXPECT_FALSE(is_acknowledged({.group = 1, .age = 0, .store_format = 6}));
-  EXPECT_FALSE(is_acknowledged({.group = 1, .age = 0, .store_format = 0}));
-}
-
-TEST_F(CopyDeskTest, NeedsOneFromAnyGroupAfterTheUpgrade) {
-  EXPECT_FALSE(is_acknowledged({.group = 1, .age = 0, .store_format = 5}, 6));
+TEST_F(CopyDeskTest, NeedsAMarkWhateverFormatTheGroupTellsOf) {
+  for (const uint32_t format : {0U, 5U, kFirstFormat, kNewestFormat})
+    EXPECT_FALSE(is_acknowledged({.group = 1, .age = 0, .store_format = format})) << format;
 }
 
 }  // namespace

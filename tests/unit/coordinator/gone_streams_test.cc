@@ -1,7 +1,6 @@
 // A reader or a DELETE that is held up or cut off, while its stream expires or gets a follow-up.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -21,8 +20,7 @@ struct GoneStreams : testing::Test {
 
   explicit GoneStreams(Micros stall_timeout = 200 * kSecond, KeyMark key = {}) {
     GroupTable table{.groups = {{.group = 0, .age = 0, .coordinators = {{1}, {2}, {3}}},
-                                {.group = 1, .age = 0, .coordinators = {{4}, {5}, {6}}}},
-                     .common_format = kNewestFormat};
+                                {.group = 1, .age = 0, .coordinators = {{4}, {5}, {6}}}}};
     for (const NodeId first : {1, 4}) {
       StreamOptions options{.members = {first, first + 1, first + 2}};
       options.settings.hub_lanes = 1;
@@ -267,38 +265,45 @@ TEST_F(SkewedGroups, AnOwnersErasureSparesAFollowUpWhoseParentOnlySeemsEarlier) 
   EXPECT_TRUE(saves_a_follow_up(-12 * kSecond, /*parent_comes_first=*/false));
 }
 
-struct SourcesInTwoGroups : GoneStreams {
-  // Both are made after their owner's erasure. The follow-up goes to the group that is `lead` ahead.
-  bool saves_a_follow_up(Micros lead) {
-    for (const NodeId node : {1, 2, 3}) network.set_wall_skew(node, lead);
-    network.run_for(20 * kSecond);
-    for (const NodeId node : {3, 6})
-      at(node).ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = at(node).service.replica().wall()});
-    network.run_for(kSecond);
-    Submit submit{1, {2, 3}, {{.prompt = {1}, .max_tokens = kLength}, kOwner}};
-    const std::vector<StreamId> sources{{2, 2}, kFollowUp};
-    at(2).ask(Submit{1, sources[0], submit.request});
-    at(5).ask(Submit{1, sources[1], submit.request});
-    network.run_for(kSecond);
-    submit.request.sources = sources;
-    submit.request.created_wall = at(5).mail.all<Opened>().at(0).request.created_wall;
-    submit.sources_read.count = 2;
-    submit.sent_wall = at(1).service.replica().wall();
-    at(1).ask(submit);
-    network.run_for(4 * kSecond);
-    return at(1).refusals().empty() && at(1).mail.count<Opened>() > opened_before;
-  }
+// How far the follow-up's group is ahead, whether each group's source is made before the owner's erasure, and
+// whether that reaches the other group too.
+struct SourcesInTwoGroups : GoneStreams, testing::WithParamInterface<std::tuple<Micros, bool, bool, bool>> {};
 
+TEST_P(SourcesInTwoGroups, HaveAFollowUpUnlessOneIsOlderThanTheOwnersErasure) {
+  const auto [lead, own_is_older, other_is_older, reaches_both] = GetParam();
+  const std::vector<StreamId> sources{{2, 2}, kFollowUp};
+  const Request plain{{.prompt = {1}, .max_tokens = kLength}, kOwner};
+  const auto make_sources = [&](bool own, bool other) {
+    if (own) at(2).ask(Submit{1, sources[0], plain});
+    if (other) at(5).ask(Submit{1, sources[1], plain});
+    network.run_for(kSecond);
+  };
+  const auto erase_owner_at = [&](NodeId node) {
+    at(node).ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = at(node).service.replica().wall()});
+  };
+  for (const NodeId node : {1, 2, 3}) network.set_wall_skew(lead > 0 ? node : node + 3, std::abs(lead));
+  network.run_for(20 * kSecond);
+  make_sources(own_is_older, other_is_older);
+  erase_owner_at(3);
+  if (reaches_both) erase_owner_at(6);
+  network.run_for(kSecond);
+  make_sources(!own_is_older, !other_is_older);
+
+  const auto date_at = [&](NodeId node) { return at(node).mail.all<Opened>().at(0).request.created_wall; };
+  Submit submit{2, {2, 3}, plain};
+  submit.request.sources = sources;
+  submit.request.created_wall = std::min(date_at(2), date_at(5));
+  submit.sources_read = {.count = 2, .oldest = {{0, date_at(2)}, {1, date_at(5)}}};
+  submit.sent_wall = at(1).service.replica().wall();
   const size_t opened_before = at(1).mail.count<Opened>();
-};
-
-TEST_F(SourcesInTwoGroups, AnEarlierErasureSparesTheirFollowUp) { EXPECT_TRUE(saves_a_follow_up(0)); }
-
-// A known issue: one date stands for the sources of both groups.
-TEST_F(SourcesInTwoGroups, AnEarlierErasureShouldSpareTheirFollowUpThoughClocksDiffer) {
-  const bool is_saved = saves_a_follow_up(12 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+  at(1).ask(submit);
+  network.run_for(4 * kSecond);
+  EXPECT_EQ(at(1).mail.count<Opened>() > opened_before, !own_is_older && !other_is_older);
 }
+
+INSTANTIATE_TEST_SUITE_P(AnyClocks, SourcesInTwoGroups,
+                         testing::Combine(testing::Values(-12 * kSecond, 0, 12 * kSecond), testing::Bool(),
+                                          testing::Bool(), testing::Bool()));
 
 TEST_F(GoneStreams, ADeleteThatIsHeldUpUntilAFollowUpIsAcknowledgedErasesNothing) {
   const DeleteTicket ticket = bar_everywhere();

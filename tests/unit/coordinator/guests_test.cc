@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -130,19 +129,6 @@ TEST_F(GuestsTest, AFlexRequestThatKeepsComingBackLearnsThatItsHostComputesNothi
   EXPECT_EQ(why, Refusal::kUnavailable);
   EXPECT_GE(network.now(), stalled_at);
   expect_nothing_left();
-}
-
-// Expected to fail; see journal/bugs/rare-silences-with-full-caches.md.
-TEST_F(GuestsTest, AFlexRequestShouldLearnThatThoughNobodyTellsItsHostHowLongItHasWaited) {
-  for (const NodeId node : {7, 8, 9}) at(node).room.is_full = true;
-  Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner, kOtherModel};
-  request.precedence.flex = true;
-  const Micros until = network.now() + 2 * Settings().stall_timeout;
-  for (ReaderId round = 1; network.now() < until; ++round) {
-    at(1).ask(Submit{.reader = round, .id = kStream, .request = request});
-    ASSERT_TRUE(network.run_until([&] { return at(1).mail.count<Refused>() == round; }, 20 * kSecond));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at(1).refusals().back(), Refusal::kUnavailable), "kUnavailable");
 }
 
 TEST_F(GuestsTest, AFrozenHostIsLeftForItsPeer) {

@@ -19,7 +19,7 @@ class SavedBars : public GroupFixture {
   DeleteTicket bar() {
     const DeleteTicket ticket = take_ticket();
     bool none = false;
-    a_->find_follow_ups({.sources = {kSource}, .bars = true, .ticket = ticket},
+    a_->find_follow_ups({.sources = {kSource}, .ticket = ticket},
                         [&](const auto& ids) { none = ids && ids->empty(); });
     EXPECT_TRUE(network_.run_until([&] { return none; }));
     return ticket;
@@ -46,9 +46,8 @@ class BarsWithAPeerAway : public SavedBars {
  protected:
   bool is_found_free(Micros created_wall) {
     std::optional<bool> none;
-    a_->find_follow_ups(
-        {.sources = {kSource}, .bars = true, .ticket = take_ticket(), .created_wall = created_wall},
-        [&](const auto& ids) { none = ids && ids->empty(); });
+    a_->find_follow_ups({.sources = {kSource}, .ticket = take_ticket(), .created_wall = created_wall},
+                        [&](const auto& ids) { none = ids && ids->empty(); });
     EXPECT_TRUE(network_.run_until([&] { return none.has_value(); }));
     return none.value_or(false);
   }
@@ -190,7 +189,7 @@ TEST_F(SavedBars, AMissingMarkProvesNothingOnceAMajorityOfDisksHasGoneBack) {
   wait();
   EXPECT_TRUE(b_->copy_marks()->may_have_gone_elsewhere(query));
   b_->copy_marks()->begin(std::vector<GroupId>{1});
-  b_->copy_marks()->note_whether_it_asks(1, true, b_->wall());
+  b_->copy_marks()->note_heard(1, b_->wall());
   EXPECT_TRUE(b_->copy_marks()->may_have_gone_elsewhere(query));
   EXPECT_FALSE(b_->copy_marks()->may_have_gone_elsewhere({kId, b_->wall() + 61 * kSecond, {0}}));
 }

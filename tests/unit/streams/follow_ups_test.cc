@@ -1,5 +1,6 @@
 // Records that hold a copy of other streams' text.
 
+#include "streams/erasure/bars.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -26,14 +27,16 @@ class FollowUps : public GroupFixture {
     ASSERT_TRUE(network_.run_until([&] { return member.replica().view(id).has_value(); }));
   }
 
-  std::optional<Ids> find(SimMember& member, const StreamId& source = kSource, bool bars = false,
-                          bool were_barred = false) {
+  std::optional<Ids> find(SimMember& member, const StreamId& source = kSource,
+                          const std::optional<DeleteTicket>& bar = {}, bool were_barred = false) {
     std::optional<std::optional<Ids>> found;
-    member->find_follow_ups({0, {source}, bars, were_barred},
+    member->find_follow_ups({.sources = {source}, .were_barred = were_barred, .ticket = bar},
                             [&](std::optional<Ids> ids) { found.emplace(std::move(ids)); });
     EXPECT_TRUE(network_.run_until([&] { return found.has_value(); }));
     return found.value_or(std::nullopt);
   }
+
+  DeleteTicket bar_of(const StreamId& source) { return a_->ticket_for(0, source, 0).value().value(); }
 
   void expect_saved(const std::function<void(EraseDone)>& begin) {
     std::optional<EraseOutcome> outcome;
@@ -175,24 +178,29 @@ TEST_F(FollowUps, AreNotShownByAMemberThatMissedTheErasure) {
   expect_on_no_disk(kId);
 }
 
-TEST_F(FollowUps, AreNotAcknowledgedWhileBarredAndAreAgainSoonAfter) {
-  EXPECT_THAT(find(a_, kSource, /*bars=*/true), Optional(IsEmpty()));
+TEST_F(FollowUps, AreNotAcknowledgedWhileBarredAndAreAgainOnceThatIsLifted) {
+  const DeleteTicket bar = bar_of(kSource);
+  EXPECT_THAT(find(a_, kSource, bar), Optional(IsEmpty()));
   follow(b_, kThird, {kSource}, /*owner=*/7);
   submit(c_, kId, {kSource});
   wait(ReplicaOptions{}.open_timeout + kSecond);
   EXPECT_TRUE(c_.failures.contains(kId));
-  wait(ReplicaOptions{}.open_timeout);
+  a_->bars()->lift(bar, /*has_erased=*/false);
   follow(c_, {4, 4}, {kSource});
 }
 
 TEST_F(FollowUps, ThatRaceWithABarAreEitherListedOrNeverAcknowledged) {
   std::set<bool> outcomes;
-  for (uint64_t round = 1; round <= 60; ++round) {
+  for (uint64_t round = 1; round <= 240; ++round) {
     const StreamId source{round, 0};
     const StreamId id{round, 1};
-    submit(*members_[round % 3], id, {source});
-    wait(static_cast<Micros>(round) * 20);
-    const bool listed = !find(a_, source, /*bars=*/true).value().empty();
+    // From well before the search until after its bar is saved.
+    network_.after(static_cast<Micros>(round) * 20,
+                   [=, this] { submit(*members_[round % 3], id, {source}); });
+    wait(1220);
+    const DeleteTicket bar = bar_of(source);
+    const bool listed = !find(a_, source, bar).value().empty();
+    if (listed) a_->bars()->lift(bar, /*has_erased=*/false);
     wait(kSecond);
     EXPECT_EQ(members_[round % 3]->replica().view(id).has_value(), listed) << round;
     outcomes.insert(listed);
@@ -204,23 +212,14 @@ TEST_F(FollowUps, ThatABarHasKeptOutAreErasedThoughAMemberWithTheBarDies) {
   for (const SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
   submit(a_, kId, {kSource});
   ASSERT_TRUE(network_.run_until([&] { return a_.replica().holds(kId); }));
-  EXPECT_THAT(find(c_, kSource, /*bars=*/true), Optional(IsEmpty()));
+  EXPECT_THAT(find(c_, kSource, bar_of(kSource)), Optional(IsEmpty()));
   b_.crash();
   a_.muted.clear();
-  ASSERT_THAT(find(c_, kSource, /*bars=*/true, /*were_barred=*/true), Optional(IsEmpty()));
+  ASSERT_THAT(find(c_, kSource, {}, /*were_barred=*/true), Optional(IsEmpty()));
   erase_follow_ups(c_);
   b_.start();
   expect_on_no_disk(kId);
   EXPECT_TRUE(a_.failures.contains(kId));
-}
-
-TEST_F(FollowUps, ThatBeganAfterABarLapsedAreListed) {
-  EXPECT_THAT(find(c_, kSource, /*bars=*/true), Optional(IsEmpty()));
-  wait(3 * ReplicaOptions{}.open_timeout);
-  follow(a_, kId, {kSource});
-  a_->claim(kId, 0);
-  wait(20 * kMillisecond);
-  EXPECT_THAT(find(c_, kSource, /*bars=*/true, /*were_barred=*/true), Optional(ElementsAre(kId)));
 }
 
 TEST_F(FollowUps, TheirErasuresDoNotCountAsUnknownIds) {

@@ -2,8 +2,6 @@
 
 #include "streams/upgrade/upgrade.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "streams/upgrade/old_values.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
@@ -263,8 +261,9 @@ TEST_P(Upgrade, SuspectsThemUnderEveryModelIfAllItsRecordsAreLater) {
   EXPECT_EQ(suspects(kOwner, kOldModel + 1), GetParam() == 2);
 }
 
-// Expected to fail: only the turn that has expired named kFinished.
-TEST_P(Upgrade, ShouldTraceAConversationPastATurnThatWasAlreadyGone) {
+// Only the turn that has expired could have named kFinished. Without it, kRunning may as well have had the
+// same text typed again, so a DELETE of kFinished must spare it. Erasing the owner takes it.
+TEST_P(Upgrade, TracesAConversationOnlyAsFarAsATurnThatWasAlreadyGone) {
   const Bytes saved = bytes_in_turn(
       old::Presentation{.echoed = R"({"previous_response_id":"resp_)" + kExpired.to_string() + "\"}"});
   presentation_.assign(saved.begin(), saved.end());
@@ -272,7 +271,13 @@ TEST_P(Upgrade, ShouldTraceAConversationPastATurnThatWasAlreadyGone) {
   start_all(kRetention);
   wait();
   ASSERT_TRUE(a_->is_copied(kOwner, kExpired));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_->is_copied(kOwner, kFinished)), "is_copied");
+  EXPECT_FALSE(a_->is_copied(kOwner, kFinished));
+  a_->erase_follow_ups(kOwner, {kFinished}, [](EraseOutcome) {});
+  wait();
+  EXPECT_TRUE(a_->holds(kRunning));
+  a_->erase_before(kOwner, a_->wall() + kSecond, [](EraseOutcome) {});
+  wait();
+  EXPECT_FALSE(a_->holds(kRunning));
 }
 
 TEST_P(Upgrade, LeavesAnOwnersStreamsErasable) {
