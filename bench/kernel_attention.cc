@@ -42,7 +42,7 @@ class Rig {
     Rope(std::min(arithmetic_, Arithmetic::kWide), shape_.size, 65536).at(7, rotations_[0], rotations_[1]);
 
     // Copies of one page, in no order, far more than the processor's caches hold.
-    const size_t page_bytes = kBlockRows * shape_.row_bytes();
+    const size_t page_bytes = shape_.bytes_in_a_page();
     pages_.resize((size_t{256 + 64 * options.threads} << 20) / page_bytes);
     memory_ = allocate_huge_pages(pages_.size() * page_bytes);
     for (size_t page = 0; page < pages_.size(); ++page) pages_[page] = memory_.get() + page * page_bytes;

@@ -84,10 +84,10 @@ class Rig {
              [&] { sampler.next_tokens(model_.head, draws, tokens); });
     }
     Bytes row;
-    caches_[0].export_rows(0, 1, true, row);
+    const SealedRows sealed = caches_[0].export_rows(0, 1, true, row);
     report("importing a cache row", 1, [&] {
       const uint32_t position = random_() % options_.context;
-      MOEHUB_CHECK(next_cache().import_rows(position, position + 1, true, row));
+      MOEHUB_CHECK(next_cache().import_rows(position, position + 1, true, sealed));
     });
     report("making, copying into and freeing a cache", 1, [&] {
       SpanCache(config(), 0, config().layers, options_.context).copy_from(next_cache(), options_.context);

@@ -73,8 +73,8 @@ class Share {
     for (uint32_t stream = 0; stream <= options.streams; ++stream) {
       SpanCache& cache =
           caches_.emplace_back(config, 0, config.layers, options.context + options.prompt_rows + 1);
-      MOEHUB_CHECK(
-          cache.import_rows(0, options.context, true, Bytes(options.context * cache.row_bytes(true), 1)));
+      MOEHUB_CHECK(cache.import_rows(0, options.context, true,
+                                     seal(Bytes(options.context * cache.row_bytes(true), 1))));
     }
   }
 

@@ -6,6 +6,11 @@
 
 #include "base/flipped_bit.h"
 
+#include <fmt/core.h>
+
+#include "base/flipped_bit.h"
+#include "kernels/parity.h"
+
 namespace moehub {
 namespace {
 
@@ -21,12 +26,13 @@ void copy_flipped(const void* from, void* to) {
   std::memcpy(to, &quad, kQuad);
 }
 
-// Where a position's first key bytes, first value byte and exponents are.
+// Where a position's first key bytes, first value byte, exponents and parity are.
 struct Slot {
   uint8_t* key;
   uint8_t* value;
   uint8_t* exponents;
   uint8_t* value_exponent;
+  uint8_t* parity;
 };
 
 inline Slot locate(const HeadCache& cache, uint32_t position) {
@@ -35,10 +41,29 @@ inline Slot locate(const HeadCache& cache, uint32_t position) {
   const size_t tile = slot / kTile * cache.tile_bytes();
   const size_t lane = slot % kTile;
   return {page.keys() + tile + lane * kQuad, page.values() + tile + lane / 2 * 2 * kTile + lane % 2,
-          page.exponents() + slot, page.value_exponents() + slot};
+          page.exponents() + slot, page.value_exponents() + slot, page.parities() + slot};
 }
 
 using FourQuads = uint32_t __attribute__((vector_size(16)));
+
+FourQuads quads_at(const uint8_t* from) {
+  FourQuads quads;
+  std::memcpy(&quads, from, sizeof quads);
+  return quads;
+}
+
+Parity xor_across(FourQuads quads) { return quads[0] ^ quads[1] ^ quads[2] ^ quads[3]; }
+
+// A row is too short to pay for a call of parity_of(). Keys have the same parity with their offset.
+uint8_t parity_of_row(const uint8_t* row, HeadShape shape) {
+  const uint8_t* const exponents = row + 2 * size_t{shape.size};
+  FourQuads quads{};
+  for (size_t i = 0; i < shape.size; i += sizeof quads) {
+    quads ^= quads_at(row + i) ^ quads_at(row + shape.size + i);
+    if (shape.has_high_keys()) quads ^= quads_at(exponents + 2 + i);
+  }
+  return byte_parity(xor_across(quads)) ^ exponents[0] ^ (shape.exponent_bytes == 2 ? exponents[1] : 0);
+}
 
 FourQuads offset_weights(const int8_t* row, size_t first) {
   FourQuads quads;
@@ -181,8 +206,32 @@ PackedMatrix PackedMatrix::pack(const MatrixView& stored, uint8_t* storage, std:
   return matrix;
 }
 
-void HeadCache::write(uint32_t position, const uint8_t* row) const {
+void HeadPage::fill(const uint8_t* rows) const {
+  std::memcpy(data, rows, bytes());
+  const auto source_of = [&](const uint8_t* own) { return rows + (own - data); };
+  for (size_t first = 0; first < kBlockRows; first += kTile) {
+    FourQuads keys[kTile / 4] = {};
+    FourQuads values[kTile / 2] = {};
+    for (size_t at = first * shape.size; at < (first + kTile) * shape.size; at += kValueChunkBytes) {
+      for (size_t i = 0; i < kValueChunkBytes / sizeof(FourQuads); ++i) {
+        const auto quads_of = [&](size_t index) {
+          return quads_at(source_of(plane(index)) + at + i * sizeof(FourQuads));
+        };
+        keys[i % 4] ^= quads_of(0) ^ (shape.has_high_keys() ? quads_of(2) : FourQuads{});
+        values[i / 2] ^= quads_of(1);
+      }
+    }
+    for (size_t lane = 0, slot = first; lane < kTile; ++lane, ++slot) {
+      const Parity of_value = xor_across(values[lane / 2]) & 0x00ff00ffU << lane % 2 * 8;
+      parities()[slot] = byte_parity(keys[lane / 4][lane % 4] ^ of_value) ^ source_of(exponents())[slot] ^
+                         (shape.exponent_bytes == 2 ? source_of(value_exponents())[slot] : 0);
+    }
+  }
+}
+
+uint8_t HeadCache::write(uint32_t position, const uint8_t* row) const {
   const Slot slot = locate(*this, position);
+  const uint8_t parity = *slot.parity = parity_of_row(row, shape);
   const size_t size = shape.size;
   for (size_t chunk = 0; chunk < size; chunk += kTile) {
     for (size_t i = chunk; i < chunk + kTile; i += kQuad) copy_flipped(row + i, slot.key + i * kTile);
@@ -192,9 +241,10 @@ void HeadCache::write(uint32_t position, const uint8_t* row) const {
   *slot.value_exponent = row[2 * size + shape.exponent_bytes - 1];
   for (size_t i = 0; shape.has_high_keys() && i < size; i += kQuad)
     copy_flipped(row + 2 * size + 2 + i, slot.key + 2 * size * kBlockRows + i * kTile);
+  return parity;
 }
 
-void HeadCache::read(uint32_t position, uint8_t* row) const {
+uint8_t HeadCache::read(uint32_t position, uint8_t* row) const {
   const Slot slot = locate(*this, position);
   const size_t size = shape.size;
   for (size_t chunk = 0; chunk < size; chunk += kTile) {
@@ -205,6 +255,12 @@ void HeadCache::read(uint32_t position, uint8_t* row) const {
   row[2 * size + shape.exponent_bytes - 1] = *slot.value_exponent;
   for (size_t i = 0; shape.has_high_keys() && i < size; i += kQuad)
     copy_flipped(slot.key + 2 * size * kBlockRows + i * kTile, row + 2 * size + 2 + i);
+  return *slot.parity;
+}
+
+void HeadCache::report_flip(uint32_t from, uint32_t to, std::string_view when) const {
+  report_flipped_bit(fmt::format("the cache rows of positions {} to {} in KV head {}, found {}", from, to - 1,
+                                 kv_head, when));
 }
 
 void HeadCache::prefetch(uint32_t position) const {
@@ -215,6 +271,7 @@ void HeadCache::prefetch(uint32_t position) const {
   }
   __builtin_prefetch(slot.exponents);
   __builtin_prefetch(slot.value_exponent);
+  __builtin_prefetch(slot.parity);
 }
 
 void HeadCache::prefetch_range(uint32_t first, uint32_t last) const {
@@ -222,6 +279,7 @@ void HeadCache::prefetch_range(uint32_t first, uint32_t last) const {
   for (uint32_t tile = 0; tile < tiles; ++tile) {
     const Slot slot = locate(*this, (first / kTile + tile) * kTile);
     __builtin_prefetch(slot.exponents);
+    __builtin_prefetch(slot.parity);
     for (size_t offset = 0; offset < tile_bytes(); offset += kCacheLine) {
       __builtin_prefetch(slot.key + offset);
       __builtin_prefetch(slot.value + offset);

@@ -138,6 +138,9 @@ struct PackedMatrix {
 // Names the matrix from the panel's seal.
 [[gnu::cold]] void report_flipped_weights(const uint8_t* panel, MatrixForm form);
 
+// Caches are kept, shared and freed in blocks of this many positions. A *page* is one layer of a block.
+constexpr uint32_t kBlockRows = 128;
+
 // Of one position of one KV head. Such a row outside the cache is its int8 key, its int8 value, their
 // exponents (the low and high half of a byte if narrow, else a byte each) and any high bytes of the key.
 struct HeadShape {
@@ -150,27 +153,33 @@ struct HeadShape {
             static_cast<uint8_t>(key_bits)};
   }
   int32_t key_limit() const { return (1 << (key_bits - 1)) - 1; }
-  bool has_high_keys() const { return key_bits > 8; }
+  constexpr bool has_high_keys() const { return key_bits > 8; }
   // Keys, values and any high bytes of the keys.
-  size_t planes() const { return has_high_keys() ? 3 : 2; }
+  constexpr size_t planes() const { return has_high_keys() ? 3 : 2; }
   size_t row_bytes() const { return planes() * size + exponent_bytes; }
+  // In a page each row also has a parity: the XOR of its bytes.
+  size_t bytes_in_a_page() const { return kBlockRows * (row_bytes() + 1); }
 };
-
-// Caches are kept, shared and freed in blocks of this many positions. A *page* is one layer of a block.
-constexpr uint32_t kBlockRows = 128;
 
 // A view of one KV head of a page; position p is in slot p % kBlockRows. Keys and values are in tiles of 16
 // slots: keys and their high bytes as [4 dimensions][slot][4], values as [16 dimensions][2 slots][16][2].
+// In memory the rows' parities lie just before `data`. A page of zeros is sound.
 struct HeadPage {
   uint8_t* data = nullptr;
   HeadShape shape;
 
+  uint8_t* parities() const { return data - kBlockRows; }
   uint8_t* exponents() const { return data; }
   // The same as exponents() if they share a byte.
   uint8_t* value_exponents() const { return keys() - kBlockRows; }
   uint8_t* keys() const { return data + size_t{kBlockRows} * shape.exponent_bytes; }
   uint8_t* values() const { return plane(1); }
   uint8_t* plane(size_t index) const { return keys() + index * kBlockRows * shape.size; }
+  // Of the rows, without their parities.
+  size_t bytes() const { return kBlockRows * shape.row_bytes(); }
+
+  // Copies bytes() that lie like a page's, and gives each row the parity that it has there.
+  void fill(const uint8_t* rows) const;
 };
 
 // A view of one KV head of one layer. Only the pages of the positions that are used need exist.
@@ -181,13 +190,16 @@ struct HeadCache {
   HeadShape shape;
 
   size_t tile_bytes() const { return size_t{kTile} * shape.size; }
-  size_t offset_in_page() const { return size_t{kv_head} * kBlockRows * shape.row_bytes(); }
+  size_t offset_in_page() const { return kv_head * shape.bytes_in_a_page() + kBlockRows; }
   HeadPage page_of(uint32_t position) const {
     return {pages[size_t{position} / kBlockRows * stride] + offset_in_page(), shape};
   }
 
-  void write(uint32_t position, const uint8_t* row) const;
-  void read(uint32_t position, uint8_t* row) const;
+  // Both return the row's parity: the one that it gets, and the one that it got.
+  uint8_t write(uint32_t position, const uint8_t* row) const;
+  uint8_t read(uint32_t position, uint8_t* row) const;
+  // Says that positions [from, to) do not have their parities. `when` is for the operator.
+  void report_flip(uint32_t from, uint32_t to, std::string_view when) const;
   // Starts fetching the lines that write() or read() will touch.
   void prefetch(uint32_t position) const;
   // Starts fetching positions [first, last], or the first kCachePrefetchBytes of their keys and of their

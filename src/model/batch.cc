@@ -13,7 +13,7 @@ Batch::Batch(const ModelConfig& config, ThreadPool* pool)
 void Batch::clear() {
   places_.clear();
   caches_.clear();
-  export_bytes_ = 0;
+  export_count_ = 0;
 }
 
 void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden) {
@@ -25,25 +25,37 @@ void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, 
   const bool alone = count == 1 && earlier == rows();
   if (earlier < rows()) places_[earlier].alone = false;
   caches_.resize(rows() + count, cache);
-  for (uint32_t i = 0; i < count; ++i) {
-    const size_t export_at = export_bytes_ + i * head_row_bytes(config_);
-    places_.push_back({cache, first_position + i, count, export_at, alone});
+  for (uint32_t i = 0; i < count; ++i)
+    places_.push_back({cache, first_position + i, count, export_count_ + i, alone});
+  export_count_ += count * cache->row_bytes(true) / head_row_bytes(config_);
+  if (export_parities_.size() < export_count_) {
+    export_parities_.resize(export_count_);
+    exports_.resize(export_count_ * head_row_bytes(config_));
   }
-  export_bytes_ += count * cache->row_bytes(true);
-  if (exports_.size() < export_bytes_) exports_.resize(export_bytes_);
   rotations_.reshape(rows(), 2);
 }
 
 void Batch::drop_rows_from(size_t first) {
-  export_bytes_ = places_[first].export_at;
+  export_count_ = places_[first].export_at;
   places_.resize(first);
   caches_.resize(first);
 }
 
-ByteView Batch::cache_rows(size_t row) const {
+SealedRows Batch::cache_rows(size_t row) const {
   const size_t next = row + places_[row].run_length;
-  const size_t end = next < rows() ? places_[next].export_at : export_bytes_;
-  return ByteView(exports_).first(end).subspan(places_[row].export_at);
+  return exported(places_[row].export_at, next < rows() ? places_[next].export_at : export_count_);
+}
+
+SealedRows Batch::cache_rows(size_t row, uint32_t layer) const {
+  const Place& place = places_[row];
+  const size_t first = place.export_at + place.cache->export_index(layer, 0, place.run_length);
+  return exported(first, first + size_t{place.run_length} * config_.kv_heads);
+}
+
+SealedRows Batch::exported(size_t first, size_t end) const {
+  const size_t size = head_row_bytes(config_);
+  return {ByteView(exports_).first(end * size).subspan(first * size),
+          byte_parity(parity_of(export_parities_.data() + first, end - first))};
 }
 
 ExpertRows Batch::expert_rows(const QuantizedRows& inputs, size_t first, size_t end) {

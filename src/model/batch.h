@@ -72,14 +72,16 @@ class Batch {
   ByteView hidden(size_t row) const { return {hidden_[row], hidden_.width()}; }
   // After the cache's last layer: what its export_rows() would give for the add_rows() that began at `row`,
   // without gathering that from the cache.
-  ByteView cache_rows(size_t row) const;
+  SealedRows cache_rows(size_t row) const;
+  // Only one layer's part of that, as soon as it is written.
+  SealedRows cache_rows(size_t row, uint32_t layer) const;
 
  private:
   struct Place {
     SpanCache* cache = nullptr;
     uint32_t position = 0;
     uint32_t run_length = 0;  // of its add_rows()
-    size_t export_at = 0;     // where its first head's row is in exports_
+    size_t export_at = 0;     // of its first head's row, among those in exports_
     bool alone = false;       // no other row of the batch has its cache
     bool has_rotations = false;
   };
@@ -107,6 +109,7 @@ class Batch {
   void run_dense_rows(const LayerWeights& weights, size_t count);
   void compact_rows();
   void check_numbers() const;
+  SealedRows exported(size_t first, size_t end) const;
   void make_room(const LayerWeights& weights);
   void share_rows(const LayerWeights& weights, size_t count);
   Attention attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const;
@@ -130,7 +133,8 @@ class Batch {
   std::vector<const SpanCache*> caches_;  // by row, and quicker to search than the places
   Rows<Rotation> rotations_;              // the query's and the key's
   Bytes exports_;                         // never shrinks, since growing clears it
-  size_t export_bytes_ = 0;
+  Bytes export_parities_;                 // one for each head's row
+  size_t export_count_ = 0;
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;
   Rows<int32_t> projected_;            // by project_from()

@@ -232,10 +232,11 @@ void Batch::write_heads(const LayerWeights& weights, RowRun run, const HeadCache
     }
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head, ++heads) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
-      uint8_t* cache_row =
-          &exports_[place.export_at + place.cache->export_offset(weights.layer(), kv_head, place.run_length)];
+      const size_t index =
+          place.export_at + place.cache->export_index(weights.layer(), kv_head, place.run_length);
+      uint8_t* cache_row = &exports_[index * heads->shape.row_bytes()];
       kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], heads->shape, cache_row);
-      heads->write(place.position, cache_row);
+      export_parities_[index] = heads->write(place.position, cache_row);
     }
   }
 }

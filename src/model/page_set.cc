@@ -4,8 +4,11 @@
 #include <cstring>
 #include <map>
 #include <mutex>
+#include <utility>
 
+#include "base/flipped_bit.h"
 #include "base/wiping.h"
+#include "kernels/parity.h"
 #include "model/hidden.h"
 #include "model/slabs.h"
 
@@ -77,33 +80,42 @@ PageSet::PageSet(const SpanShape& shape, LayerKind kind)
     : PageSet(shape, take_pages(shape.page_bytes(), shape.layers[kind])) {}
 
 PageSet::PageSet(const SpanShape& shape, std::vector<uint8_t*> pages)
-    : page_bytes_(shape.page_bytes()), pages_(std::move(pages)) {
-  // Attention gives unwritten slots no weight, but still shifts by their exponents.
-  for (uint8_t* const& page : pages_) {
-    for (uint16_t kv_head = 0; kv_head < shape.kv_heads; ++kv_head) {
-      const HeadPage head = HeadCache{&page, 1, kv_head, shape.head}.page_of(0);
-      std::fill(head.exponents(), head.keys(), 0);
-    }
-  }
+    : head_(shape.head), kv_heads_(shape.kv_heads), pages_(std::move(pages)) {
+  for (uint8_t* page : pages_) std::memset(page, 0, page_bytes());
 }
 
 PageSet::PageSet(const PageSet& other)
-    : page_bytes_(other.page_bytes_), pages_(take_pages(page_bytes_, other.pages_.size())) {
-  for (size_t i = 0; i < pages_.size(); ++i) std::memcpy(pages_[i], other.pages_[i], page_bytes_);
+    : head_(other.head_), kv_heads_(other.kv_heads_), pages_(take_pages(page_bytes(), other.pages_.size())) {
+  for (size_t i = 0; i < pages_.size(); ++i) std::memcpy(pages_[i], other.pages_[i], page_bytes());
 }
 
 PageSet::~PageSet() {
-  for (size_t i = 0; i < pages_.size() && is_wiping(); ++i) std::memset(pages_[i], 0, page_bytes_);
+  for (size_t i = 0; i < pages_.size() && is_wiping(); ++i) std::memset(pages_[i], 0, page_bytes());
   const std::lock_guard lock(all_slabs().mutex);
-  all_slabs().by_page_size.find(page_bytes_)->second.give_back(pages_);
+  all_slabs().by_page_size.find(page_bytes())->second.give_back(pages_);
+}
+
+void PageSet::for_each_head(const auto& visit) const {
+  for (uint8_t* const& page : pages_) {
+    for (uint16_t kv_head = 0; kv_head < kv_heads_; ++kv_head)
+      visit(HeadCache{&page, 1, kv_head, head_}.page_of(0));
+  }
 }
 
 void PageSet::copy_to(uint8_t* out) const {
-  for (const uint8_t* page : pages_) out = std::copy_n(page, page_bytes_, out);
+  for_each_head([&](const HeadPage& head) { out = std::copy_n(head.data, head.bytes(), out); });
 }
 
 void PageSet::copy_from(const uint8_t* in) {
-  for (size_t i = 0; i < pages_.size(); ++i) std::memcpy(pages_[i], in + i * page_bytes_, page_bytes_);
+  for_each_head([&](const HeadPage& head) { head.fill(std::exchange(in, in + head.bytes())); });
+}
+
+void PageSet::check_copy(const uint8_t* copy) const {
+  for_each_head([&](const HeadPage& head) {
+    if (byte_parity(parity_of(copy, head.bytes()) ^ parity_of(head.parities(), kBlockRows)) != 0)
+      report_flipped_bit("a block of cache rows on its way to the disk");
+    copy += head.bytes();
+  });
 }
 
 }  // namespace moehub

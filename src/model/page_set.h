@@ -31,11 +31,15 @@ struct SpanShape {
   SpanShape(const ModelConfig& config, uint32_t first, uint32_t layer_count);
 
   bool has_windows() const { return layers[kWindowLayers] > 0; }
-  size_t page_bytes() const { return size_t{kBlockRows} * kv_heads * head.row_bytes(); }
+  // These two are in memory, with the parities.
+  size_t page_bytes() const { return kv_heads * head.bytes_in_a_page(); }
   size_t block_bytes(LayerKind kind) const { return layers[kind] * page_bytes(); }
-  // Of one position.
+  // These two are without them: of a block on disk, and of one position in a message.
+  size_t copy_bytes(LayerKind kind) const {
+    return size_t{kBlockRows} * layers[kind] * kv_heads * head.row_bytes();
+  }
   size_t row_bytes(bool with_window_layers) const {
-    return (block_bytes(kFullLayers) + (with_window_layers ? block_bytes(kWindowLayers) : 0)) / kBlockRows;
+    return (copy_bytes(kFullLayers) + (with_window_layers ? copy_bytes(kWindowLayers) : 0)) / kBlockRows;
   }
   // The first position of the window layers that a step at `position` reads.
   uint32_t window_start(uint32_t position) const { return position - std::min(position, window - 1); }
@@ -60,7 +64,7 @@ struct SpanShape {
 // One block's pages for a span's layers of one kind. Any thread may make and free one.
 class PageSet {
  public:
-  // Its rows are arbitrary, but safe for attention to pass over.
+  // Its rows are zeros, so those that are never written pass attention's check too.
   PageSet(const SpanShape& shape, LayerKind kind);
   PageSet(const PageSet& other);
   PageSet& operator=(const PageSet&) = delete;
@@ -70,15 +74,23 @@ class PageSet {
                                                         size_t blocks);
 
   std::span<uint8_t* const> pages() const { return pages_; }
-  size_t bytes() const { return pages_.size() * page_bytes_; }
-  // All pages in turn, as they lie in memory.
+  size_t bytes() const { return pages_.size() * page_bytes(); }
+  // A copy has all pages in turn, as they lie in memory but for their parities.
   void copy_to(uint8_t* out) const;
+  // The parities are those of `in`, so check that afterwards.
   void copy_from(const uint8_t* in);
+  // Reports a flipped bit unless the copy has the parities that its rows were written with.
+  void check_copy(const uint8_t* copy) const;
 
  private:
   PageSet(const SpanShape& shape, std::vector<uint8_t*> pages);
 
-  size_t page_bytes_;
+  size_t page_bytes() const { return kv_heads_ * head_.bytes_in_a_page(); }
+  // In the order of a copy.
+  void for_each_head(const auto& visit) const;
+
+  HeadShape head_;
+  uint16_t kv_heads_;
   std::vector<uint8_t*> pages_;
 };
 

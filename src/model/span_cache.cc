@@ -3,9 +3,27 @@
 #include <algorithm>
 #include <utility>
 
+#include <fmt/core.h>
+
+#include "base/flipped_bit.h"
 #include "kernels/fixed_point.h"
 
 namespace moehub {
+namespace {
+
+uint8_t write_rows(const HeadCache& cache, uint32_t from, uint32_t to, const uint8_t* rows) {
+  uint8_t parity = 0;
+  for (; from < to; ++from, rows += cache.shape.row_bytes()) parity ^= cache.write(from, rows);
+  return parity;
+}
+
+void check_placed(uint8_t parity, uint8_t sealed_with, uint32_t from, uint32_t to) {
+  if (parity != sealed_with)
+    report_flipped_bit(
+        fmt::format("the cache rows of positions {} to {}, on their way into a cache", from, to - 1));
+}
+
+}  // namespace
 
 SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity)
     : shape_(config, first_layer, layer_count), exponents_bounded_(config.arithmetic == Arithmetic::kNarrow) {
@@ -38,7 +56,7 @@ void SpanCache::put_pages(LayerKind kind, uint32_t block, PageSetPtr pages) {
 }
 
 void SpanCache::drop_all_pages() {
-  capacity_ = unplaced_from_ = unplaced_to_ = 0;
+  capacity_ = unplaced_from_ = unplaced_to_ = unplaced_parity_ = 0;
   unplaced_ = Bytes();
   tables_ = {};
   sets_ = {};
@@ -65,17 +83,23 @@ void SpanCache::for_each_head(bool with_window_layers, const auto& visit) const 
   }
 }
 
-void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out) {
+SealedRows SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out) {
   MOEHUB_CHECK(from <= to && to <= capacity_);
-  if (from == to) return;
+  if (from == to) return {};
   place_imported();
   const size_t start = out.size();
   out.resize(start + (to - from) * row_bytes(with_window_layers));
   uint8_t* row = out.data() + start;
+  SealedRows all{ByteView(out).subspan(start)};
   for_each_head(with_window_layers, [&](const HeadCache& cache) {
+    const uint8_t* const first = row;
+    uint8_t parity = 0;
     for (uint32_t position = from; position < to; ++position, row += cache.shape.row_bytes())
-      cache.read(position, row);
+      parity ^= cache.read(position, row);
+    if (!SealedRows{{first, row}, parity}.is_intact()) cache.report_flip(from, to, "in copying them");
+    all.parity ^= parity;
   });
+  return all;
 }
 
 bool SpanCache::has_sound_exponents(ByteView rows) const {
@@ -87,28 +111,29 @@ bool SpanCache::has_sound_exponents(ByteView rows) const {
   return true;
 }
 
-bool SpanCache::import_head(uint32_t layer, uint32_t kv_head, uint32_t from, ByteView rows) {
+bool SpanCache::import_head(uint32_t layer, uint32_t kv_head, uint32_t from, SealedRows rows) {
   const size_t size = shape_.head.row_bytes();
-  if (rows.size() % size != 0 || from + rows.size() / size > capacity_ || !has_sound_exponents(rows))
-    return false;
+  const size_t to = from + rows.bytes.size() / size;
+  if (rows.bytes.size() % size != 0 || to > capacity_ || !has_sound_exponents(rows.bytes)) return false;
   place_imported();
-  const HeadCache cache = head(layer, kv_head);
-  for (; !rows.empty(); rows = rows.subspan(size)) cache.write(from++, rows.data());
+  check_placed(write_rows(head(layer, kv_head), from, to, rows.bytes.data()), rows.parity, from, to);
   return true;
 }
 
-bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows) {
+bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers, SealedRows sealed) {
+  const ByteView rows = sealed.bytes;
   if (from > to || to > capacity_ || rows.size() != (to - from) * row_bytes(with_window_layers)) return false;
   if (!has_sound_exponents(rows)) return false;
   const bool can_wait = with_window_layers && to - from == 1;
   if (!can_wait || from != unplaced_to_) place_imported();
   if (!can_wait) {
-    place(from, to, with_window_layers, rows.data());
+    check_placed(place(from, to, with_window_layers, rows.data()), sealed.parity, from, to);
     return true;
   }
   if (unplaced_from_ == unplaced_to_) unplaced_from_ = from;
   unplaced_.reserve(kTile * rows.size());
   unplaced_.insert(unplaced_.end(), rows.begin(), rows.end());
+  unplaced_parity_ ^= sealed.parity;
   unplaced_to_ = to;
   if (to % kTile == 0) place_imported();
   return true;
@@ -119,23 +144,28 @@ void SpanCache::place_imported() {
   for_each_head(true,
                 [this](const HeadCache& cache) { cache.prefetch_range(unplaced_from_, unplaced_from_); });
   const uint8_t* row = unplaced_.data();
-  for (; unplaced_from_ < unplaced_to_; ++unplaced_from_, row += row_bytes(true))
-    place(unplaced_from_, unplaced_from_ + 1, true, row);
+  uint8_t parity = 0;
+  for (uint32_t position = unplaced_from_; position < unplaced_to_; ++position, row += row_bytes(true))
+    parity ^= place(position, position + 1, true, row);
+  check_placed(parity, std::exchange(unplaced_parity_, 0), unplaced_from_, unplaced_to_);
+  unplaced_from_ = unplaced_to_;
   unplaced_.clear();
 }
 
-void SpanCache::place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows) {
+uint8_t SpanCache::place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows) {
+  uint8_t parity = 0;
   for_each_head(with_window_layers, [&](const HeadCache& cache) {
-    for (uint32_t position = from; position < to; ++position, rows += cache.shape.row_bytes())
-      cache.write(position, rows);
+    parity ^= write_rows(cache, from, to, rows);
+    rows += (to - from) * cache.shape.row_bytes();
   });
+  return parity;
 }
 
 void SpanCache::copy_from(SpanCache& other, uint32_t length) {
   const auto copy = [&](uint32_t from, uint32_t to, bool with_window_layers) {
     Bytes rows;
-    other.export_rows(from, to, with_window_layers, rows);
-    MOEHUB_CHECK(import_rows(from, to, with_window_layers, rows));
+    MOEHUB_CHECK(
+        import_rows(from, to, with_window_layers, other.export_rows(from, to, with_window_layers, rows)));
   };
   const uint32_t window_from = shape_.window_start(length - std::min(length, slack()));
   copy(0, window_from, false);

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/wire.h"
 #include "model/page_set.h"
+#include "model/sealed_rows.h"
 
 namespace moehub {
 
@@ -42,12 +43,12 @@ class SpanCache {
   void drop_all_pages();
 
   // Appends positions [from, to) of the full layers, and of the window layers if asked, to `out`.
-  // Needs from <= to <= capacity().
-  void export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out);
+  // Needs from <= to <= capacity(). The result is a view of what it appended.
+  SealedRows export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out);
   // False, with nothing changed, if the range is past the capacity or `rows` cannot be an export of it.
-  [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows);
+  [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, SealedRows sealed);
   // The same for one head of one layer.
-  [[nodiscard]] bool import_head(uint32_t layer, uint32_t kv_head, uint32_t from, ByteView rows);
+  [[nodiscard]] bool import_head(uint32_t layer, uint32_t kv_head, uint32_t from, SealedRows rows);
   // Takes what a step at `length`, or up to slack() before it, reads. Both are of the same layers.
   void copy_from(SpanCache& other, uint32_t length);
 
@@ -62,9 +63,9 @@ class SpanCache {
     const auto [kind, index] = columns_[layer - shape_.first_layer];
     return {tables_[kind].data() + index, shape_.layers[kind], static_cast<uint16_t>(kv_head), shape_.head};
   }
-  // Where a head's rows begin in an export of `count` positions of all layers.
-  size_t export_offset(uint32_t layer, uint32_t kv_head, uint32_t count) const {
-    return (size_t{layer - shape_.first_layer} * shape_.kv_heads + kv_head) * count * shape_.head.row_bytes();
+  // How many rows of one head come before this head's, in an export of `count` positions of all layers.
+  size_t export_index(uint32_t layer, uint32_t kv_head, uint32_t count) const {
+    return (size_t{layer - shape_.first_layer} * shape_.kv_heads + kv_head) * count;
   }
 
  private:
@@ -76,11 +77,13 @@ class SpanCache {
   // In the order of an export.
   void for_each_head(bool with_window_layers, const auto& visit) const;
   bool has_sound_exponents(ByteView rows) const;
-  void place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows);
+  // Returns the parity of what it has written.
+  uint8_t place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows);
 
   SpanShape shape_;
   uint32_t capacity_ = 0;
   bool exponents_bounded_;  // only a narrow row's are
+  uint8_t unplaced_parity_ = 0;
   uint32_t unplaced_from_ = 0;
   uint32_t unplaced_to_ = 0;
   Bytes unplaced_;

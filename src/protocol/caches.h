@@ -149,7 +149,8 @@ struct MirrorEntry {
 struct MirrorRows {
   static constexpr MessageKind kKind = 0x0107;
   std::vector<MirrorEntry> entries;
-  ByteView rows;  // each entry's in turn
+  ByteView rows;      // each entry's in turn
+  ByteView parities;  // the XOR of each entry's rows, as they were made
 };
 
 // Sent when asked for, and when rows would leave a gap.

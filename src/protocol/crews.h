@@ -58,6 +58,7 @@ struct SliceRows {
   uint64_t slice = 0;
   uint32_t layer = 0;
   Bytes rows;
+  std::optional<uint8_t> parity;  // their XOR, as they were made
 };
 
 struct SliceGivenUp {

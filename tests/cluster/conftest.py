@@ -1,8 +1,10 @@
 """Fixtures for tests against real processes. The helpers are in harness.py."""
 
 import contextlib
+import os
 import shutil
 
+import last_release
 import pytest
 from harness import Cluster
 
@@ -17,6 +19,11 @@ def cluster_starter(tmp_path_factory, note_folder=lambda _: None):
             return stack.enter_context(Cluster(folder, *arguments, **options))
 
         yield start
+
+
+@pytest.fixture(scope="session")
+def last_program():
+    return os.environ.get("MOEHUB_LAST") or last_release.program()
 
 
 @pytest.fixture

@@ -87,8 +87,8 @@ void CacheDesk::restore(const CachePtr& cache, uint32_t position, std::function<
 }
 
 void CacheDesk::keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
-                          ByteView rows, Micros now) {
-  const uint32_t end = from + rows.size() / cache->rows().shape().row_bytes(true);
+                          SealedRows rows, Micros now) {
+  const uint32_t end = from + rows.bytes.size() / cache->rows().shape().row_bytes(true);
   mirror_.add(cache, step, batch.route[batch.span], {from, end, true}, rows, now);
   checkpoints_.note_step(*cache, end - from, batch.is_inside_prompt || end < step.position + step.count, now);
 }

@@ -28,7 +28,7 @@ class CacheDesk {
   void restore(const CachePtr& cache, uint32_t position, std::function<void()> then);
   // Passes on the `rows` that a step has just computed, from position `from`, to the mirrors and the disk.
   void keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
-                 ByteView rows, Micros now);
+                 SealedRows rows, Micros now);
 
  private:
   EngineContext context_;

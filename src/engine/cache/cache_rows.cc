@@ -70,15 +70,15 @@ void CacheRows::share(uint32_t block, LayerKind kind) {
              : lease_.store().set_pages(half, storage_.pages(kind, block));
 }
 
-void CacheRows::export_block(RowBlock block, Bytes& out) const {
+SealedRows CacheRows::export_block(RowBlock block, Bytes& out) const {
   MOEHUB_CHECK(block.to <= length_ && (!block.with_window_layers || block.from >= window_from_));
-  storage_.export_rows(block.from, block.to, block.with_window_layers, out);
+  return storage_.export_rows(block.from, block.to, block.with_window_layers, out);
 }
 
-bool CacheRows::import_block(RowBlock block, ByteView rows) {
+bool CacheRows::import_block(RowBlock block, SealedRows rows) {
   if (block.to <= length_) return true;
   if (block.from > length_ || !can_reach(block.to) ||
-      rows.size() != (block.to - block.from) * shape().row_bytes(block.with_window_layers))
+      rows.bytes.size() != (block.to - block.from) * shape().row_bytes(block.with_window_layers))
     return false;
   const bool is_sound = prepare_to_write(block.from, block.to, block.with_window_layers)
                             ->import_rows(block.from, block.to, block.with_window_layers, rows);

@@ -36,9 +36,9 @@ class CacheRows {
   void note_written(uint32_t end);
 
   // The block must be valid here. Appends to `out`.
-  void export_block(RowBlock block, Bytes& out) const;
+  SealedRows export_block(RowBlock block, Bytes& out) const;
   // False, with nothing changed, if the rows would leave a gap or cannot be that block's.
-  bool import_block(RowBlock block, ByteView rows);
+  bool import_block(RowBlock block, SealedRows rows);
   // Replaces its rows with the first `count` blocks of its lease, whose pages must be in memory.
   void take_blocks(uint32_t count, bool with_window_layers = true);
   void drop_pages();

@@ -1,5 +1,6 @@
 #include "engine/cache/mirror.h"
 
+#include "base/flipped_bit.h"
 #include "base/probe.h"
 #include "engine/tuning.h"
 #include "engine/waits.h"
@@ -46,7 +47,13 @@ void take_kept_blocks(StreamCache& cache, RowBlock block) {
 
 }  // namespace
 
-void Mirror::add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlock block, ByteView rows,
+void Mirror::Peer::add_entry(MirrorEntry entry, SealedRows own) {
+  entry.bytes = own.bytes.size();
+  entries.push_back(std::move(entry));
+  parities.push_back(own.parity);
+}
+
+void Mirror::add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlock block, SealedRows rows,
                  Micros now) {
   for (size_t rank = 0; rank < hop.mirrors.size() && hop.mirrors[rank]; ++rank) {
     Peer& peer = peers_[hop.mirrors[rank]];
@@ -55,12 +62,11 @@ void Mirror::add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlo
       lag->second.is_spare = rank > 0;
       if (lag->second.state != Lag::State::kLastChunkSent) continue;
     }
-    MirrorEntry& entry = peer.entries.emplace_back(entry_for(*cache, step.stamp, block, rank > 0));
+    MirrorEntry entry = entry_for(*cache, step.stamp, block, rank > 0);
     if (block.from == step.position) entry.outline = step.outline;
-    if (peer.rows.size() + rows.size() <= kMostGatheredBytes) {
-      entry.bytes = rows.size();
-      peer.rows.insert(peer.rows.end(), rows.begin(), rows.end());
-    }
+    const SealedRows sent = peer.rows.size() + rows.bytes.size() <= kMostGatheredBytes ? rows : SealedRows{};
+    peer.rows.insert(peer.rows.end(), sent.bytes.begin(), sent.bytes.end());
+    peer.add_entry(std::move(entry), sent);
     bool is_due = block.to - block.from > 1 || peer.rows.size() >= kFullMessageBytes;
     if (block.to % kMarkPeriod == 0) {
       is_due |= std::ranges::count(peer.marked, cache) > 0;
@@ -85,7 +91,10 @@ void Mirror::on_rows(Address from, const MirrorRows& message, Micros now) {
     const MirrorEntry& entry = message.entries[index];
     StreamCache* cache = opened_[index] && !opened_[index]->is_retired() ? opened_[index].get() : nullptr;
     if (cache && entry.outline && !cache->is_busy()) take_kept_blocks(*cache, entry.block);
-    const bool kept = cache && cache->import_block(entry.block, rest.first(entry.bytes));
+    const auto rows =
+        accept_rows(rest.first(entry.bytes),
+                    index < message.parities.size() ? std::optional(message.parities[index]) : std::nullopt);
+    const bool kept = cache && rows && cache->import_block(entry.block, *rows);
     rest = rest.subspan(entry.bytes);
     if (kept && !entry.wants_answer) continue;
     // A cache that has a step here is taken to have no room: one of the two routes is out of date.
@@ -172,7 +181,7 @@ void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
   const bool sends_rows = std::exchange(lag.has_names, true) || rows.length() - from < kBlockRows;
   if (!sends_rows) {
     const uint32_t most_kept = rows.shape().has_windows() ? rows.window_from() : rows.length();
-    peer.entries.push_back(entry_for(*lag.cache, lag.stamp, {most_kept, most_kept}, lag.is_spare));
+    peer.add_entry(entry_for(*lag.cache, lag.stamp, {most_kept, most_kept}, lag.is_spare), {});
   }
   // The windows move on, so they go whole if any message can hold them.
   for (bool goes_on = sends_rows; goes_on; goes_on = from == rows.window_from() && from < rows.length()) {
@@ -186,10 +195,8 @@ void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
                          static_cast<uint32_t>(std::min<size_t>(
                              from + count, with_windows ? rows.length() : rows.window_from())),
                          with_windows};
-    const size_t start = peer.rows.size();
-    rows.export_block(block, peer.rows);
-    peer.entries.emplace_back(entry_for(*lag.cache, lag.stamp, block, lag.is_spare)).bytes =
-        peer.rows.size() - start;
+    peer.add_entry(entry_for(*lag.cache, lag.stamp, block, lag.is_spare),
+                   rows.export_block(block, peer.rows));
     from = block.to;
   }
 
@@ -205,11 +212,15 @@ void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
 }
 
 void Mirror::send(Address address, Peer& peer) {
-  MirrorRows message{std::move(peer.entries), peer.rows};
+  // The mirror would refuse them too, but could not tell whose memory is at fault.
+  if (byte_parity(parity_of(peer.rows) ^ parity_of(peer.parities)) != 0)
+    report_flipped_bit("cache rows on their way to a mirror");
+  MirrorRows message{std::move(peer.entries), peer.rows, peer.parities};
   context_.transport.send(address, message);
   peer.entries = std::move(message.entries);
   peer.entries.clear();
   peer.rows.clear();
+  peer.parities.clear();
   peer.marked.clear();
   peer.send_at = kNever;
 }

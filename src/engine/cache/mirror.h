@@ -16,7 +16,7 @@ class Mirror {
   Mirror(const EngineContext& context, CacheTable& caches) : context_(context), caches_(caches) {}
 
   // `rows` are those of `block`, which the step has just computed.
-  void add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlock block, ByteView rows,
+  void add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlock block, SealedRows rows,
            Micros now);
   void on_rows(Address from, const MirrorRows& message, Micros now);
   void on_length(Address from, const MirrorLength& answer, Micros now);
@@ -42,8 +42,12 @@ class Mirror {
     Micros until = kNever;  // it is forgotten then, and the next gap starts it again
   };
   struct Peer {
+    // `own` are the entry's rows, at the end of `rows`.
+    void add_entry(MirrorEntry entry, SealedRows own);
+
     std::vector<MirrorEntry> entries;
     Bytes rows;
+    Bytes parities;  // by entry
     std::vector<CachePtr> marked;
     Micros send_at = kNever;
     std::map<const StreamCache*, Lag> lags;

@@ -30,7 +30,7 @@ Shelf::Shelf(const EngineContext& context, const SpanShape& shape, LayerKind kin
     : disk_(context.machine.disk),
       shape_(shape),
       kind_(kind),
-      rows_bytes_(kChecksumBytes + shape.block_bytes(kind)) {
+      rows_bytes_(kChecksumBytes + shape.copy_bytes(kind)) {
   const uint32_t last_layer = shape.first_layer + shape.layers[kFullLayers] + shape.layers[kWindowLayers] - 1;
   const std::string stem =
       fmt::format("layers-{}-{}-{}", shape.first_layer, last_layer, kind == kFullLayers ? "full" : "window");
@@ -74,13 +74,15 @@ PageSetPtr Shelf::read(uint32_t slot, const BlockName& name, Bytes& buffer) cons
   buffer.resize(rows_bytes_);
   const ByteView body = ByteView(buffer).subspan(kChecksumBytes);
   PageSetPtr pages;
-  if (disk_->read(rows_file_, slot * rows_bytes_, buffer) && checksum_in(buffer) == checksum(body, name)) {
+  if (disk_->read(rows_file_, slot * rows_bytes_, buffer)) {
     pages = std::make_shared<PageSet>(shape_, kind_);
     pages->copy_from(body.data());
   }
+  // The checksum comes last, so it covers the rows until they have their parities.
+  const bool is_whole = pages && checksum_in(buffer) == checksum(body, name);
   // The next read may hang.
   explicit_bzero(buffer.data(), buffer.size());
-  return pages;
+  return is_whole ? pages : nullptr;
 }
 
 void Shelf::encode(const PageSet& pages, const BlockName& name, Bytes& contents) const {
@@ -88,6 +90,8 @@ void Shelf::encode(const PageSet& pages, const BlockName& name, Bytes& contents)
   pages.copy_to(contents.data() + kChecksumBytes);
   const uint64_t sum = checksum(ByteView(contents).subspan(kChecksumBytes), name);
   std::memcpy(contents.data(), &sum, kChecksumBytes);
+  // After hashing, or the checksum could vouch for a flipped bit for good.
+  pages.check_copy(contents.data() + kChecksumBytes);
 }
 
 bool Shelf::write(uint32_t slot, const SlotLabel& label, ByteView contents) const {

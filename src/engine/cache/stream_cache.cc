@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/flipped_bit.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -33,6 +34,7 @@ uint32_t StreamCache::prepare_step(const Step& step, std::span<uint8_t> hidden) 
   const size_t row_bytes = hidden.size() / step.count;
   const uint32_t known = std::min(behind, step.count);
   std::copy_n(outputs_.end() - behind * row_bytes, known * row_bytes, hidden.begin());
+  if (!outputs().is_intact()) report_flipped_bit("the outputs that a prompt's cache keeps");
   next_position_ += known;
   return known;
 }
@@ -55,8 +57,12 @@ void StreamCache::note_result(uint32_t end, ByteView outputs, size_t row_bytes, 
   outputs_idle_since_ = kNever;
   kept_outputs_ = std::min(kept_outputs_, outputs_to_keep);
   // Seldom, since it moves the rest.
-  if (outputs_.size() > 2 * kept_outputs_ * row_bytes)
-    outputs_.erase(outputs_.begin(), outputs_.end() - kept_outputs_ * row_bytes);
+  if (outputs_.size() > 2 * kept_outputs_ * row_bytes) {
+    const auto first_kept = outputs_.end() - kept_outputs_ * row_bytes;
+    outputs_parity_ ^= seal({outputs_.begin(), first_kept}).parity;
+    outputs_.erase(outputs_.begin(), first_kept);
+  }
+  outputs_parity_ ^= seal(outputs.last(added * row_bytes)).parity;
   outputs_.insert(outputs_.end(), outputs.end() - added * row_bytes, outputs.end());
   kept_outputs_ += added;
 }
@@ -67,7 +73,7 @@ void StreamCache::age_outputs(Micros now, Micros limit) {
 }
 
 void StreamCache::drop_outputs() {
-  kept_outputs_ = 0;
+  kept_outputs_ = outputs_parity_ = 0;
   outputs_ = Bytes();  // `= {}` would keep the capacity
 }
 
@@ -76,7 +82,7 @@ void StreamCache::end_step() {
   if (is_retired_) rows_.drop_pages();
 }
 
-bool StreamCache::import_block(RowBlock block, ByteView rows) {
+bool StreamCache::import_block(RowBlock block, SealedRows rows) {
   if (block.to <= rows_.length()) return true;
   if (is_busy() || !rows_.import_block(block, rows)) return false;
   drop_outputs();

@@ -62,10 +62,11 @@ class StreamCache {
   void end_step();
   // Call now and then. Frees the kept outputs once no step has added to them for `limit`.
   void age_outputs(Micros now, Micros limit);
+  SealedRows outputs() const { return {outputs_, outputs_parity_}; }
   size_t output_bytes() const { return outputs_.capacity(); }
 
   // False if the rows would leave a gap, or a step is under way.
-  bool import_block(RowBlock block, ByteView rows);
+  bool import_block(RowBlock block, SealedRows rows);
   // Not while lent.
   void take_blocks(uint32_t count, bool with_window_layers = true);
 
@@ -86,6 +87,7 @@ class StreamCache {
   Stamp newest_;
   Micros last_used_ = 0;
   uint32_t kept_outputs_ = 0;  // for the positions just before rows_.length()
+  uint8_t outputs_parity_ = 0;
   Bytes outputs_;
   Micros outputs_idle_since_ = kNever;
   uint32_t next_position_ = 0;  // of the step under way

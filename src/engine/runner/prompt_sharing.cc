@@ -150,7 +150,7 @@ void PromptSharing::finish_slice(std::vector<QueuedStep>& steps, bool has_output
 }
 
 // A mirror in the crew has them already.
-void PromptSharing::keep_led_rows(const QueuedStep& step, ByteView rows, Micros now) {
+void PromptSharing::keep_led_rows(const QueuedStep& step, SealedRows rows, Micros now) {
   if (step.cache->is_retired()) return;
   StepBatch batch{.is_inside_prompt = step.open->batch.is_inside_prompt, .route = step.open->batch.route};
   auto& mirrors = batch.route.front().mirrors;

@@ -53,7 +53,7 @@ class PromptSharing {
   const QueuedStep* piece_to_share(Micros now) const;
   Micros time_to_gather(const Slicing& slicing) const;
   void gather_crew(const Slicing& slicing, Micros now);
-  void keep_led_rows(const QueuedStep& step, ByteView rows, Micros now);
+  void keep_led_rows(const QueuedStep& step, SealedRows rows, Micros now);
 
   EngineContext context_;
   CacheDesk& caches_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/flipped_bit.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -27,6 +28,7 @@ SharedSlice::SharedSlice(const EngineContext& context, SlicePlan plan, CachePtr 
   cache_->prepare_step({.position = plan_.position}, {});
   storage_ = cache_->lend(plan_.position + count());
   rows_.resize(count() * storage_->row_bytes(true));
+  parities_.resize(has_come_.size() * context.config.kv_heads);
 }
 
 uint32_t SharedSlice::part_of(Address runner) const {
@@ -40,25 +42,32 @@ void SharedSlice::add_own_rows_to(Batch& batch) const {
 std::span<uint8_t> SharedSlice::rows_of(Arrival arrival, uint32_t kv_head) {
   const size_t size = storage_->shape().head.row_bytes();
   return std::span(rows_).subspan(
-      storage_->export_offset(arrival.layer, kv_head, count()) + starts_[arrival.part] * size,
+      (storage_->export_index(arrival.layer, kv_head, count()) + starts_[arrival.part]) * size,
       plan_.parts[arrival.part].rows * size);
 }
 
-void SharedSlice::keep(Arrival arrival, ByteView rows) {
+uint8_t& SharedSlice::parity_for(Arrival arrival, uint32_t kv_head) {
+  return parities_[storage_->export_index(arrival.layer, kv_head, plan_.parts.size()) + arrival.part];
+}
+
+void SharedSlice::keep(Arrival arrival, SealedRows rows) {
+  uint8_t parity = 0;
   for (uint32_t kv_head = 0; kv_head < context_.config.kv_heads; ++kv_head) {
     const std::span<uint8_t> kept = rows_of(arrival, kv_head);
-    std::copy_n(&rows[kv_head * kept.size()], kept.size(), kept.begin());
+    std::copy_n(&rows.bytes[kv_head * kept.size()], kept.size(), kept.begin());
+    parity_for(arrival, kv_head) = seal(kept).parity;
+    parity ^= parity_for(arrival, kv_head);
   }
+  if (parity != rows.parity) report_flipped_bit("the cache rows of a prompt that a crew shares");
   has_come_[arrival.layer * plan_.parts.size() + arrival.part] = true;
   --missing_;
 }
 
-void SharedSlice::send_on(uint32_t layer, ByteView own, Micros now) {
-  const size_t size = own.size() / context_.config.layers;
-  const ByteView rows = own.subspan(layer * size, size);
-  keep({layer, own_}, rows);
+void SharedSlice::send_on(uint32_t layer, SealedRows own, Micros now) {
+  keep({layer, own_}, own);
   latest_.layer = layer;
-  latest_.rows.assign(rows.begin(), rows.end());
+  latest_.rows.assign(own.bytes.begin(), own.bytes.end());
+  latest_.parity = own.parity;
   waiting_since_ = now;
   send_to(own_ + 1, plan_.parts.size());
   // No calls may follow.
@@ -80,7 +89,9 @@ void SharedSlice::on_rows(Address from, const SliceRows& message) {
       has_come_[arrival.layer * plan_.parts.size() + arrival.part] ||
       message.rows.size() != context_.config.kv_heads * rows_of(arrival, 0).size())
     return;
-  keep(arrival, message.rows);
+  const std::optional<SealedRows> rows = accept_rows(message.rows, message.parity);
+  if (!rows) return give_up();
+  keep(arrival, *rows);
   arrived_.push_back(arrival);
 }
 
@@ -98,7 +109,7 @@ bool SharedSlice::write_arrivals() {
   for (const Arrival arrival : to_write_) {
     for (uint32_t kv_head = 0; kv_head < context_.config.kv_heads; ++kv_head) {
       if (!storage_->import_head(arrival.layer, kv_head, plan_.position + starts_[arrival.part],
-                                 rows_of(arrival, kv_head)))
+                                 {rows_of(arrival, kv_head), parity_for(arrival, kv_head)}))
         return false;
     }
   }

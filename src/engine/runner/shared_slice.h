@@ -21,8 +21,8 @@ class SharedSlice {
   bool includes(Address runner) const { return part_of(runner) < plan_.parts.size(); }
   void add_own_rows_to(Batch& batch) const;
 
-  // `own` is the batch's cache_rows() of this part. The later parts are waiting for them.
-  void send_on(uint32_t layer, ByteView own, Micros now);
+  // `own` is the batch's cache_rows() of this part and layer. The later parts are waiting for them.
+  void send_on(uint32_t layer, SealedRows own, Micros now);
   // The earlier parts need them only for the next slice, so these can share the writes of the layer's calls.
   void send_back();
   void on_rows(Address from, const SliceRows& message);
@@ -43,7 +43,7 @@ class SharedSlice {
 
   // Once no pass has it. True if the cache has gained the slice, whose export is then rows().
   bool give_back(bool keeps_rows);
-  ByteView rows() const { return rows_; }
+  SealedRows rows() const { return {rows_, byte_parity(parity_of(parities_))}; }
 
  private:
   struct Arrival {
@@ -54,7 +54,8 @@ class SharedSlice {
   uint32_t part_of(Address runner) const;
   uint32_t count() const { return starts_.back(); }
   std::span<uint8_t> rows_of(Arrival arrival, uint32_t kv_head);
-  void keep(Arrival arrival, ByteView rows);
+  uint8_t& parity_for(Arrival arrival, uint32_t kv_head);
+  void keep(Arrival arrival, SealedRows rows);
   void send_to(uint32_t first_part, uint32_t end_part);
 
   const EngineContext& context_;
@@ -64,6 +65,7 @@ class SharedSlice {
   uint32_t own_;
   std::vector<uint32_t> starts_;  // the rows before each part, and then all
   Bytes rows_;
+  Bytes parities_;              // by layer, then KV head, then part
   std::vector<bool> has_come_;  // by layer, then part
   size_t missing_;
   std::vector<Arrival> arrived_;

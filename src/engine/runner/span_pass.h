@@ -54,7 +54,7 @@ class SpanPass final : public Job {
   bool has_ended_a_layer_since(Micros time) const { return layer_ended_at_ > std::max<Micros>(time, 0); }
   uint32_t rows() const { return rows_; }
   // Once done: the new cache rows of the step that begins at `row`.
-  ByteView cache_rows(size_t row) const { return batch_->cache_rows(row); }
+  SealedRows cache_rows(size_t row) const { return batch_->cache_rows(row); }
 
  private:
   // Of a layer whose experts are remote: what is to be done next.

@@ -275,7 +275,7 @@ class SpanRunner final : public Actor {
                                          : std::min(row_us, load_.row_us + load_.row_us / 4 + 1);
   }
 
-  void keep_result(const QueuedStep& step, ByteView new_rows, Micros now) {
+  void keep_result(const QueuedStep& step, SealedRows new_rows, Micros now) {
     StreamCache& cache = *step.cache;
     const StepBatch& batch = step.open->batch;
     cache.note_result(step.end, step.hidden, hidden_bytes(context_.config),

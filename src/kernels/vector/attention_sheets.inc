@@ -11,6 +11,7 @@
 //   score(), weigh()  turn a chunk's products into scores, and those into weights
 //   add(), finish()   take the chunk's sums, and write the output
 //   kNeedsAllScores   whether every chunk must be scored before the first is weighed
+//   kShape            that of the rows
 
 constexpr int32_t kMaskedScore = -(1 << 30);
 constexpr size_t kMostQueriesInASheet = 64;
@@ -87,7 +88,7 @@ class ChunkFetcher {
   void add(const Chunk& chunk, Parts part) {
     for (size_t slot = chunk.from; slot < chunk.to; slot = round_up(slot + 1, kBlockRows)) {
       const HeadPage& page = chunk.page_of(slot);
-      add(page.exponents(), page.keys() - page.exponents());
+      add(page.parities(), page.keys() - page.parities());
       const size_t length = (std::min(round_up(slot + 1, kBlockRows), chunk.to) - slot) * page.shape.size;
       for (size_t plane = part == kValues ? 1 : 0; plane < page.shape.planes(); plane += 2)
         add(chunk.tile(plane, slot), length);
@@ -161,20 +162,24 @@ class Sheet {
     }
   }
 
-  // `next` is what will be read afterwards, or null.
-  void attend(const Attention* next) {
+  // `later` is what will be read afterwards.
+  void attend(std::span<const Attention> later) {
+    const Attention* const next = later.empty() ? nullptr : later.data();
+    Check check({queries_[0].attention, queries_[count_ - 1].attention + 1}, later);
     if constexpr (Softmax::kNeedsAllScores) {
-      pass(ChunkFetcher::kKeys, queries_[0].attention, ChunkFetcher::kValues);
-      pass(ChunkFetcher::kValues, next, ChunkFetcher::kKeys);
+      pass(ChunkFetcher::kKeys, queries_[0].attention, ChunkFetcher::kValues, check);
+      pass(ChunkFetcher::kValues, next, ChunkFetcher::kKeys, check);
     } else {
-      pass(ChunkFetcher::kBoth, next, ChunkFetcher::kKeys);
+      pass(ChunkFetcher::kBoth, next, ChunkFetcher::kKeys, check);
     }
+    check.finish();
     for (const Query& query : std::span(queries_, count_)) query.softmax.finish();
   }
 
  private:
   static constexpr size_t kSize = Dots::kSize;
   using Parts = ChunkFetcher::Parts;
+  using Check = RowCheck<Softmax::kShape>;
 
   struct Query {
     Softmax softmax;
@@ -187,7 +192,13 @@ class Sheet {
     return {first.cache, start, first.first, last.last, Dots::kSlotsAtOnce};
   }
 
-  void pass(Parts parts, const Attention* next, Parts next_parts) {
+  template <int Checked>
+  static void add_chunk(const Chunk& chunk, Check& check) {
+    for (size_t slot = chunk.from / kBlockRows * kBlockRows; slot < chunk.to; slot += kBlockRows)
+      check.template add_page<Checked>(chunk.page_of(slot).keys(), chunk.start + slot);
+  }
+
+  void pass(Parts parts, const Attention* next, Parts next_parts, Check& check) {
     const Attention& first = *queries_[0].attention;
     const Attention& last = *queries_[count_ - 1].attention;
     ChunkScores* scores = scores_;
@@ -209,10 +220,14 @@ class Sheet {
       while (queries_[to - 1].attention->first >= start + kChunkRows) --to;
       for (; from < to; from += Dots::kQueriesAtOnce) {
         const size_t count = std::min(to - from, Dots::kQueriesAtOnce);
-        if (parts & ChunkFetcher::kKeys) score(chunk, steps, from, count, scores, fetcher);
+        if (parts & ChunkFetcher::kKeys) {
+          score(chunk, steps, from, count, scores, fetcher);
+          if (from + count == to) add_chunk<kKeyBytes>(chunk, check);
+        }
         if (parts & ChunkFetcher::kValues) weigh(chunk, steps, from, count, scores, fetcher);
         if (Softmax::kNeedsAllScores) scores += count;
       }
+      if (parts & ChunkFetcher::kValues) add_chunk<kValueBytes | kExponentBytes>(chunk, check);
     }
   }
 
@@ -250,6 +265,6 @@ __attribute__((noinline)) void attend_in_sheets(std::span<const Attention> atten
     const auto own = attentions.first(neighbours_in(attentions, OwnSheet::kMostQueries));
     attentions = attentions.subspan(own.size());
     for (size_t head = 0; head < own[0].heads; head += OwnSheet::kMostQueries)
-      OwnSheet(own, head, scratch).attend(attentions.empty() ? nullptr : attentions.data());
+      OwnSheet(own, head, scratch).attend(attentions);
   }
 }

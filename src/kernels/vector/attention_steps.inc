@@ -1,5 +1,8 @@
 // What all of attention's kernels share in kArithmetic.
 
+template <uint32_t Size>
+using RowCheckOf = RowCheck<HeadShape::of(kArithmetic, Size)>;
+
 MOEHUB_INLINE Vec rotate(const int32_t* head, const Rotation& rotation, size_t i) {
   const auto turn = [&](Vec v) __attribute__((always_inline)) {
     return v * load_int16(&rotation.cosines[i]) + exchange<1>(v) * load_int16(&rotation.sines[i]);
@@ -19,7 +22,8 @@ MOEHUB_INLINE Vec narrow_factors(Vec exponents) {
   constexpr int16_t kLargest = 1 << kCacheExponentLimit;
   static constexpr auto kBelowLargest = [] {
     std::array<uint8_t, sizeof(Vec)> bytes{};
-    for (size_t i = 0; i < bytes.size(); ++i) bytes[i] = kLargest - (kLargest >> i % 16);
+    // An exponent that a flipped bit took past its limit still counts, or the total could be 0 before the check.
+    for (size_t i = 0; i < bytes.size(); ++i) bytes[i] = kLargest - std::max(kLargest >> i % 16, 1);
     return bytes;
   }();
   return whole(kLargest - halves(shuffle_bytes(load(kBelowLargest.data()), exponents >> 4)));

@@ -4,6 +4,7 @@ template <uint32_t Size>
 class BlockSoftmax {
  public:
   static constexpr bool kNeedsAllScores = true;
+  static constexpr HeadShape kShape = HeadShape::of(kArithmetic, Size);
 
   struct Steps {
     explicit Steps(const Chunk& chunk) : chunk(chunk) {

@@ -1,8 +1,11 @@
 // Builds every kernel in the including namespace from its vector operations and its Multiplier.
 
 namespace {
+// clang-format off
+#include "kernels/vector/row_check.inc"
 #include "kernels/vector/attention_sheets.inc"
 #include "kernels/vector/vector_dots.inc"
+// clang-format on
 
 namespace narrow_arithmetic {
 constexpr Arithmetic kArithmetic = Arithmetic::kNarrow;

@@ -107,12 +107,13 @@ class alignas(kCacheLine) HeadGroup {
 
 template <uint32_t Size, uint32_t Heads, size_t Sharers>
 __attribute__((noinline)) void attend_groups(std::span<HeadGroup<Size, Heads>> groups, PageRun own,
-                                             PageRun next, int32_t* scratch) {
+                                             PageRun next, const RowCheckOf<Size>& unbegun, int32_t* scratch) {
   using Fetcher = PlaneFetcher<Size, Sharers>;
   using PageScores = typename HeadGroup<Size, Heads>::PageScores;
   // With fewer, fetching them costs more than it gains.
   constexpr size_t kMostScoreBytesAtHand = 3 << 20;
   const bool fetches_scores = own.count * groups.size() * sizeof(PageScores) > kMostScoreBytesAtHand;
+  RowCheckOf<Size> check = unbegun;
   const auto pass = [&]<bool OverKeys>() __attribute__((always_inline)) {
     auto* scores = reinterpret_cast<PageScores*>(scratch);
     for (size_t page = 0; page < own.count; ++page) {
@@ -129,21 +130,24 @@ __attribute__((noinline)) void attend_groups(std::span<HeadGroup<Size, Heads>> g
           groups[i].weigh(own.keys(page) + kPlaneBytes<Size>, start, *scores, Fetcher(near, far, i));
         }
       }
+      check.template add_page<OverKeys ? kKeyBytes | kExponentBytes : kValueBytes>(own.keys(page), start);
     }
   };
   for (bool are_scored = false; !are_scored;) {
+    check = unbegun;
     pass.template operator()<true>();
     are_scored = true;
     for (auto& group : groups) are_scored &= group.is_scored();
   }
   pass.template operator()<false>();
+  check.finish();
   for (auto& group : groups) group.finish();
 }
 
 // Of each row's heads from `first`: as many as make groups of Heads, and then the rest.
 template <uint32_t Size, uint32_t Heads>
 __attribute__((noinline)) void attend_rows(std::span<const Attention> rows, size_t first, const PageRun& next,
-                                           int32_t* scratch) {
+                                           const RowCheckOf<Size>& check, int32_t* scratch) {
   while (first + Heads <= rows[0].heads) {
     boost::container::static_vector<HeadGroup<Size, Heads>, kMostGroups> groups;
     for (; first + Heads <= rows[0].heads && groups.size() + rows.size() <= kMostGroups; first += Heads) {
@@ -153,9 +157,9 @@ __attribute__((noinline)) void attend_rows(std::span<const Attention> rows, size
     const auto attend = count == 1            ? attend_groups<Size, Heads, 1>
                         : count < kMostGroups ? attend_groups<Size, Heads, 2>
                                               : attend_groups<Size, Heads, kMostGroups>;
-    attend({groups.data(), count}, PageRun(rows.front(), rows.back()), next, scratch);
+    attend({groups.data(), count}, PageRun(rows.front(), rows.back()), next, check, scratch);
   }
-  if constexpr (Heads > 1) attend_rows<Size, Heads / 2>(rows, first, next, scratch);
+  if constexpr (Heads > 1) attend_rows<Size, Heads / 2>(rows, first, next, check, scratch);
 }
 
 template <uint32_t Size>
@@ -164,6 +168,6 @@ void attend_long(std::span<const Attention> attentions, int32_t* scratch) {
     const auto rows = attentions.first(neighbours_in(attentions, kMostGroups * std::min(attentions[0].heads, 4U)));
     attentions = attentions.subspan(rows.size());
     const Attention& next = attentions.empty() ? rows[0] : attentions[0];
-    attend_rows<Size, 4>(rows, 0, PageRun(next, next), scratch);
+    attend_rows<Size, 4>(rows, 0, PageRun(next, next), {rows, attentions}, scratch);
   }
 }

@@ -22,13 +22,13 @@ class PageRun {
 };
 
 // Planes are read in turns: one run's keys, its values, and the next run's keys. This finds a turn's plane, and
-// starts fetching the exponents that come with keys.
+// starts fetching the parities and exponents that come with keys.
 template <uint32_t Size>
 MOEHUB_INLINE const uint8_t* plane_at(size_t turn, const PageRun& own, const PageRun& next) {
   if (turn - own.count < own.count) return own.keys(turn - own.count) + kPlaneBytes<Size>;
   const uint8_t* const keys =
       turn < own.count ? own.keys(turn) : next.keys(std::min(turn - 2 * own.count, next.count - 1));
-  MOEHUB_UNROLL for (size_t i = kExponentBytesInAPage; i > 0; i -= kCacheLine) __builtin_prefetch(keys - i);
+  MOEHUB_UNROLL for (size_t i = kBlockRows + kExponentBytesInAPage; i > 0; i -= kCacheLine) __builtin_prefetch(keys - i);
   return keys;
 }
 

@@ -102,6 +102,9 @@ void attend_short(std::span<const Attention> attentions, int32_t* scratch) {
     for (; head + 2 <= attention.heads; head += 2) attend_heads<Size, 2>(attention, reach, head, scratch, fetchers);
     if (head < attention.heads) attend_heads<Size, 1>(attention, reach, head, scratch, fetchers);
     tiles.front() = first_tile;
+    RowCheckOf<Size> check({&attention, 1}, attentions.subspan(index + 1));
+    check.add_tiles(tiles.data());
+    check.finish();
     fetchers.keys.catch_up();
     fetchers.values.catch_up();
   }

@@ -49,6 +49,7 @@ class TileFetcher {
     }
   }
   static MOEHUB_INLINE void fetch_exponents(const CacheTile* tile) {
+    __builtin_prefetch(tile->exponents - kBlockRows);  // the parities
     __builtin_prefetch(tile->exponents);
     if (kWide) __builtin_prefetch(tile->exponents + kToValueExponents);
   }

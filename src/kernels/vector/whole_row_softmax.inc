@@ -58,6 +58,7 @@ template <uint32_t Size, bool HasHighKeys>
 class ChunkSoftmax {
  public:
   static constexpr bool kNeedsAllScores = false;
+  static constexpr HeadShape kShape = HeadShape::of(Arithmetic::kWholeRow, Size, HasHighKeys ? 12 : 8);
 
   struct Steps {
     struct Lanes {

@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 
-import last_release
 import next_release
 import pytest
 from harness import MOEHUB, PATIENCE, completion, moehub, wait_until
@@ -61,11 +60,6 @@ def formats_of(cluster):
 @pytest.fixture(scope="module")
 def next_program():
     return os.environ.get("MOEHUB_NEXT") or next_release.program()
-
-
-@pytest.fixture(scope="module")
-def last_program():
-    return os.environ.get("MOEHUB_LAST") or last_release.program()
 
 
 def test_the_next_releases_changes_still_apply():

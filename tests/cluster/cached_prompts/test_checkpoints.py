@@ -7,7 +7,7 @@ import struct
 import urllib.request
 
 import pytest
-from harness import PATIENCE, assert_no_crash_in_logs, completion, moehub, wait_until
+from harness import MOEHUB, PATIENCE, assert_no_crash_in_logs, completion, moehub, wait_until
 
 PAST_TWO_CHECKPOINTS = 1100
 # Eight blocks of one full layer, and two of seven window layers.
@@ -138,6 +138,29 @@ def test_restarted_workers_use_them_only_if_they_are_whole(start_cluster, outcom
         worker.restart()
     assert cluster.finish(stream) == cluster.expected(body)
     assert times_taken(cluster, f"engine.checkpoint_{outcome}") > 0
+
+
+@pytest.mark.rebuilds
+@pytest.mark.parametrize("direction", ["up", "back"])
+def test_the_last_release_and_this_one_use_each_others(start_cluster, last_program, direction):
+    writer, reader = (last_program, MOEHUB) if direction == "up" else (MOEHUB, last_program)
+    cluster = start_cluster(program=last_program, workers=2, rtt_ms=2, set="spans=1")
+
+    def restart_workers(program):
+        for worker in cluster.workers:
+            worker.kill()
+        for worker in cluster.workers:
+            worker.argv = [str(program), *worker.argv[1:]]
+            worker.restart()
+
+    restart_workers(writer)
+    cluster.wait_calm()
+    body = completion(1, PAST_TWO_CHECKPOINTS, 400)
+    stream = cluster.coordinators[0].stream(body).read(1)
+    wait_until(lambda: sum(map(bytes_kept, cluster.workers)) >= TWO_CHECKPOINTS_BYTES, "two checkpoints")
+    restart_workers(reader)
+    assert cluster.finish(stream) == cluster.expected(body)
+    assert times_taken(cluster, "engine.checkpoint_restored") > 0
 
 
 @pytest.mark.parametrize("copies", [2, 3])

@@ -109,9 +109,9 @@ class DeskRig : public testing::Test {
       const uint32_t end = step.position + kBlockRows;
       cache->begin_step();
       cache->prepare_step(step, hidden);
-      EXPECT_TRUE(cache->lend(end)->import_rows(step.position, end, true, rows));
+      EXPECT_TRUE(cache->lend(end)->import_rows(step.position, end, true, seal(rows)));
       cache->note_result(end, hidden, 1, 0);
-      desk_->keep_rows(cache, {.route = {Hop{}}}, step, step.position, rows, lane_.now());
+      desk_->keep_rows(cache, {.route = {Hop{}}}, step, step.position, seal(rows), lane_.now());
       cache->end_step();
       step.position = end;
       for (const BlockHalf& half : cache->lease().blocks()[end / kBlockRows - 1]->halves)

@@ -262,7 +262,7 @@ TEST_P(BatchTest, ThreadsShareOneRowsLongContext) {
   Bytes rows;
   cache.export_rows(0, 50, true, rows);
   for (uint32_t from = 50; from < kContext; from += 50)
-    ASSERT_TRUE(cache.import_rows(from, from + 50, true, rows));
+    ASSERT_TRUE(cache.import_rows(from, from + 50, true, seal(rows)));
   const auto checksum_on = [&](ThreadPool* pool) {
     Batch batch(config(), pool);
     model_.add_tokens(batch, cache, kContext, std::span(text.tokens).first(1));
@@ -374,7 +374,7 @@ TEST_P(BatchTest, AMirrorCarriesOn) {
        {std::tuple{0, 470, false}, {470, 499, true}, {499, 500, true}}) {
     Bytes rows;
     primary.export_rows(from, to, with_windows, rows);
-    ASSERT_TRUE(mirror.import_rows(from, to, with_windows, rows));
+    ASSERT_TRUE(mirror.import_rows(from, to, with_windows, seal(rows)));
   }
   expect_reference(text, mirror, 500, 520);
 }
@@ -395,7 +395,8 @@ TEST_P(BatchTest, ABatchHasTheRowsThatItsCachesWouldExport) {
     for (size_t i = 0, row = 0; i < caches.size(); row += counts[i++]) {
       Bytes exported;
       caches[i].export_rows(step * counts[i], (step + 1) * counts[i], true, exported);
-      ASSERT_TRUE(std::ranges::equal(batch.cache_rows(row), exported)) << "step " << step << ", stream " << i;
+      ASSERT_TRUE(std::ranges::equal(batch.cache_rows(row).bytes, exported))
+          << "step " << step << ", stream " << i;
     }
   }
 }
@@ -414,7 +415,7 @@ TEST_P(BatchTest, RowsImportedOneByOneCanBeSteppedCopiedAndExportedAtOnce) {
   const auto mirror_of = [&](uint32_t length) {
     SpanCache mirror = make_cache(kLength);
     const auto import = [&](uint32_t from, uint32_t to) {
-      for (; from < to; ++from) EXPECT_TRUE(mirror.import_rows(from, from + 1, true, rows[from]));
+      for (; from < to; ++from) EXPECT_TRUE(mirror.import_rows(from, from + 1, true, seal(rows[from])));
     };
     import(0, length - 2);
     import(length - 5, length);  // a step that was sent again
@@ -427,7 +428,7 @@ TEST_P(BatchTest, RowsImportedOneByOneCanBeSteppedCopiedAndExportedAtOnce) {
     SpanCache original = mirror_of(length);
     SpanCache copy = make_cache(kLength);
     // What waits in the copy must not land on top of what it takes.
-    ASSERT_TRUE(copy.import_rows(length - 1, length, true, rows[0]));
+    ASSERT_TRUE(copy.import_rows(length - 1, length, true, seal(rows[0])));
     copy.copy_from(original, length);
     expect_reference(text, copy, length, length + 2);
 
@@ -455,16 +456,16 @@ TEST(SpanCacheTest, RefusesRowsThatCannotBeAnExport) {
   SpanCache cache(ragged_config(), 1, 2, 10);
   Bytes rows;
   cache.export_rows(8, 10, true, rows);
-  EXPECT_TRUE(cache.import_rows(8, 10, true, rows));
-  EXPECT_FALSE(cache.import_rows(9, 11, true, rows));
-  EXPECT_FALSE(cache.import_rows(10, 8, true, rows));
-  EXPECT_FALSE(cache.import_rows(8, 9, true, rows));
-  EXPECT_FALSE(cache.import_rows(8, 10, false, rows));
+  EXPECT_TRUE(cache.import_rows(8, 10, true, seal(rows)));
+  EXPECT_FALSE(cache.import_rows(9, 11, true, seal(rows)));
+  EXPECT_FALSE(cache.import_rows(10, 8, true, seal(rows)));
+  EXPECT_FALSE(cache.import_rows(8, 9, true, seal(rows)));
+  EXPECT_FALSE(cache.import_rows(8, 10, false, seal(rows)));
 
   const Bytes before = rows;
   rows.front() ^= 1;
   rows.back() = kCacheExponentLimit + 1;
-  EXPECT_FALSE(cache.import_rows(8, 10, true, rows));
+  EXPECT_FALSE(cache.import_rows(8, 10, true, seal(rows)));
   rows.clear();
   cache.export_rows(8, 10, true, rows);
   EXPECT_EQ(rows, before);

@@ -91,7 +91,7 @@ void run_every_step(const WholeModel& model, std::vector<uint64_t>& left) {
     batch.finish_layer();
     note_hidden();
   }
-  note(batch.cache_rows(0));
+  note(batch.cache_rows(0).bytes);
   Rows<int32_t> logits;
   model.head.logits(std::array{batch.hidden(0)}, logits);
   note({reinterpret_cast<const uint8_t*>(logits[0]), config.vocabulary * sizeof(int32_t)});

@@ -10,7 +10,7 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kPageBytes = 4224;
+constexpr size_t kPageBytes = 4352;  // fernhollow's
 
 bool lie_in_order(std::span<uint8_t* const> pages) {
   return std::ranges::adjacent_find(pages, [](uint8_t* a, uint8_t* b) { return b != a + kPageBytes; }) ==
