@@ -45,6 +45,7 @@ struct StatusQuery {
 //             "load": 0.42 (busy share of the last seconds), "streams": 160, "cache_bytes": 1,
 //             "cache_capacity_bytes": 2, "step_us": 310 (recent queue plus compute), "slow": false,
 //             "disk_damaged": false, "disk_damaged_at": 0 (the Unix time at which damage was last found),
+//             "flipped_bits": 0 | null, "flipped_bit_at": 0 | null (of the last; both as it last told them),
 //             "safe_to_stop": true, "version": "0.7.0" | null, "model_fingerprint": "16 digits" | null,
 //             "refused": "why" | null, "awaits_restart": ["retention_s"], "config_error": "why" | null}],
 //  "parts": [{"id": 0, "kind": "span" | "shard", "layers": [0, 9], "experts": [0, 127] | null,
