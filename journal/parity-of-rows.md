@@ -21,8 +21,8 @@ Kernels read whole tiles, so new pages are now zeroed. Before, only their expone
 
 | Option | What it does |
 |---|---|
-| Fused | Each product XORs the vectors that it loads. The prototype did this |
-| Again, by ranges | One loop reads the rows again after their use, a tile at a time, and finds its pages by position |
+| Fused | Each product XORs the vectors that it loads. [A prototype](parity-of-rows.fused.patch) did this to 0.13.1; the patch has only its part for attention |
+| Again, by ranges | One loop reads the rows again after their use, a tile at a time, and finds its pages by position ([patch](parity-of-rows.by-ranges.patch)) |
 | **Again, by pages** | Chosen. A whole page has straight-line code. Short attention walks the list of tiles that it already has |
 | Again, after the kernel | Not built. No kernel could forget it, but a long context would come from memory twice |
 
@@ -103,6 +103,7 @@ Reading the code showed that. Such an exponent now counts for 1, which changes n
 `flipped_attention_test.cc` flips a bit in each part of a row that is read, and expects a report. It also flips bits anywhere in a page, and between two reads.
 Six planted faults each failed it: no check in one of the three kernels, a second scoring that was counted twice, a last tile left out, and a tile that
 a prompt's window had passed left out. `flipped_rows_test.cc` and `flipped_copies_test.cc` do the same for whole layers, exports, mirrors, crews and the disk.
+They fail when reports are dropped and arriving rows are not refused.
 
 ## What stays uncovered
 

@@ -4,8 +4,6 @@
 #include <cstring>
 #include <string>
 
-#include "base/flipped_bit.h"
-
 #include <fmt/core.h>
 
 #include "base/flipped_bit.h"
