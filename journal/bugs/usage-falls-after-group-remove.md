@@ -17,4 +17,4 @@ switch`. A coordinator begins streams only within 8 s of reading a majority's le
 **Cost.** A few look-ups in the ledger for each request. With a coordinator absent, a removal takes 14 s more. Closing needs store format 6, so a
 group cannot be removed in the middle of its upgrade.
 
-**Test.** `test_a_group_counts_nothing_after_its_hand_over_until_a_switch_opens_it` and `ClosureTest`.
+**Test.** `test_a_group_counts_nothing_after_its_hand_over_until_it_begins_anew` and `ClosureTest`.

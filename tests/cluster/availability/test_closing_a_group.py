@@ -91,7 +91,7 @@ def test_three_changes_with_a_full_line_and_a_kill_in_each_step(start_cluster, t
     assert usage_total(cluster, operator) == (len(users.answers), 12 * len(users.answers))
 
 
-def test_a_group_counts_nothing_after_its_hand_over_until_a_switch_opens_it(namesakes):
+def test_a_group_counts_nothing_after_its_hand_over_until_it_begins_anew(namesakes):
     cluster, _, tuned = namesakes
     node, file = cluster.node("c0"), cluster.dir / "cluster.toml"
     moehub("plan", "--config", file, "--set", "group1.standby=true", "--write")
@@ -103,7 +103,11 @@ def test_a_group_counts_nothing_after_its_hand_over_until_a_switch_opens_it(name
     for headers in ({}, {"Idempotency-Key": "as a guest"}):
         assert node.stream(completion(2, model="tuned"), headers=headers).status == 503
     assert requests_counted(cluster) == 1
-    run(cluster, "group", "switch", "--to", 1)
+    assert "empty folders" in run(cluster, "group", "switch", "--to", 1, "--wait", 1, check=False).stderr
+    cluster.node("c1").kill()
+    cluster.node("c1").wipe()
+    cluster.node("c1").restart()
+    run(cluster, "group", "switch", "--to", 1, "--wait", 60)
     wait_for_answers_of(cluster, node, {"tuned": tuned})
     assert requests_counted(cluster) == 2
 
