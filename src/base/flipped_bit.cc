@@ -21,7 +21,8 @@ FlipHandler& current_handler() {
 void report_flipped_bit(std::string_view where) { current_handler()(where); }
 
 void stop_for_flipped_bit(std::string_view where) {
-  fmt::print(stderr, "error: memory has changed in {}: stopping\n", where);
+  fmt::print(stderr, "moehub: a bit has flipped in {}: stopping at once; test this machine's memory\n",
+             where);
   _exit(EX_OSERR);
 }
 
