@@ -142,7 +142,6 @@ struct Record {
   bool has_news = false;
   bool attended = false;
   bool divergence_logged = false;
-  bool restore_logged = false;
   Finish calling = Finish::kNone;  // the ending that this member wants
   uint32_t unsent = kAllSent;
   uint32_t listeners = 0;        // the MemberSet that has driven it or asked about it
