@@ -264,9 +264,6 @@ def test_another_salt_joins_after_a_change_of_model(start_cluster, tmp_path):
     assert send(node, 0, top_k=0).status == 409
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/retry-after-a-404-gets-503-with-a-peer-declared-lost.md"
-)
 def test_a_retry_after_a_404_is_served_once_a_lost_peer_is_back(start_cluster):
     elsewhere = start_cluster(coordinators=1, workers=2).coordinators[0]
     stream_id = send(elsewhere, 0).read().stream_id

@@ -83,6 +83,21 @@ TEST_F(Restarts, AtAnyMomentLeaveAMajorityThatEndsStreams) {
   EXPECT_EQ(ending(a_), Finish::kCancelled);
 }
 
+TEST_F(Restarts, JustAfterASyncAndAgainJustBeforeTheNextKeepTheProof) {
+  create(a_);
+  c_.crash();
+  wait();
+  const auto before = b_.disk.contents;
+  a_->append(kId, 0, true_token(kId, 0), Finish::kNone);
+  ASSERT_TRUE(network_.run_until([&] { return b_.disk.contents != before; }));
+  ASSERT_NE(b_.page->reported, b_.page->writing);
+  restart(b_);
+  ASSERT_TRUE(network_.run_until([&, synced = b_.page->writing] { return b_.page->writing != synced; }));
+  restart(b_);
+  wait();
+  EXPECT_TRUE(b_->health().current);
+}
+
 TEST_F(Restarts, ProveNothingOnceTheHostHasRebooted) {
   c_.crash();
   reboot(b_);
@@ -249,7 +264,7 @@ TEST_F(Restarts, A404KeepsOutNoLaterRequest) {
 TEST_F(Restarts, A404CoversARequestThatIsDatedAheadAndOnlyOnTheAbsentPeer) {
   network_.cut(a_.node, c_.node);
   for (const MessageKind kind : {RecordCopies::kKind, RecordChanges::kKind}) c_.muted.emplace(b_.node, kind);
-  c_->create(kId, make_request(c_->wall() + 20 * kSecond, kMaxTokens), false);
+  c_->create(kId, make_request(c_->wall() + 20 * kSecond, kMaxTokens), /*may_exist=*/true);
   // B's answer is all that C needs, and B gets no time for another commit.
   ASSERT_TRUE(network_.run_until([&] { return c_.replica().holds(kId); }));
   restart(b_);
