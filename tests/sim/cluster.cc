@@ -221,8 +221,6 @@ void SimCluster::refresh_disk_states() {
         violation(
             fmt::format("repair: {} says that it has caught up, but lacks part of a record", node->name));
       node->disk_damaged = node->disk_new = false;
-      if (node->damaged_unseen_at != 0 && !health.recovered)
-        hidden_rollbacks.emplace_back(node->damaged_unseen_at, network.now());
       node->damaged_unseen_at = node->damage_only_the_page_sees_at = 0;
       node->is_proved = true;
       node->lost_erasures.clear();

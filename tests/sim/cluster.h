@@ -156,8 +156,6 @@ class SimCluster {
   std::function<void(SimNode&)> on_coordinator_crash;
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
-  // From a rollback until that disk had heard every peer, if none of them noticed.
-  std::vector<std::pair<Micros, Micros>> hidden_rollbacks;
   bool disk_was_damaged = false;
   Micros disk_damaged_until = 0;  // kNever while one is
   Micros slow_peer_delay = 0;     // the longest so far; by that much its peers' clocks look slow to it

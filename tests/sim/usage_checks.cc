@@ -87,7 +87,7 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
 
 void Clients::demand_exact_usage() {
   const auto is_up = [](const SimNode* node) { return !!node->process; };
-  if (!std::ranges::all_of(cluster_.coordinators, is_up)) return;
+  if (!std::ranges::all_of(cluster_.coordinators, is_up) && !cluster_.has_proved_majority()) return;
   const auto is_read = std::make_shared<bool>();
   for (Micros waited = 0; !*is_read; waited += kSecond) {
     if (waited >= kReadingLimit) return cluster_.violation("progress: usage could not be read");

@@ -104,10 +104,7 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   const bool knows_me = status.echo == peer.session;
   peer.owed_status |= !knows_me || !status.hears_you || status.session != peer.status.session;
   if (knows_me) {
-    if ((greeted_ & only(from)) == 0) {
-      peer.remembered_counter = status.your_write_counter;
-      compare_write_counter(peer.remembered_counter);
-    }
+    if ((greeted_ & only(from)) == 0) compare_write_counter(status.your_write_counter);
     greeted_ |= only(from);
     peer.round_trip = std::clamp<Micros>(now - status.clock.read_after, 0, kLongestRoundTrip);
     standing_.write_counters[from] = std::max(standing_.write_counters[from], status.write_counter);
@@ -251,10 +248,6 @@ Micros ReplicaGroup::poll(const Condition& condition) {
   if (to_all) {
     heartbeat_at_ = now + kHeartbeat;
     time_.update(live_peers());
-  }
-  if (recovered_wall() == kNever && time_.is_known()) {
-    standing_.provenance->recovered_wall = wall();
-    standing_changed_ = true;
   }
   if (time_.is_known()) dates_.on_time_known(wall());
   condition_ = condition;
@@ -435,10 +428,7 @@ void ReplicaGroup::become_current(MemberSet read) {
   // Past whatever a node that is away remembers of an earlier disk, which says nothing against this one.
   uint64_t& counter = standing_.write_counters[self_];
   counter_when_current_ = counter = std::max<uint64_t>(counter + kCounterLeap, std::max<Micros>(0, wall()));
-  if (std::exchange(standing_.disk, DiskState::kIntact) != DiskState::kIntact) {
-    recovered_ = true;
-    standing_.provenance->recovered_wall = kNever;
-  }
+  recovered_ |= std::exchange(standing_.disk, DiskState::kIntact) != DiskState::kIntact;
   heartbeat_at_ = 0;
   standing_.boots.clear();
   // No peer's disk can pass for a new one from now on, even if its counter has not been heard yet.

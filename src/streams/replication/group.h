@@ -89,11 +89,6 @@ class ReplicaGroup {
   // There are peers, and each hears this member's write counter and can save it, so it would notice lost
   // writes.
   bool has_every_witness() const;
-  uint64_t counter_at_start() const { return counter_at_start_; }
-  // Those that knew of a later write of this member when they first greeted this boot.
-  MemberSet remembered_more_than(uint64_t counter) const {
-    return select([&](Seat member) { return peers_[member].remembered_counter > counter; });
-  }
   bool disk_low() const;
   // Changes when the member starts again. Never 0.
   uint64_t session(Seat member) const { return peers_[member].session; }
@@ -122,7 +117,6 @@ class ReplicaGroup {
   void end_restore();
   // Its disk was suspect, and has become intact since this start.
   bool has_recovered() const { return recovered_; }
-  Micros recovered_wall() const { return standing_.provenance->recovered_wall; }
   // The disk was written by a group with other members, and too few of that group's disks have been seen.
   bool awaits_former_group() const { return former() && former()->awaited; }
   // Every peer has said what it knows of the old streams' retention, or an operator has given up on them.
@@ -161,7 +155,6 @@ class ReplicaGroup {
     Micros heard_at = 0;   // 0 after a broken link
     Micros alive_at = 0;
     Micros round_trip = 0;
-    uint64_t remembered_counter = 0;
     bool owed_status = false;
   };
 

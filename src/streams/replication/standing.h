@@ -20,10 +20,9 @@ struct Provenance {
   std::optional<FormerGroup> former;
   uint64_t takeover = 0;  // as in ReplicaOptions
   LongestLife longest_life;
-  bool restored = false;   // a backup has been added, and not yet fitted to the peers' copies
-  Micros logged_wall = 0;  // no longer used
-  // When the disk last ceased to be suspect, or 0. kNever from then until the member knows the time.
-  Micros recovered_wall = 0;
+  bool restored = false;      // a backup has been added, and not yet fitted to the peers' copies
+  Micros logged_wall = 0;     // no longer used
+  Micros recovered_wall = 0;  // no longer used
   // The member has been current, and its host's page has named its disk at every start since. So the disk has
   // all that the member ever reported.
   bool proved = false;
