@@ -2,7 +2,7 @@
 
 ## The problem
 
-A prototype on a Xeon had shown that tiles make experts 1.2 to 2.0 times as fast, and attention 1.7 to 2.8. No machine with AMX was at hand when the kernels were written. **Their bits are tested, and their speed is not.**
+A prototype on a Xeon had shown that tiles make experts 1.2 to 2.0 times as fast, and attention 1.7 to 2.8. No machine with AMX was at hand when the kernels were written. **Their bits are tested, and their speed is not.** They have since [run on a real processor](parity-of-weights.md#amx-on-a-real-processor).
 
 ## How the bits are tested
 
