@@ -41,7 +41,7 @@ No search gains a round trip or a commit. A request that claims its key and then
 | Claims by the key's hash | 11 of 19 |
 | The unsalted digest | 10 of 35 |
 
-The first version failed 2 of 1,000 seeds. A retry under another model found its own lapsed attempt, set that aside, and then counted it as another request's stream. The result was a wrong 409, and no second stream.
+The first version failed 2 of 1,000 seeds. A retry under another model found its own lapsed attempt, set that aside, and then counted it as another request's stream. The result was a wrong 409, and no second stream. Once that was mended, none of 1,500 failed.
 
 ## What stays
 
