@@ -2,11 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include <mutex>
-
-#include "base/flipped_bit.h"
 #include "kernels/pages.h"
 #include "kernels/parallel_kernels.h"
+#include "support/flip_reports.h"
 #include "unit/kernels/dice.h"
 #include "unit/kernels/flip_during_reads.h"
 
@@ -47,8 +45,6 @@ enum class Layout : uint8_t { kNarrow, kWide, kEightBits, kFourBits, kSmallExper
 
 class FlippedWeightsTest : public testing::TestWithParam<std::tuple<Isa, Layout>> {
  protected:
-  ~FlippedWeightsTest() override { handle_flipped_bits(before_); }
-
   static Layout layout() { return std::get<Layout>(GetParam()); }
   static Arithmetic arithmetic() {
     if (layout() == Layout::kEightBits || layout() == Layout::kFourBits) return Arithmetic::kWholeRow;
@@ -58,10 +54,10 @@ class FlippedWeightsTest : public testing::TestWithParam<std::tuple<Isa, Layout>
 
   // The first place that `work` reports.
   std::string reported_by(const std::function<void()>& work) {
-    place_.clear();
+    reports_.take();
     work();
     await_overtaken_threads();
-    return place_;
+    return reports_.take();
   }
 
   Use draw_use(Dice& dice, ThreadPool* pool) {
@@ -120,12 +116,7 @@ class FlippedWeightsTest : public testing::TestWithParam<std::tuple<Isa, Layout>
   const Kernels& kernel_ = kernels_for(std::get<Isa>(GetParam()), arithmetic());
   QuantizedRows rows_;
   Rows<int32_t> out_;
-  std::mutex mutex_;
-  std::string place_;
-  FlipHandler before_ = handle_flipped_bits([this](std::string_view where) {
-    const std::lock_guard lock(mutex_);
-    if (place_.empty()) place_ = where;
-  });
+  FlipReports reports_;
 };
 
 std::string case_name(const testing::TestParamInfo<FlippedWeightsTest::ParamType>& info) {
