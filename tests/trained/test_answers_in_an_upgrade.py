@@ -2,15 +2,15 @@
 
 import json
 
+import conftest
 import pytest
-from availability import test_rolling_upgrade
 from availability.test_groups_in_an_upgrade import upgrade
 from availability.test_rolling_upgrade import REBUILDS, formats_of, install
 from harness import MOEHUB, Cluster, wait_until
 from scripted_models import ScriptedModel
 
 pytestmark = REBUILDS
-last_program = test_rolling_upgrade.last_program
+last_program = conftest.last_program
 
 URL = {"type": "string", "format": "uri", "maxLength": 40}
 ITEMS = [URL, URL, {"type": "string", "maxLength": 30}, {"type": "number", "minimum": 0}]

@@ -9,13 +9,12 @@ import time
 import pytest
 from harness import MOEHUB, PATIENCE, moehub, wait_until
 
-from availability import test_closing_a_group, test_rolling_upgrade
+from availability import test_closing_a_group
 from availability.test_forgotten_groups import has_stopped
 from availability.test_missed_pushes import Files, lose_second_group, respond_in, send_keyed
 from availability.test_rolling_upgrade import REBUILDS, install
 
 pytestmark = REBUILDS
-last_program = test_rolling_upgrade.last_program
 half_begun_list = test_closing_a_group.half_begun_list
 
 

@@ -6,14 +6,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from availability import test_rolling_upgrade
 from availability.test_rolling_upgrade import REBUILDS, install
 from harness import MOEHUB, completion, moehub, wait_until
 
 from one_ending.test_keyed_retries import outcome, race_at_nodes_whose_files_differ, send
 
 pytestmark = REBUILDS
-last_program = test_rolling_upgrade.last_program
 
 KINDS = [
     {},

@@ -7,8 +7,6 @@ import pytest
 from availability import test_rolling_upgrade
 from harness import MOEHUB, completion, wait_until
 
-last_program = test_rolling_upgrade.last_program
-
 
 @pytest.mark.parametrize("is_outdated", [False, pytest.param(True, marks=test_rolling_upgrade.REBUILDS)])
 def test_a_replaced_coordinator_makes_no_second_majority(request, start_cluster, is_outdated):

@@ -1,13 +1,13 @@
 """This release restores a backup and the logs that the last one wrote."""
 
-from availability.test_rolling_upgrade import REBUILDS, last_program  # noqa: F401
+from availability.test_rolling_upgrade import REBUILDS
 from harness import MOEHUB, completion, wait_until
 
 from saved_streams.test_restore_inputs import WITH_STREAMS, Lone
 
 
 @REBUILDS
-def test_its_logs_keep_an_erasure_and_cut_no_stream(start_cluster, last_program):  # noqa: F811
+def test_its_logs_keep_an_erasure_and_cut_no_stream(start_cluster, last_program):
     ours = Lone(start_cluster(coordinators=1, workers=2, program=last_program, set="reader_grace_s=0"))
     node = ours.node
     erased = node.stream(completion(2), headers={"Idempotency-Key": "k"}).read()
