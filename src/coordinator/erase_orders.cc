@@ -1,6 +1,7 @@
 #include "coordinator/erase_orders.h"
 
 #include "base/probe.h"
+#include "coordinator/reboot_advice.h"
 #include "streams/erasure/bars.h"
 #include "streams/erasure/copy_marks.h"
 #include "streams/erasure/verdicts.h"
@@ -32,7 +33,8 @@ void excuse(const Erase& erase, const ExcuseQuery& query, Address from, Replica&
   replica.ledger().read([erase, query, from, &replica, &transport](MemberSet read) {
     const Bars* bars = replica.bars();
     if (read == 0 || bars == nullptr)
-      return transport.send(from, Refused{erase.reader, Refusal::kUnavailable, kNoMajority});
+      return transport.send(
+          from, Refused{erase.reader, Refusal::kUnavailable, with_reboot_advice(kNoMajority, replica)});
     const bool lasts =
         bars->is_barred(erase.owner, query.stream) || bars->is_doomed(erase.owner, query.stream);
     const bool excuses = (lasts || !query.is_barred) && !replica.copy_marks()->may_have_gone_elsewhere(query);
@@ -42,12 +44,12 @@ void excuse(const Erase& erase, const ExcuseQuery& query, Address from, Replica&
 
 void find_follow_ups(const Erase& erase, Address from, Replica& replica, Transport& transport) {
   const Micros created_wall = replica.created_wall_of(erase.sources.front()).value_or(0);
-  const auto answer = [reader = erase.reader, from, created_wall,
+  const auto answer = [reader = erase.reader, from, created_wall, &replica,
                        &transport](std::optional<std::vector<StreamId>> ids) {
     if (ids)
       return transport.send(
           from, EraseAnswer{.reader = reader, .follow_ups = std::move(*ids), .created_wall = created_wall});
-    transport.send(from, Refused{reader, Refusal::kUnavailable, kNoMajority});
+    transport.send(from, Refused{reader, Refusal::kUnavailable, with_reboot_advice(kNoMajority, replica)});
   };
   replica.find_follow_ups({.owner = erase.owner,
                            .sources = erase.sources,
@@ -62,7 +64,8 @@ void save_erasure(const Erase& erase, Address from, Replica& replica, Transport&
     if (outcome.limit) {
       transport.send(from, Refused{erase.reader, Refusal::kUnavailable, *outcome.limit});
     } else if (!outcome.saved) {
-      transport.send(from, Refused{erase.reader, Refusal::kOutcomeUnknown, kNotConfirmed});
+      transport.send(
+          from, Refused{erase.reader, Refusal::kOutcomeUnknown, with_reboot_advice(kNotConfirmed, replica)});
     } else if (erase.all && erase.cut_off_wall == 0) {
       transport.send(from, CutOff{erase.reader, outcome.cut_off_wall});
     } else if (outcome.streams == 0 && !erase.all && erase.step == Step::kErase) {
@@ -84,7 +87,9 @@ void erase_if_still_barred(const Erase& erase, const DeleteTicket& ticket, Addre
                            Replica& replica, Transport& transport) {
   const auto go_on = [erase, from, &replica, &transport](std::optional<DeleteVerdict> verdict) {
     if (verdict == DeleteVerdict::kErase) return save_erasure(erase, from, replica, transport);
-    if (!verdict) return transport.send(from, Refused{erase.reader, Refusal::kOutcomeUnknown, kNotConfirmed});
+    if (!verdict)
+      return transport.send(
+          from, Refused{erase.reader, Refusal::kOutcomeUnknown, with_reboot_advice(kNotConfirmed, replica)});
     MOEHUB_PROBE("readers.delete_came_too_late");
     transport.send(from,
                    Refused{erase.reader, Refusal::kUnavailable,

@@ -77,7 +77,7 @@ def test_without_a_page_a_coordinator_warns_and_serves_as_after_a_reboot(start_c
     absent.kill()
     restart(restarted)
     wait_until(lambda: statuses([restarted], older) == {200}, "a majority")
-    for refused in (first.get("/usage"),):
+    for refused in (delete(first, older), first.get("/usage")):
         assert (refused.status, "moehub declare-lost" in refused.text()) == (503, True)
 
 
