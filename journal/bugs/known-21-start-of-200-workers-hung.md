@@ -18,7 +18,7 @@ No start hung.
 **The third attempt** was five starts in a row, three of them in `mixed`, with a load of 70 to 110. Each took 3 to 5 s, and all 30 answers were the reference's.
 
 **The fourth attempt** kept its answers. `bench/overloaded_start.py MOEHUB --out DIR --cores 5` started 200 workers 20 times on five cores of a host whose load was 100 to 250, ten times in `mixed`.
-Each start took 10 to 17 s. All 320 answers were the reference's, and the common checker found no broken promise. Thirty attempts got a refusal first, which a plain comparison would have counted as a failure.
+Each start took 10 to 17 s. All 320 answers were the reference's, and the common checker found no broken promise. In all, 26 attempts got a refusal first, which a plain comparison would have counted as a failure.
 That is the likely cause of the second attempt's failure, so it no longer counts as a possible wrong answer. The hang stays open, since its cause was never found.
 
 **Test.** None shows it. `Proposer.TwoHundredWorkersSettleAfterARaggedStart` covers such starts in simulation, and passes.
