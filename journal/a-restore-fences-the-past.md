@@ -23,7 +23,7 @@ further kinds of line narrowed that, and neither closed it.
 | **Restore no stream unasked** | Chosen |
 
 Streams live for two hours by default, and usage and keys for good. So most backups have no stream worth restoring, and
-need no option. For the rest the operator chooses between `--without-streams` and `--accept-undone-erasures`. Logs only add
+need no option for them. For the rest the operator chooses between `--without-streams` and `--accept-undone-erasures`. Logs only add
 erasures and revocations. Without the second option, no copy from a backup enters the store, not even one that seems to
 have expired. So a wrong clock on the restoring host can cause a needless refusal, or leave streams out, but shows nothing.
 
@@ -36,7 +36,8 @@ The refusal is now the usual outcome for a fresh backup. So `--dry-run` gives it
 - With `--accept-undone-erasures`, a cancel that is on no disk is undone even if a log has it. The stream goes on when it is
   read, until its deadline. Before, whole logs kept it.
 - A restore no longer demands logs, so it cannot notice a missing revocation. The keys file records each one, and the manual's
-  block pushes it first and stops if a coordinator's host did not get it.
+  block pushes it. That alone [was an unsafe default](bugs/restore-undoes-a-revocation-unasked.md), so a cluster with keys needs
+  `--accept-undone-revocations` for every restore.
 - 0.13.1 refuses the new lines, which have no chain. It names the line, so nothing is lost silently.
 
 An erasure no longer waits for a commit that names its log line, and a coordinator no longer commits each hour for the log's sake.

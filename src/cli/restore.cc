@@ -29,6 +29,7 @@ struct RestoreArguments {
   bool logs = false;
   bool without_streams = false;
   bool accept_undone_erasures = false;
+  bool accept_undone_revocations = false;
   bool accept_loss = false;
   bool accept_unmarked_backup = false;
   std::vector<std::string> former_marks;
@@ -42,6 +43,11 @@ struct RestoreArguments {
 constexpr const char* kUnmarked =
     "this backup is from before store format 6, so nothing shows which cluster it is of; make sure that it "
     "is this one's, and restore it with --accept-unmarked-backup";
+
+constexpr const char* kRevocationsInDoubt =
+    "a key that was revoked after the backup would work again, unless a keys file, a disk or a log knows "
+    "better. Make sure that the keys file that you push has every revocation, and add "
+    "--accept-undone-revocations";
 
 // check_cluster() deals with a mark that is damaged.
 bool is_unmarked(const fs::path& backup) {
@@ -161,6 +167,8 @@ Result<> check_or_restore(const ClusterConfig& config, const RestoreArguments& a
           if (!arguments.check) return fail(kUnmarked);
           fmt::print("{}\n", kUnmarked);
         }
+        if (!arguments.check && !config.keys_file.empty() && !arguments.accept_undone_revocations)
+          return fail(kRevocationsInDoubt);
         if (arguments.check || arguments.dry_run) return check(config, *node, arguments);
         return restore(config, *node, arguments, marks);
       });
@@ -187,6 +195,11 @@ CommandAction declare(CLI::App& app) {
                "Restore the backup's streams, though that undoes later cancels, and erasures that no disk or "
                "log has")
       ->excludes(without_streams);
+  // Off, since nothing shows whether a keys file is the latest. Turn it on once you know that it is. See
+  // journal/a-restore-fences-the-past.md.
+  app.add_flag(
+      "--accept-undone-revocations", arguments->accept_undone_revocations,
+      "Restore a cluster with keys, though that undoes revocations that no keys file, disk or log has");
   app.add_flag("--accept-loss", arguments->accept_loss,
                "Give up what the coordinator's own disk cannot read");
   app.add_flag("--accept-unmarked-backup", arguments->accept_unmarked_backup,

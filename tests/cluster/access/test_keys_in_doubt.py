@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from harness import free_port, moehub, wait_until
+from saved_streams.test_restore_with_less import ACCEPTED
 
 from access.test_revocations import add_key, first_status_at, status_at
 
@@ -80,7 +81,7 @@ def test_a_restored_group_names_the_group_that_its_file_lacks(start_cluster):
     backup = shutil.copytree(first.data_dir, cluster.folder / "backup")
     for node in restored:
         node.wipe()
-    moehub("restore", "--config", config, "--name", first.name, "--from", backup, "--accept-undone-erasures")
+    moehub("restore", "--config", config, "--name", first.name, "--from", backup, *ACCEPTED)
     for node in restored:
         node.argv[node.argv.index("--config") + 1] = str(own)
         node.restart()

@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from harness import completion, free_port, moehub, wait_until
-from saved_streams.test_restore_with_less import BACK_UP, RESTORE, lose_disks, run
+from saved_streams.test_restore_with_less import ACCEPTED, BACK_UP, RESTORE, lose_disks, run
 
 
 def own_keys_for(cluster, node):
@@ -407,7 +407,7 @@ def test_a_restored_group_waits_for_a_group_that_one_of_its_files_lacks(start_cl
     for node in restored:
         node.wipe()
     keys.write_text(older_keys)
-    moehub("restore", "--config", config, "--name", first.name, "--from", backup, "--accept-undone-erasures")
+    moehub("restore", "--config", config, "--name", first.name, "--from", backup, *ACCEPTED)
     for node in restored:
         node.restart()
     assert [first_status_at(node, key) for node in restored] == [503] * 3

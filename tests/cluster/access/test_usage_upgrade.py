@@ -98,6 +98,7 @@ def test_an_old_backup_adds_nothing_that_is_counted_and_brings_back_what_is_lost
             "--from",
             cluster.dir / "backup",
             "--accept-undone-erasures",
+            "--accept-undone-revocations",
             "--accept-unmarked-backup",
         )
 

@@ -170,6 +170,7 @@ def test_a_restore_and_a_later_group_get_a_removed_groups_usage(namesakes, tmp_p
         backup,
         "--logs",
         "--without-streams",
+        "--accept-undone-revocations",
     ]
     moehub(*restore, input=logs)
     heir.restart()

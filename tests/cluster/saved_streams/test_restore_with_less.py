@@ -7,6 +7,7 @@ from harness import PATIENCE, completion, moehub, wait_until
 from procedures import commands_of, follow
 
 BACK_UP, RESTORE = commands_of("backup.md")
+ACCEPTED = ("--accept-undone-erasures", "--accept-undone-revocations")
 DEAD_HOST = (
     'eval "up_$(declare -f ssh)"\nssh() { case " $* " in *" dead "*) return 255;; esac; up_ssh "$@"; }\n'
 )
@@ -14,7 +15,7 @@ DEAD_HOST = (
 
 def run(cluster, commands, folder, coordinators="c0@here c1@here c2@here", succeeds=True):
     variables = {"NODE": "c1", "HOST": "here", "DATA": str(cluster.dir), "COORDINATORS": coordinators}
-    variables["RESTORE_OPTIONS"] = "--accept-undone-erasures"
+    variables["RESTORE_OPTIONS"] = " ".join(ACCEPTED)
     follow(cluster, commands, folder, succeeds, MOEHUB_CONFIG=str(cluster.dir / "cluster.toml"), **variables)
 
 
