@@ -13,4 +13,7 @@ with the survivor, and lost their disks again. There the tokens were delivered. 
 
 **The default** cuts no token. [A restore now fences the past](../a-restore-fences-the-past.md) and takes no cancel from a log, so the survivor's stream goes on. This needs a lost majority of disks.
 
+That gives something up. If the survivor is the restored coordinator itself, 0.13.1 ended the stream from whole logs. On real processes it ended one at 13 tokens, where this release runs to all 400, with no option given.
+The restore does not cause that: both releases run to 400 if the emptied group just starts. So a refusal would protect nothing.
+
 **Tests.** `CancelInALog.CutsNoTokenThatOnlyASurvivorHas`, `test_a_cancel_that_no_disk_has_cuts_no_token`, and `RestoredCancel.*` for a stored length.

@@ -295,7 +295,6 @@ TEST_P(KeyLimitsTest, ACounterThatWakesNeitherAddsToADebtNorForgivesIt) {
   EXPECT_FALSE(take(draw(kAskers), {}, 10));
 }
 
-// A known issue: to each side, this looks just as if the other had been destroyed.
 TEST_P(KeyLimitsTest, PromptsThatAreWithdrawnAtAnyMomentDoNotCount) {
   limit({.requests_per_minute = 4});
   network_.run_for(kMostDebt);
