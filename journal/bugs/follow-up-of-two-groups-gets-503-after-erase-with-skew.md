@@ -9,4 +9,4 @@ Rank 3, fixed.
 **Fix.** A follow-up carries an oldest date for each group in which it read a source. Each of those groups checks its own date. The follow-up's group corrects each date by that group's lead, and checks the oldest.
 A lane of 0.13.1 sends one date, which is taken as before.
 
-**Tests.** `SourcesInTwoGroups` tries either clock ahead, with each source before or after the erasure. `Sources.HaveAnOldestDateInEachGroup`.
+**Tests.** `SourcesInTwoGroups` tries either clock ahead, with each source before or after the erasure. With one date, 4 of its 24 cases fail. `Sources.HaveAnOldestDateInEachGroup`.

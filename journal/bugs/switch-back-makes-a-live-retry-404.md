@@ -14,4 +14,5 @@ Waiting for the streams alone would not do: a group whose streams were all delet
 **Cost.** To call off a `--lose-streams`, the operator empties the group's folders. The switch says so. It erased those streams anyway.
 
 **Tests.** Every fourth seed of `moehub_sim --changing-groups` also loses a group and switches back to it. A key with a live stream must join that, and any other must be free.
+The old code failed 8 of 10 such seeds, and so did a version that waited only for the streams.
 On real processes, `test_a_key_that_ran_again_after_lose_streams_is_joined_after_a_switch_back` and `test_a_switch_back_after_lose_streams_leaves_their_keys_free`.
