@@ -116,8 +116,8 @@ class Connection final : public std::enable_shared_from_this<Connection> {
       pollfd socket{.fd = connection_->socket_.native_handle(), .events = POLLRDHUP};
       return poll(&socket, 1, 0) > 0;
     }
-    void watch_input(std::function<void()> on_end) override {
-      if (!closed()) connection_->on_input_end_ = std::move(on_end);
+    void watch_input(const std::function<void()>& on_end) override {
+      if (!closed()) connection_->on_input_end_ = on_end;
     }
     void watch(std::function<void()> on_change) override {
       if (!closed()) connection_->on_change_ = std::move(on_change);

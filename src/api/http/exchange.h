@@ -63,7 +63,7 @@ class HttpExchange {
   // Or it has closed its sending half, as one that gives up does, even if that has not been read yet.
   virtual bool may_have_left() const { return closed(); }
   // Called once if the client closes its sending half before it has had its answer.
-  virtual void watch_input(std::function<void()> /*on_end*/) {}
+  virtual void watch_input(const std::function<void()>& /*on_end*/) {}
   // How long the request lay in the socket before it was read, as it does while this process is frozen.
   virtual Micros waited() const { return 0; }
   // Called when backed_up() clears or the client goes, until the whole response has been sent.

@@ -38,7 +38,7 @@ class FakeClient final : public HttpExchange {
   bool backed_up() const override { return stalled && !gone; }
   bool closed() const override { return gone; }
   bool may_have_left() const override { return gone || input_ended; }
-  void watch_input(std::function<void()> callback) override { on_input_end = std::move(callback); }
+  void watch_input(const std::function<void()>& callback) override { on_input_end = callback; }
   void watch(std::function<void()> callback) override { on_change = std::move(callback); }
 
   std::string header(const std::string& name) const {
