@@ -67,4 +67,7 @@ Two messages lost their last fields, whose defaults are right for 0.13.1. `test_
 `AnyFate` runs one stream through crashes, lost disks, cuts, cancels and erasures. Each reading has what was delivered, is at most 64 above it, and never falls. The last equals an ending's length.
 `AnyCourses` runs three courses of one key, and restores their backups in any order.
 
+Each rule was taken out in turn. Charging only the tokens known to be saved fails 6 of `AnyFate`'s 100 seeds. Its first form failed none, since it seldom restarted every member before the expiry.
+Receipts without a count fail 1 of 60 seeds of `AnyCourses`. The rules for eras, for older records and for saved tokens cover for each other in all of its seeds, so each has a script that fails without it.
+
 The simulator no longer excuses a short count after an unnoticed snapshot, and checks that no hub gets more than 64 tokens ahead. The independent checker no longer excuses the 503.

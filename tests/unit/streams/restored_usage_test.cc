@@ -99,42 +99,68 @@ TEST_P(UsageAfterARestoreAndACrash, TheBackupsShorterCopyLowersNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, UsageAfterARestoreAndACrash, testing::Range(0, 250, 50));
 
-// A keyed stream takes several courses, each from a backup or from nothing, and each ends with a backup and
-// the loss of every disk. Then all the backups are restored, in any order and at any time.
-class AnyCourses : public Usages, public testing::WithParamInterface<uint32_t> {
+class Courses : public Usages {
  protected:
   struct Course {
     DiskContents backup;
     uint64_t delivered = 0;
   };
 
-  uint32_t below(uint32_t count) { return random_() % count; }
-
   void bring_back(const Course& course) {
     const Micros wall = a_->wall();
     for (const auto& member : members_) member->crash();
-    restore(a_, course.backup, {}, wall);
+    restore(c_, course.backup, {}, wall);
     for (const auto& member : members_) member->start();
     wait(2 * kSecond);
   }
+};
+
+TEST_F(Courses, ACancelInOneCutsNothingFromAnotherOfTheSameEra) {
+  begin(a_, 10);
+  wait();
+  const Course first{c_.disk.contents};
+  const auto go_on_from_the_first = [&] {
+    lose_every_disk();
+    wait();
+    bring_back(first);
+    ASSERT_EQ(open(a_), std::nullopt);
+    a_->claim(kId);
+  };
+  go_on_from_the_first();
+  drive(a_, 20);
+  const Course longer{c_.disk.contents};
+  go_on_from_the_first();
+  cancel(a_);
+  ASSERT_EQ(read(b_), counts_of(1, 10));
+  wait(kLongAfter);
+  bring_back(longer);
+  EXPECT_EQ(read(b_), counts_of(1, 20));
+}
+
+// A keyed stream takes several courses, each from a backup or from nothing, and each ends with a backup and
+// the loss of every disk. Then all the backups are restored, in any order and at any time.
+class AnyCourses : public Courses, public testing::WithParamInterface<uint32_t> {
+ protected:
+  uint32_t below(uint32_t count) { return random_() % count; }
 
   void take_a_course() {
-    if (courses_.empty() || below(2) == 0) {
+    if (courses_.empty() || below(3) == 0) {
       begin(a_, 1, kId, /*keyed=*/true);
       ++beginnings_;
     } else {
-      bring_back(courses_[below(courses_.size())]);
+      bring_back(courses_[below(2) * below(courses_.size())]);
       if (open(a_) != std::nullopt) return;
       a_->claim(kId);
     }
     if (ending(a_) == Finish::kNone) drive(a_, saved(a_) + below(30));
-    if (below(2) == 0) cancel(a_);
+    if (!courses_.empty() && below(2) == 0) cancel(a_);
     const uint64_t delivered = saved(a_);
-    if (below(3) == 0) erase(a_);
+    if (below(courses_.empty() ? 6 : 2) == 0) erase(a_);
     a_->close(kId);
     wait();
-    if (below(4) == 0) wait(below(kLongAfter));
-    courses_.push_back({a_.disk.contents, delivered});
+    if (below(6) == 0) wait(below(kLongAfter));
+    // This member has the tokens, but may not know that they are saved.
+    courses_.push_back({c_.disk.contents, delivered});
   }
 
   std::mt19937 random_{GetParam()};

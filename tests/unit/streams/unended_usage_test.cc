@@ -270,7 +270,7 @@ TEST_P(AnyFate, CostsWhatWasDeliveredOrLittleMoreAndNeverFalls) {
   Request request = request_at(a_);
   request.generation.max_tokens = kLongest + 1;
   begin(a_, request, below(3) * below(30), kId, /*keyed=*/below(2) == 0);
-  for (int step = 0; step < 60; ++step) {
+  for (uint32_t steps = 5 + below(55); steps > 0; --steps) {
     SimMember& member = *members_[below(3)];
     if (!member.is_up()) {
       if (below(3) == 0) member.start();
@@ -282,6 +282,13 @@ TEST_P(AnyFate, CostsWhatWasDeliveredOrLittleMoreAndNeverFalls) {
       act_as_a_client(member);
     }
     wait(below(2) == 0 ? below(500) : below(100 * kMillisecond));
+  }
+  if (below(2) == 0) {
+    // What they knew to be saved is not all on their disks.
+    for (const auto& member : members_) {
+      if (member->is_up()) member->crash();
+    }
+    wait(kDeadline + kRetention);
   }
   bring_all_back();
   wait(3 * kSecond);
