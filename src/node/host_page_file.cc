@@ -48,10 +48,11 @@ Result<Descriptor> open_own_folder(const fs::path& path) {
 Result<std::shared_ptr<HostPage>> map_file(const Descriptor& folder, const fs::path& path) {
   const Descriptor file(
       openat(folder.get(), path.filename().c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  // The mapping keeps the lock. Without the room, a full tmpfs would kill the process at its first commit.
-  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) != 0 ||
-      (errno = posix_fallocate(file.get(), 0, sizeof(HostPage))) != 0)
-    return fail_to("use", path);
+  // The mapping keeps the lock.
+  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) != 0) return fail_to("use", path);
+  // Without the room, a full tmpfs would kill the process at its first commit.
+  errno = posix_fallocate(file.get(), 0, sizeof(HostPage));
+  if (errno != 0) return fail_to("use", path);
   void* page = mmap(nullptr, sizeof(HostPage), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (page == MAP_FAILED) return fail_to("map", path);
   return std::shared_ptr<HostPage>(static_cast<HostPage*>(page),

@@ -1,8 +1,10 @@
 """A coordinator's process restarts while a peer stays away, and its host's page proves its disk."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from access.test_usage_faults import Clients, usage_of
 from erasure.test_follow_ups import ask, delete, statuses, turn
 from harness import PAGES, moehub, wait_until
 
@@ -51,6 +53,31 @@ def test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer(start_cluster
     assert statuses([absent], erased) == {404}
     assert absent.resume(running.stream_id).read().tokens == ended.tokens
     assert usage(second) == counted
+
+
+def test_two_that_are_killed_in_turn_under_load_cancel_erase_and_count_exactly(start_cluster):
+    cluster = start_cluster(rtt_ms=1)
+    cluster.wait_calm()
+    clients = Clients(cluster)
+    *survivors, absent = cluster.coordinators
+    absent.kill()
+    with ThreadPoolExecutor(9) as threads:
+        working = [threads.submit(clients.work, number) for number in range(8)]
+        working.append(threads.submit(clients.watch))
+        try:
+            for node in survivors * 4:
+                enough = len(clients.got) + 20
+                wait_until(lambda enough=enough: len(clients.got) > enough, "more answers")
+                restart(node)
+        finally:
+            clients.stopping.set()
+        for work in working:
+            work.result()
+    counted = usage_of(cluster)
+    assert counted in clients.possible_counts()
+    restart(absent)
+    cluster.wait_calm()
+    assert usage_of(cluster) == counted
 
 
 def test_a_background_follow_up_runs_and_gives_its_keys_slot_back(start_cluster):
