@@ -24,7 +24,7 @@ The first five rows are from rough patches to 0.13.1, with the page emulated.
 | Trust any majority of intact disks | 1 of 1,000 lacked delivered tokens after a snapshot |
 | Trust it unless a worker objects | 2 of 6,500 lost a request or usage, to snapshots too fresh for any worker |
 | Trust a majority of proved disks | 0 of 2,000 failed |
-| **A proved member trusts itself, once it has merged from a majority of intact disks** | 0 of 3,500 with long faults failed |
+| **A proved member trusts itself, once it has merged from a majority of intact disks** | 1 of 5,000 with long faults failed: seed 4271403928, at a gateway after a key search, which was not traced |
 
 The last two differ in who needs the proof. "Current" is a member's claim that it has forgotten nothing, and a frozen member keeps it
 without asking anybody. A proved member is in the same position. So no new field in the heartbeat was needed.
