@@ -38,6 +38,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The runs behind 0.12.0's figures](release-runs.md) | List every run, and fix beforehand which count as disturbed |
 | [The small model's first token](small-model-first-token.md) | Keep decoding off the threads that have a prompt |
 | [AMX without the processor](amx-without-amx.md) | Test the tile code against a plain twin, and its instructions through a signal handler |
+| [Where the time goes at full size](where-the-time-goes.md) | Change how machines are coordinated, since on 16 of them they mostly waited |
 | [A quick reference](quick-reference.md) | Check an answer by using it as a guess |
 
 ## Safety
@@ -62,6 +63,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Racks and sites](sites.md) | Give a group one failure domain, and spread its coordinators first |
 | [Guests](guests.md) | Save a stream in its own group, and let any group's coordinator host its computing |
 | [Upgrades that roll](rolling-upgrades.md) | Tag all but the hot messages, and begin a store format when every member reads it |
+| [One release back](one-release-back.md) | Serve beside one release, and read the stores of all |
+| [Proved disks](proved-disks.md) | Keep the write counter outside the disk, so that a restart needs no absent peer |
+| [A restore fences the past](a-restore-fences-the-past.md) | Restore no stream unasked, and take no proof or cancel from a log |
+| [The parity of weights](parity-of-weights.md) | Have each product read its weights again, and test their parity |
+| [The parity of cache rows](parity-of-rows.md) | Give each row a parity, and check it wherever the row is used |
+| [Stopping for a flipped bit](stopping-for-a-flipped-bit.md) | Exit at once, and stay down after three flips in a day |
 | [A large store](large-store.md) | Pack the index of finished streams, and compare sums in buckets by time |
 
 ## Models
@@ -90,12 +97,15 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Groups](groups.md) | Relay readers between groups, and spread their loads by gossip |
 | [Scaling](scaling.md) | Compare each size with separate groups on the same machines |
 | [Usage and status](usage-and-status.md) | Call only outliers slow. Its counting of usage is superseded |
-| [Exact usage](exact-usage.md) | Count records instead of events |
+| [Exact usage](exact-usage.md) | Count records instead of events. Its notes on streams with no ending are superseded |
+| [The longest copy](longest-copy.md) | Charge a stream without an ending for its longest copy |
+| [One key, one request](one-key-one-request.md) | Let an `Idempotency-Key` name one request, and refuse any other body |
 | [Keys](keys-as-cluster-state.md) | Replicate only what is taken away, and serve users on a majority's lease |
 | [A key's limits](limits-of-a-key.md) | Let one coordinator decide for each key, and two more keep the counts |
 | [Cached tokens](cached-tokens.md) | Hold the prefix first, and save its length with the request |
 | [Schemas](schemas.md) | Compile a schema to a deterministic automaton, and save that with the stream |
 | [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
+| [Deciding calls](deciding-calls.md) | Decide a call only when it is known |
 | [One budget](one-budget.md) | Steer flex work, prompts, a clock and admission by the group's step time. It supersedes the cap of "Admission" |
 | [The budget on many machines](budget-on-many-machines.md) | No group collapses past capacity, but the p99 gap has no slack |
 | [Several models](several-models.md) | Give each group one model, and let it save streams of any |

@@ -448,3 +448,12 @@ In three runs of each case on machine B, none of 7,744 requests was lost and no 
 | `kill` | A coordinator is killed | 221, 399, 245 |
 | `freeze` | One is frozen | 101, 82, 85 |
 | `upgrade` | Each is drained and restarted in turn | 78, 59, 68 |
+
+## Damaged files
+
+These last ran with 0.7.0, on 32 busy AMD EPYC cores.
+
+| Check | Result |
+|---|---|
+| `moehub chaos --only flip-bit,truncate-file --users 100`, 200 faults in 4 runs | Each healed unaided, and none of 17,526 streams failed |
+| `moehub chaos --only overwrite-file --users 100`, 50 faults | Each healed unaided, and none of 3,521 streams failed |

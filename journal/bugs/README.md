@@ -3,29 +3,61 @@
 Rank 1 loses data, answers wrongly, crashes or is a serious security hole. Rank 2 is a hang, an outage, a leak of erased text or a lesser wrong value. Rank 3 is any other broken promise.
 Models found them, and the ranks are model-labelled.
 
+| State | Means |
+|---|---|
+| Open, Partly fixed | All or some of it can still happen. [Known issues](../../docs/known-issues.md) lists these |
+| Limit | All or some of it can still happen, and its page argues that no fix exists. [The guarantees](../../docs/guarantees.md#limits) list these |
+| Not a fault | The behaviour is right |
+| Fixed | It no longer happens |
+
+`scripts/index_bugs.py` writes the table from the pages.
+
 | Rank | State | Bug |
 |---|---|---|
-| 1 | Open | [An emptied group that first starts with slow clocks notes that it held nothing](emptied-group-with-slow-clocks-says-it-held-nothing.md) |
-| 1 | Open | [After a restart, a disk that was new charges up to 64 unsaved tokens](new-disk-charges-unsaved-tokens-after-a-restart.md) |
-| 1 | Partly fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
-| 1 | Partly fixed | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
-| 1 | Partly fixed | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
-| 1 | Partly fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
-| 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
-| 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](known-6-restore-undoes-erasure-and-cancel.md) |
-| 1 | Partly fixed | [A member that never had a stream lost its note at a restart](member-without-the-record-loses-its-note-at-a-restart.md) |
-| 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
-| 1 | Partly fixed | [A replaced coordinator's old machine made a second majority](replaced-coordinators-old-host-makes-a-second-majority.md) |
-| 1 | Partly fixed | [A restore deleted a retry's follow-ups, unless it met the retry first](restore-deletes-follow-ups-of-a-retry.md) |
-| 1 | Partly fixed | [A restore dropped the charge of an unfinished stream whose key was used again](restore-drops-the-charge-of-a-retried-stream.md) |
-| 1 | Partly fixed | [A backup's expired copy deleted the running retry of its key](restore-of-an-expired-copy-deletes-a-live-retry.md) |
-| 1 | Partly fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
-| 1 | Partly fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
-| 1 | Partly fixed | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
-| 1 | Partly fixed | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
-| 1 | Partly fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
+| 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
+| 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
+| 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
+| 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
+| 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
+| 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
+| 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
+| 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
+| 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
+| 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
+| 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
+| 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
+| 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
+| 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
+| 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
+| 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
+| 3 | Partly fixed | [Background follow-ups that got 503 keep their key's slots](held-follow-ups-take-a-keys-slots.md) |
+| 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
+| 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
+| 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
+| 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
+| 1 | Limit | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
+| 1 | Limit | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
+| 1 | Limit | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
+| 1 | Limit | [A member that never had a stream lost its note at a restart](member-without-the-record-loses-its-note-at-a-restart.md) |
+| 1 | Limit | [After a restart, a disk that was new charges up to 64 unsaved tokens](new-disk-charges-unsaved-tokens-after-a-restart.md) |
+| 1 | Limit | [A node whose file lacked a group said "gone" and "erased" for it](old-cluster-file-says-404-for-an-added-groups-stream.md) |
+| 1 | Limit | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
+| 1 | Limit | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
+| 1 | Limit | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
+| 2 | Limit | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
+| 2 | Limit | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
+| 2 | Limit | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
+| 2 | Limit | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
+| 3 | Limit | [A key's limits do not hold across a split or a restart of all its counters](limits-are-counted-in-memory.md) |
+| 3 | Limit | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
+| 3 | Limit | [A sound draft is left out at a restart long after a peer's return](sound-draft-is-left-out-long-after-a-peer-returns.md) |
+| 3 | Limit | [On a starved host a key gets more streams than its limit](starved-host-exceeds-max-streams.md) |
+| 3 | Limit | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
+| 3 | Not a fault | [A number beyond its bounds gains an exponent](number-beyond-its-bounds-gains-an-exponent.md) |
+| 3 | Not a fault | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
 | 1 | Fixed | [A group that was new or down counted as not upgraded, and changed the others' answers](absent-group-counts-as-not-upgraded.md) |
 | 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](accept-loss-is-not-wired-up.md) |
+| 1 | Fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
 | 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](backup-of-linked-records-holds-no-streams.md) |
 | 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](backup-taken-from-coordinator-that-lacks-streams.md) |
 | 1 | Fixed | [`moehub batch` deleted a whole last answer that had no line feed](batch-deletes-whole-last-answer-without-line-feed.md) |
@@ -60,6 +92,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A draining node aborted on a background request that it had not yet sent](drain-aborts-on-a-held-request.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](dropped-attempt-keeps-out-acknowledged-stream.md) |
 | 1 | Fixed | [Each reader of an echoed prompt kept its own uncounted copy, and one key took 16 GiB](echoed-prompt-copied-for-each-reader-exhausts-memory.md) |
+| 1 | Fixed | [An emptied group that first starts with slow clocks notes that it held nothing](emptied-group-with-slow-clocks-says-it-held-nothing.md) |
 | 1 | Fixed | [After a restore, emptied peers noted that they had held nothing](emptied-peers-say-they-held-nothing.md) |
 | 1 | Fixed | [`moehub erase` succeeded without a group of its own cluster file](erase-succeeds-without-a-group-that-its-coordinator-lacks.md) |
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](erased-stream-returns-after-retention-raised.md) |
@@ -79,6 +112,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A `format` beside `anyOf`, `allOf`, `$ref` or `enum` was silently dropped](format-beside-anyof-or-ref-is-silently-dropped.md) |
 | 1 | Fixed | [`uri`, `hostname` and `email` forbade everyday values](formats-forbid-everyday-urls-and-host-names.md) |
 | 1 | Fixed | [A coordinator that woke from a long freeze saved a queued follow-up of erased text](frozen-nodes-queued-follow-up-saves-erased-text.md) |
+| 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](gateway-request-replayed-after-expiry.md) |
 | 1 | Fixed | [GLM's string argument `3.10` reached the client as a number](glm-string-argument-arrives-as-a-number.md) |
 | 1 | Fixed | [With gpt-oss, a stop string matched the hidden headers](gpt-oss-stop-string-matches-hidden-header.md) |
@@ -102,6 +136,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A revoked key worked while the keys file had a mistake, and a reused name read the former user's streams](known-10-revoked-key-works-and-reused-name-reads.md) |
 | 1 | Fixed | [A keyed retry ran a cancelled stream again once that had expired](known-19-retry-starts-a-second-stream.md) |
 | 1 | Fixed | [A lone coordinator silently forgot acknowledged streams after a power cut](known-3-lone-coordinator-forgets-after-power-cut.md) |
+| 1 | Fixed | [A restore made an erased stream readable, and undid a cancel](known-6-restore-undoes-erasure-and-cancel.md) |
 | 1 | Fixed | [An expired stream ran again after one disk was put back](known-7-expired-stream-comes-back.md) |
 | 1 | Fixed | [Lowering `deadline_s` let an ended stream run again](known-8-lowered-deadline-shortens-tombstone.md) |
 | 1 | Fixed | [declare-lost gave up delivered tokens, and did not say so](known-9-declare-lost-gives-up-tokens.md) |
@@ -118,7 +153,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](new-end-token-changes-finished-streams.md) |
 | 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](new-folders-parents-not-synced.md) |
 | 1 | Fixed | [Gateways of two releases started two streams for one key](old-and-new-gateway-start-two-streams-for-one-key.md) |
-| 1 | Fixed | [A node whose file lacked a group said "gone" and "erased" for it](old-cluster-file-says-404-for-an-added-groups-stream.md) |
 | 1 | Fixed | [A finished `moehub erase` later erased the key's new streams](old-erase-command-erases-later-streams.md) |
 | 1 | Fixed | [A folder from 0.7.0 took users' text for a token that only `special_tokens_map.json` made special](old-folder-takes-text-for-a-token-of-the-special-tokens-map.md) |
 | 1 | Fixed | [A host's clock that jumped vouched for itself, and misdated requests](one-hosts-clock-jump-vouches-for-itself.md) |
@@ -135,6 +169,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A removed group answered for the next group with its number](removed-group-answers-for-its-successor.md) |
 | 1 | Fixed | [A removed group took its usage with it](removed-group-takes-its-usage-along.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](renaming-coordinators-loses-saved-streams.md) |
+| 1 | Fixed | [A replaced coordinator's old machine made a second majority](replaced-coordinators-old-host-makes-a-second-majority.md) |
 | 1 | Fixed | [A keyed retry whose `text.format` was spelt otherwise started a second response](respelt-text-format-starts-second-response.md) |
 | 1 | Fixed | [A restart forgot a pledge, and a late denial dropped an acknowledged request](restart-forgets-a-pledge.md) |
 | 1 | Fixed | [A crash just after a late restore noted the backup's length](restart-just-after-a-late-restore-notes-the-backups-length.md) |
@@ -144,17 +179,22 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A removed group's logs passed for the restored group's](restore-counts-a-removed-groups-logs.md) |
 | 1 | Fixed | [A restore counted logs by today's size of the group](restore-counts-logs-by-todays-group-size.md) |
 | 1 | Fixed | [A restore cut a retry down to a cancel in the backup](restore-cuts-delivered-tokens-to-the-backups-cancel.md) |
+| 1 | Fixed | [A restore deleted a retry's follow-ups, unless it met the retry first](restore-deletes-follow-ups-of-a-retry.md) |
 | 1 | Fixed | [A restore replaced a key's second stream with its expired first one](restore-deletes-second-stream-of-a-key.md) |
 | 1 | Fixed | [`moehub restore --logs` deleted a stream whose id had once got a 404](restore-deletes-stream-once-denied.md) |
 | 1 | Fixed | [A restore left out its own cluster's lines from after a change of secret](restore-drops-own-lines-from-after-a-change-of-secret.md) |
+| 1 | Fixed | [A restore dropped the charge of an unfinished stream whose key was used again](restore-drops-the-charge-of-a-retried-stream.md) |
 | 1 | Fixed | [A restore after a change of model lost the removed group's usage](restore-loses-a-removed-groups-usage.md) |
 | 1 | Fixed | [A restore missed a gap in the logs that ends at a restart](restore-misses-a-gap-that-ends-at-a-restart.md) |
 | 1 | Fixed | [Restoring a forgotten group brought back erased streams](restore-of-a-forgotten-group-brings-back-erased-streams.md) |
+| 1 | Fixed | [A backup's expired copy deleted the running retry of its key](restore-of-an-expired-copy-deletes-a-live-retry.md) |
 | 1 | Fixed | [Restoring a backup of 0.7.0 gave its streams the retention of the day of the restore](restore-redates-streams-of-old-backup.md) |
 | 1 | Fixed | [A restore silently skipped collected log lines that were long or escaped](restore-skips-long-or-escaped-json-log-lines.md) |
 | 1 | Fixed | [A restore spared a deleted stream after a margin was raised](restore-spares-a-deleted-stream-after-a-margin-is-raised.md) |
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
+| 1 | Fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
 | 1 | Fixed | [A backup's short copy outvoted delivered tokens](restored-copy-outvotes-delivered-tokens.md) |
+| 1 | Fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
 | 1 | Fixed | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |
 | 1 | Fixed | [A restore cut a retry whose holders were restored too, or started late](restoring-every-coordinator-still-cuts-a-retry.md) |
 | 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](resumed-scored-prompts-abort-coordinator.md) |
@@ -171,6 +211,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A second restart turned a snapshot's draft into a note](second-restart-turns-a-snapshots-draft-into-a-note.md) |
 | 1 | Fixed | [A list that was served whole was charged in part](served-list-counts-as-refused.md) |
 | 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](skew-within-the-limit-undoes-404-and-erase.md) |
+| 1 | Fixed | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
 | 1 | Fixed | [A keyed retry started a second stream while the group that had the first was up](stale-news-of-keys-starts-second-stream.md) |
 | 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](stopped-coordinators-wrong-clock-expires-every-stream.md) |
 | 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](store-false-expiry-moves-with-retention.md) |
@@ -208,24 +249,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](worker-deletes-operators-files-in-checkpoints.md) |
 | 1 | Fixed | [A coordinator that started with a wrong clock dated the requests that it passed on](wrong-clock-dates-requests-that-it-passes-on.md) |
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
-| 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
-| 2 | Open | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
-| 2 | Open | [A format beside tools turns the answer into endless calls](format-beside-tools-turns-the-answer-into-endless-calls.md) |
-| 2 | Open | [Three seeds with long faults fail](three-long-fault-seeds.md) |
-| 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
-| 2 | Partly fixed | [A call with a brace too many was whole without its arguments](call-closed-early-is-whole-without-its-arguments.md) |
-| 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
-| 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
-| 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
-| 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
-| 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
-| 2 | Partly fixed | [One turn at 0.13.0 pins a developer's message for good](one-turn-at-0-13-pins-a-developer-message-for-good.md) |
-| 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
-| 2 | Partly fixed | [The simulator found rare silences in clusters with little cache memory](rare-silences-with-full-caches.md) |
-| 2 | Partly fixed | [After a switch back to a group that lost its streams, their keys get 404](switch-back-makes-a-live-retry-404.md) |
-| 2 | Partly fixed | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
-| 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
-| 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
 | 2 | Fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
 | 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](attention-drops-the-tail-of-a-long-context.md) |
 | 2 | Fixed | [A background request was sent again for a minute, even after its client had left](background-request-is-sent-on-after-its-client-left.md) |
@@ -233,6 +256,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [The manual's backup packed an old folder if `data_dir` was not named after its node](backup-packs-stale-folder-when-data-dir-differs.md) |
 | 2 | Fixed | [A batch never erased the earlier streams of a `store: false` request](batch-leaves-an-unstored-requests-earlier-streams.md) |
 | 2 | Fixed | [`cache_salt` was ignored](cache-salt-is-ignored.md) |
+| 2 | Fixed | [A call with a brace too many was whole without its arguments](call-closed-early-is-whole-without-its-arguments.md) |
 | 2 | Fixed | [A cancelled answer never showed the text held back for a stop string](cancelled-answer-hides-held-text.md) |
 | 2 | Fixed | [A cancelled response's stream never got the text that was held for a marker](cancelled-response-stream-never-gets-its-held-text.md) |
 | 2 | Fixed | [Changing the cluster's secret locked every gateway out](changing-the-secret-locks-out-gateways.md) |
@@ -282,6 +306,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A follow-up lacks the turns that an earlier request truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
 | 2 | Fixed | [A follow-up put the answer inside the user's message](follow-up-puts-the-answer-in-the-users-message.md) |
 | 2 | Fixed | [A forgotten group rejoined after 5 s, and blocked the others](forgotten-group-rejoins-after-5-s-and-blocks-the-others.md) |
+| 2 | Fixed | [A format beside tools turns the answer into endless calls](format-beside-tools-turns-the-answer-into-endless-calls.md) |
 | 2 | Fixed | [A gateway that woke from a freeze gave its readers the rest of an erased stream](frozen-gateway-delivers-erased-stream.md) |
 | 2 | Fixed | [With full caches, a healthy cluster acknowledged requests and then reported a stall](full-cache-acknowledges-then-stalls.md) |
 | 2 | Fixed | [A healthy cluster whose caches were full failed requests as `stalled` instead of giving 429](full-cache-gives-stalled-not-429.md) |
@@ -353,6 +378,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](nfc-differs-from-transformers-for-newer-marks.md) |
 | 2 | Fixed | [A replaced file could come back after a power cut](no-folder-sync-after-rename.md) |
 | 2 | Fixed | [A stream was offered a younger one's room, and refused it, for ever](offered-room-is-refused-for-ever.md) |
+| 2 | Fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Fixed | [The check for forged control tokens in old folders missed some templates, and refused the model's own words](old-folder-check-misses-and-overreaches.md) |
 | 2 | Fixed | [A salvage beside an old usage file made a coordinator use freed memory](old-usage-file-and-damaged-store-use-freed-memory.md) |
 | 2 | Fixed | [One cut link let a key have twice its limits](one-cut-link-doubles-a-keys-limits.md) |
@@ -361,6 +387,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [One key's priorities starved other keys' prompts](one-keys-priorities-starve-other-keys-prompts.md) |
 | 2 | Fixed | [One user's answer with logprobs stopped other users' streams](one-scored-answer-freezes-other-streams.md) |
 | 2 | Fixed | [One slow peer kept restarted coordinators down](one-slow-peer-keeps-restarted-coordinators-down.md) |
+| 2 | Fixed | [One turn at 0.13.0 pins a developer's message for good](one-turn-at-0-13-pins-a-developer-message-for-good.md) |
 | 2 | Fixed | [One coordinator's wrong clock spent the whole rate of idle keys](one-wrong-clock-spends-idle-keys-rates.md) |
 | 2 | Fixed | [A passing disk error stopped a lone coordinator until a restart](passing-disk-error-stops-lone-coordinator-for-good.md) |
 | 2 | Fixed | [Peers confirmed a jump of one member's monotonic clock](peers-confirm-a-monotonic-jump.md) |
@@ -373,6 +400,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A queued follow-up outlived `moehub erase` if two groups' clocks differed](queued-follow-up-outlives-erase-with-skewed-group.md) |
 | 2 | Fixed | [Rolling a higher `planned_streams` wedged the placement](raising-planned-streams-wedges-placement.md) |
 | 2 | Fixed | [Raising the workers' `memory` in the cluster file stopped all service](raising-worker-memory-stops-all-service.md) |
+| 2 | Fixed | [The simulator found rare silences in clusters with little cache memory](rare-silences-with-full-caches.md) |
 | 2 | Fixed | [`reasoning_effort` and a message's `reasoning` were accepted and ignored](reasoning-fields-were-ignored.md) |
 | 2 | Fixed | [An unfinished record that was dated past its own expiry never went, and blocked catching up](record-dated-past-its-expiry-never-goes.md) |
 | 2 | Fixed | [A reference to an answer outlives the erasure that takes that answer](reference-to-an-answer-outlives-its-erasure.md) |
@@ -434,6 +462,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A streamed list that came at a busy moment ran one choice at a time on an idle cluster](streamed-list-stays-serial-until-its-deadline.md) |
 | 2 | Fixed | [A disk that had forgotten a keyed stream helped to make a second](suspect-disk-helps-make-a-second-stream.md) |
 | 2 | Fixed | [A suspect disk saves a follow-up of an erased turn](suspect-disk-saves-follow-up-of-erased-turn.md) |
+| 2 | Fixed | [After a switch back to a group that lost its streams, their keys got 404](switch-back-makes-a-live-retry-404.md) |
 | 2 | Fixed | [`group switch` put a group in service that refused keyed requests and follow-ups](switch-goes-to-a-group-that-cannot-take-keys-or-follow-ups.md) |
 | 2 | Fixed | [After a standby group's model was replaced, a switch left every request with 503](switch-to-model-that-nobody-computes.md) |
 | 2 | Fixed | [`group switch` could not go back from a new group that had died](switch-waits-for-a-dead-group.md) |
@@ -441,6 +470,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A template's date is `unknown` with most kinds of `Idempotency-Key`](template-date-depends-on-key.md) |
 | 2 | Fixed | [A chat template's `sep_token` or `eot_token` was printed as nothing](template-loses-named-special-tokens.md) |
 | 2 | Fixed | [With GLM, a message's text parts gained line breaks](text-parts-gain-line-breaks.md) |
+| 2 | Fixed | [Three seeds with long faults failed](three-long-fault-seeds.md) |
 | 2 | Fixed | [Truncation dropped the developer's message after the user's last turn](truncation-drops-the-current-turns-developer-message.md) |
 | 2 | Fixed | [Truncation dropped the developer's message before the question](truncation-drops-the-developer-message-before-the-question.md) |
 | 2 | Fixed | [`truncation: auto` failed if a developer's message followed each result](truncation-fails-when-a-reminder-follows-each-result.md) |
@@ -462,42 +492,8 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
-| 3 | Open | [A `DELETE` whose client has left bars follow-ups for 6 s](abandoned-delete-still-bars-follow-ups.md) |
-| 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
-| 3 | Open | [A client that has just hung up in its key's line still uses the rate](client-that-hung-up-uses-its-keys-rate.md) |
-| 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
-| 3 | Open | [An expired stream can be read just as a frozen majority wakes](expired-stream-is-read-as-a-frozen-majority-wakes.md) |
-| 3 | Open | [Keyed lists that were finished during an upgrade hold up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
-| 3 | Open | [After 0.12.0 removed a group, the first upgraded coordinator refuses keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
-| 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
-| 3 | Open | [After `moehub erase`, a follow-up of responses in two groups gets 503 if their clocks differ](follow-up-of-two-groups-gets-503-after-erase-with-skew.md) |
-| 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
-| 3 | Open | [Background follow-ups that got 503 keep their key's slots](held-follow-ups-take-a-keys-slots.md) |
-| 3 | Open | [The retries of an abandoned keyed request got 503 in a roll from 0.13.0](keyed-requests-get-503-in-a-roll.md) |
-| 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
-| 3 | Open | [A number beyond its bounds gains an exponent](number-beyond-its-bounds-gains-an-exponent.md) |
-| 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
-| 3 | Open | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
-| 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
-| 3 | Open | [A restore that 0.13.0 finishes leaves a folder that does not start](restore-finished-by-0-13-leaves-backups-that-are-refused.md) |
-| 3 | Open | [After a restart and `declare-lost`, a 404 makes its key's retry get 503](retry-after-a-404-gets-503-with-a-peer-declared-lost.md) |
-| 3 | Open | [A keyed list's retry with another `cache_salt` does not name its saved choices](salted-retry-of-a-list-still-hides-saved-choices.md) |
-| 3 | Open | [A retry with a schema and another `cache_salt` runs twice after the upgrade](salted-retry-with-a-schema-runs-twice-after-an-upgrade.md) |
-| 3 | Open | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
-| 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
-| 3 | Open | [A sound draft is left out at a restart long after a peer's return](sound-draft-is-left-out-long-after-a-peer-returns.md) |
-| 3 | Partly fixed | [A complete call is broken by a trailing comma](complete-call-is-broken-by-a-trailing-comma.md) |
-| 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
-| 3 | Partly fixed | [A keyed list that was retried with another `cache_salt` ran twice](keyed-list-with-another-salt-runs-twice.md) |
-| 3 | Partly fixed | [A keyed request that a draining coordinator refused waited 28 s at the next one](keyed-retry-after-a-drain-waits-28-s.md) |
-| 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
-| 3 | Partly fixed | [A key's limits do not hold across a split or a restart of all its counters](limits-are-counted-in-memory.md) |
-| 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
-| 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
-| 3 | Partly fixed | [On a starved host a key gets more streams than its limit](starved-host-exceeds-max-streams.md) |
-| 3 | Partly fixed | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
-| 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
+| 3 | Fixed | [A `DELETE` whose client has left barred follow-ups for 6 s](abandoned-delete-still-bars-follow-ups.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A batch wrote a 409 for a request whose schema's properties were reordered](batch-gives-409-for-an-edited-request.md) |
 | 3 | Fixed | [A cancelled batch request could not be sent again](batch-line-sent-again-gets-the-old-cancel.md) |
@@ -511,8 +507,10 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A new certificate authority could not be rolled in](changing-the-authority-cannot-be-rolled.md) |
 | 3 | Fixed | [`make chat` died on input that was not UTF-8](chat-dies-on-input-that-is-not-utf8.md) |
 | 3 | Fixed | [The manual said that choice `i` of a list of prompts uses `seed + i`](choices-of-a-prompt-list-share-a-seed.md) |
+| 3 | Fixed | [A client that has just hung up in its key's line still uses the rate](client-that-hung-up-uses-its-keys-rate.md) |
 | 3 | Fixed | [Commands that edit the cluster file dropped its comments](commands-drop-the-cluster-files-comments.md) |
 | 3 | Fixed | [A new key whose table was commented out in one copy was refused for good](commented-out-new-key-is-dead-for-good.md) |
+| 3 | Fixed | [A complete call is broken by a trailing comma](complete-call-is-broken-by-a-trailing-comma.md) |
 | 3 | Fixed | [After `moehub erase`, a new request at a coordinator with a slow clock got 404](confirmed-erase-refuses-later-request.md) |
 | 3 | Fixed | [A coordinator's death failed the flex requests that waited through a gateway](coordinator-death-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [A coordinator's pause of 2 s failed every request that waited at it](coordinator-pause-fails-waiting-flex-requests.md) |
@@ -540,13 +538,17 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The example client did not resume after five minutes of `: computing`](example-client-gives-up-after-a-long-prompt.md) |
 | 3 | Fixed | [With full caches, the keyed retry of an expired stream got 429 instead of 404](expired-key-retry-gets-429-with-full-caches.md) |
 | 3 | Fixed | [With one coordinator down, an unknown id gave 503](expired-stream-gives-503-while-one-is-down.md) |
+| 3 | Fixed | [An expired stream can be read just as a frozen majority wakes](expired-stream-is-read-as-a-frozen-majority-wakes.md) |
 | 3 | Fixed | [A reader whose stream expired under it waited past `stall_timeout_s`](expiry-restarts-a-readers-wait.md) |
+| 3 | Fixed | [Keyed lists that were finished during an upgrade held up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
 | 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](first-keyed-request-loses-its-turn.md) |
+| 3 | Fixed | [After 0.12.0 removed a group, the first upgraded coordinator refused keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Fixed | [When flex streams paused for people, a gateway failed the flex requests that waited](flex-pause-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |
 | 3 | Fixed | [Flex requests waited on in a group that computed nothing](flex-waits-on-in-a-stalled-group.md) |
 | 3 | Fixed | [A follow-up got 503 for a silent group that it did not read](follow-up-gets-503-for-a-silent-group-that-it-does-not-read.md) |
 | 3 | Fixed | [A short follow-up of a truncated response got 400](follow-up-of-a-truncated-response-gets-400.md) |
+| 3 | Fixed | [After `moehub erase`, a follow-up of responses in two groups got 503 if their clocks differed](follow-up-of-two-groups-gets-503-after-erase-with-skew.md) |
 | 3 | Fixed | [Gossip that was on its way undid `group forget`](forget-is-undone-by-late-gossip.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [A `format` beside a `pattern` was dropped](format-beside-a-pattern-is-silently-dropped.md) |
@@ -564,7 +566,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A gateway with a wrong clock saved its own time as each stream's `created`](gateway-with-wrong-clock-dates-streams.md) |
 | 3 | Fixed | [A blank line between GLM's arguments swallowed the next one](glm-blank-line-swallows-the-next-argument.md) |
 | 3 | Fixed | [GLM's history dropped arguments that were not strict JSON](glm-history-drops-arguments-that-are-not-json.md) |
-| 3 | Fixed | [gpt-oss could be imported without `<\|call\|>` as an end token](gpt-oss-imports-without-its-call-as-an-end-token.md) |
+| 3 | Fixed | [gpt-oss could be imported without `<|call|>` as an end token](gpt-oss-imports-without-its-call-as-an-end-token.md) |
 | 3 | Fixed | [A marker inside a gpt-oss body shifted a response's logprobs](gpt-oss-marker-in-a-body-shifts-logprobs.md) |
 | 3 | Fixed | [gpt-oss refused a tool whose `enum` had a default, and blamed `messages`](gpt-oss-refuses-a-tool-whose-enum-has-a-default.md) |
 | 3 | Fixed | [`group switch` left aliases behind if a model's path was spelt in two ways](group-commands-tell-folders-apart-by-spelling.md) |
@@ -587,7 +589,10 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](key-that-0-7-0-erased-runs-again-under-another-model.md) |
 | 3 | Fixed | [A keyed retry with several choices kept streams computing past `--max-streams`](keyed-list-retry-escapes-max-streams.md) |
 | 3 | Fixed | [A keyed list's retry did not name its saved choices](keyed-list-retry-hides-saved-choices.md) |
+| 3 | Fixed | [A keyed list that was retried with another `cache_salt` ran twice](keyed-list-with-another-salt-runs-twice.md) |
+| 3 | Fixed | [The retries of an abandoned keyed request got 503 in a roll from 0.13.0](keyed-requests-get-503-in-a-roll.md) |
 | 3 | Fixed | [After a change of model, keyed requests got 503 for a missing group that never held a key](keyed-requests-wait-for-group-that-never-held-keys.md) |
+| 3 | Fixed | [A keyed request that a draining coordinator refused waited 28 s at the next one](keyed-retry-after-a-drain-waits-28-s.md) |
 | 3 | Fixed | [After `group switch`, a keyed retry got 400 if the new model would not take the request](keyed-retry-is-parsed-by-the-new-model.md) |
 | 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](keyed-retry-moves-deadline.md) |
 | 3 | Fixed | [A keys file with `[key.NAME]` or `[[keys]]` was read as having no keys](keys-in-wrong-table-read-as-none.md) |
@@ -673,16 +678,20 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A store without its log and `WITNESS` passed for whole](restore-check-calls-a-backup-without-its-log-whole.md) |
 | 3 | Fixed | [`moehub restore` took another group's backup as this coordinator's](restore-check-passes-another-groups-backup.md) |
 | 3 | Fixed | [A restore closed a group that had been opened after its backup](restore-closes-a-group-that-is-in-service.md) |
+| 3 | Fixed | [A restore that 0.13.0 finishes leaves a folder that does not start](restore-finished-by-0-13-leaves-backups-that-are-refused.md) |
 | 3 | Fixed | [A restore undid a `DELETE` of a stream that had expired](restore-undoes-delete-of-expired-stream.md) |
 | 3 | Fixed | [With one host dead, the manual's restore stopped the live coordinators and then gave up](restore-with-a-dead-host-stops-the-others.md) |
 | 3 | Fixed | [After `moehub erase` and a restore, the key of an erased stream ran again](restored-erase-command-lets-keyed-retry-run-again.md) |
 | 3 | Fixed | [A restored group whose file lacks a running group refuses everybody, and blames its disks](restored-group-never-asks-a-group-that-its-file-lacks.md) |
 | 3 | Fixed | [After a 404, a keyed retry beside a slow clock got `outcome_unknown` for 6 s](retry-after-404-refused-with-slow-clock.md) |
+| 3 | Fixed | [After a restart and `declare-lost`, a 404 makes its key's retry get 503](retry-after-a-404-gets-503-with-a-peer-declared-lost.md) |
 | 3 | Fixed | [After a switch, a keyed retry waits for the slot that its own stream holds](retry-after-a-switch-waits-for-its-own-streams-slot.md) |
 | 3 | Fixed | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
 | 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
 | 3 | Fixed | [A revoked key's usage was listed under a hash](revoked-keys-usage-loses-its-name.md) |
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](rolling-loop-skips-other-groups-and-spares.md) |
+| 3 | Fixed | [A keyed list's retry with another `cache_salt` does not name its saved choices](salted-retry-of-a-list-still-hides-saved-choices.md) |
+| 3 | Fixed | [A retry with a schema and another `cache_salt` runs twice after the upgrade](salted-retry-with-a-schema-runs-twice-after-an-upgrade.md) |
 | 3 | Fixed | [A saved token outside the vocabulary stopped the coordinator that resumed it](saved-token-outside-vocabulary-aborts-hub.md) |
 | 3 | Fixed | [A scored prompt outran the output head](scored-prompt-outruns-the-head.md) |
 | 3 | Fixed | [Scored prompts got `stalled` while they queued for a split head](scored-prompts-stall-behind-a-split-head.md) |
