@@ -212,3 +212,6 @@ These ran with 0.12.0, on 22 busy AMD Zen 5 cores. The independent check took it
 | The cluster tests under ASan and UBSan, with 0.11.0's sources | No report; the vector kernels are checked only for the heap. One test of 687 computed more of a shared prompt than it allows |
 | Nine tenths of them under TSan | No race. Two reports of a double lock within RocksDB are untraced, and three runs of `moehub chaos` failed, with no wrong token |
 | Each fuzzer for four minutes, before the last fixes | No finding |
+| The 59 trials' longest pauses through a gateway | 1.7 s for a group's lost layer, and 1.0 s for all its workers; 0.3 s for a site or rack; 0.1 s for a change of model or cut; 0.6 s for an upgrade |
+| `moehub chaos --faults 30 --users 100`, in each layout with one group and with two | None of 9,335 streams failed, and the longest pause was 3.0 s |
+| Planted bugs, on earlier builds | All 36 are caught: 33 by the simulator and 3 by `moehub chaos`, which missed one until it damaged checkpoints more heavily |

@@ -81,7 +81,7 @@ Nothing in the server was changed for these sizes.
 
 ## With three copies and checkpoints
 
-[The final figures](../docs/scaling.md#real-machines) are of commit 876a586. An earlier build of the same version had run on another set of 256 machines, with the same load:
+[The final figures](#the-final-runs-of-070) are of commit 876a586. An earlier build of the same version had run on another set of 256 machines, with the same load:
 
 | | Two runs | 0.6.0, one run between them |
 |---|---|---|
@@ -126,3 +126,47 @@ That left 94,840 users, so the goal of 100,000 streams was out of reach before t
   One group that lost a worker had 1.17 s, and one that lost nothing 1.37 s. Their streams may have been relayed to a lost coordinator; I did not trace them.
 - The cut took 11 s to reach all 20 machines, so it was gentler than a loss at one instant. The two holders went within a quarter of a second of each other.
 - Streams were not read again afterwards, as they had been at [the first 1,000](earlier-trials.md#1000-machines), which held 27,852 under a different load.
+
+## The final runs of 0.7.0
+
+These were virtual machines with AMD EPYC cores on shared hosts. Their network ran through tunnels that used the same cores, with a round trip of at least 2 to 3 ms. A group was 3 coordinators and 12 workers,
+and served `fernhollow` in 4 spans, with one hub, one API lane and `planned_streams = 1000`. Each had its own generator of the [default load](../docs/bench.md#the-default-load), which was 0.6.0's:
+
+    moehub bench --url URLS --model DIR --users N --ramp R --measure-at T --seconds S --threads 2 --check 2
+
+During each run 2% of the machines were cut off for good, two holders of one span among them. **No stream failed, and every answer that was checked matched the reference.**
+A stream is **held** if it made at least 25 tokens/s over the measured time, which includes the loss.
+
+### 256 machines
+
+There were 16 groups and 8 spares on machines of 2 cores, with `threads = 2`, and 8 machines of 4 cores for the generators. A group had 540 users, far fewer than it can hold. Measurement began 20 s after the first user
+and lasted 40 s. About 13 s in, a coordinator and four workers were lost.
+
+| | 0.7.0, three runs | 0.6.0, after the first of them |
+|---|---|---|
+| Tokens/s before the loss | 539,000; 530,000; 524,000 | 397,000 |
+| The same for each of 480 serving cores | 1,122; 1,104; 1,091 | 826 |
+| Streams held, of 8,640 users | 8,606; 8,606; 8,607 | 8,582 |
+| p99 gap before the loss | 49; 45; 47 ms | 47 ms |
+| The same in the worst group | **205**; 78; **123** ms | 102 ms |
+| Longest pause before the loss | **0.91**; 0.51; 0.50 s | 0.46 s |
+| Longest pause after it | 0.96; 1.00; 0.64 s | 14.5 s |
+| Longest pause in the group that lost two holders | 0.28; 0.17; 0.10 s | 14.5 s |
+
+### 1,000 machines
+
+There were 61 groups, 24 spares and 61 generators, and workers had `threads = 1`. In 52 groups every machine had 2 cores, and the group had 1,720 users. The other nine had workers of one core,
+with `speed = 35`, and 600 users. Measurement began 65 s after the first user and lasted 60 s. Between 41 and 52 s, 4 coordinators and 16 workers were lost.
+
+| | 0.7.0, **one run** |
+|---|---|
+| Streams held, of 94,840 users | 91,147 |
+| Tokens/s before the loss | 2,809,000, or 1,631 for each of 1,722 serving cores |
+| Gap | p50 32 ms, **p99 97 ms** |
+| First token | p50 0.28 s, p99 0.72 s |
+| Longest pause before the loss; after it | 0.55 s; 1.42 s |
+| Tokens/s in the worst second; in the last | 94% and 97% of the rate before the loss |
+| Requests; refused; answers checked | 232,910; 0; 122 |
+
+The run ended 8 s after the last machine was lost, before the rate had fully returned. **This load is near a group's limit:** of three such groups that ran alone with 2,000 users each,
+[one held almost none](#what-a-group-holds). With `planned_streams` this high, [admission](../docs/architecture.md#admission) does not keep the pace.

@@ -193,6 +193,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A restore spared a deleted stream after a margin was raised](restore-spares-a-deleted-stream-after-a-margin-is-raised.md) |
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
 | 1 | Fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
+| 1 | Fixed | [A restore with no option brought a revoked key back](restore-undoes-a-revocation-unasked.md) |
 | 1 | Fixed | [A backup's short copy outvoted delivered tokens](restored-copy-outvotes-delivered-tokens.md) |
 | 1 | Fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
 | 1 | Fixed | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |
