@@ -47,7 +47,17 @@ rule: it begins again only if no disk can have forgotten another attempt.
 
 ## During an upgrade
 
-Both changes wait until every group has store format 7. Until then a stream is drawn and read as 0.13.1 does, and equals that release's reference. A new cluster is in that state until its
-coordinators have met. Refusing such requests meanwhile would have stopped the upgrade from rolling.
+Both changes wait until every group has store format 7. Until then a stream is drawn and read as 0.13.1 does, and equals that release's reference. Refusing such requests meanwhile would have stopped the upgrade from rolling.
+
+A new cluster lacks the format too, until its coordinators have met. At first it took the earlier way, and so [differed from its own reference](bugs/new-cluster-draws-as-the-release-before.md).
+
+| Option | Result |
+|---|---|
+| Refuse a format beside tools until format 7 | One rule, but 503 for the whole of a roll, or of a trial with one old coordinator |
+| Begin a new store in format 7 | A replaced disk would take a group of 0.13.1 there, and a group that has never started would still be unknown |
+| Tell in each group's news whether an old coordinator has been heard | A new field, which a restart forgets |
+| **Take format 6 in the census as the mark of an upgrade** | Chosen. 0.13.1 saves it there and this release does not, so no message or store changes |
+
+Without that mark or format 7, a format beside tools waits, and then gets 503. Other requests with tools take the new reading at once, since 0.13.1 refuses to read those streams.
 
 Gateways are upgraded last. One of 0.13.1 answers 503 for a stream with the new reading, instead of giving it other event numbers. The streams that it begins itself keep the old reading.

@@ -189,22 +189,36 @@ std::vector<GroupId> Readers::groups() const {
 
 void Readers::with_all_groups(std::shared_ptr<HttpExchange> exchange, std::function<void()> then) {
   if (knows_all_groups()) return then();
-  census_waits_.push_back({std::move(exchange), std::move(then), clock_.now()});
+  const Micros now = clock_.now();
+  table_waits_.push_back(
+      {{[now](const GroupTable& table) { return table.is_whole_for(now); }},
+       std::move(then),
+       [this, exchange = std::move(exchange)](const ApiError& error) { front_.send_error(*exchange, error); },
+       now});
+}
+
+void Readers::with_table(const Reading& reading, TableNeed need, std::function<void()> then) {
+  const auto refuse = [this, reading](const ApiError& error) {
+    limits_.give_back(reading.caller, reading.key, 1);
+    front_.send_error(*reading.exchange, error);
+  };
+  table_waits_.push_back({std::move(need), std::move(then), refuse, clock_.now()});
 }
 
 // One that has waited too long is refused even if it could now be served: this node may have been frozen.
-Micros Readers::end_census_waits() {
-  for (; !census_waits_.empty(); census_waits_.pop_front()) {
-    const CensusWait& first = census_waits_.front();
-    if (clock_.now() >= first.since + kHoldTime) {
-      front_.send_error(*first.exchange, {503, "unavailable", kGroupsUnknown});
-    } else if (relay_.table().is_whole_for(first.since)) {
-      first.then();
+Micros Readers::end_table_waits() {
+  for (TableWait& wait : std::exchange(table_waits_, {})) {
+    if (clock_.now() >= wait.since + kHoldTime) {
+      wait.refuse({503, "unavailable", wait.need.refusal});
+    } else if (wait.need.is_met(relay_.table())) {
+      wait.then();
     } else {
-      return first.since + kHoldTime;
+      table_waits_.push_back(std::move(wait));
     }
   }
-  return kNever;
+  return table_waits_.empty()
+             ? kNever
+             : std::ranges::min_element(table_waits_, {}, &TableWait::since)->since + kHoldTime;
 }
 
 void Readers::with_time(const Reading& reading, std::function<void(Micros wall)> then) {
@@ -220,8 +234,7 @@ void Readers::fail_all(const std::string& message) {
   slot_lines_.refuse_all({503, "unavailable", message});
   limits_.refuse_all({503, "unavailable", message});
   time_.give_up_waiting();
-  for (const CensusWait& wait : std::exchange(census_waits_, {}))
-    front_.send_error(*wait.exchange, {503, "unavailable", message});
+  for (const TableWait& wait : std::exchange(table_waits_, {})) wait.refuse({503, "unavailable", message});
   for (const auto& [id, request] : requests_) request->give_up(message);
 }
 
@@ -306,7 +319,7 @@ void Readers::note_cluster(const GroupTable& table) {
 Micros Readers::poll() {
   note_freeze();
   const Micros time_due = time_.poll();
-  const Micros census_due = end_census_waits();
+  const Micros table_due = end_table_waits();
   const Micros requests_due = advance_requests();
   const Micros lines_due = slot_lines_.poll();
   const Micros limits_due = limits_.poll();
@@ -315,7 +328,7 @@ Micros Readers::poll() {
   report_open_answers();
   return agenda_.any_due()
              ? clock_.now()
-             : std::min({time_due, census_due, requests_due, lines_due, limits_due, relay_due, outbox_due});
+             : std::min({time_due, table_due, requests_due, lines_due, limits_due, relay_due, outbox_due});
 }
 
 void Readers::report_open_answers() {

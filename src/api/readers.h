@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -14,6 +13,7 @@
 #include "api/requests/flex_line.h"
 #include "api/requests/refusals.h"
 #include "groups/lane_time.h"
+#include "groups/table_need.h"
 
 namespace moehub {
 
@@ -49,6 +49,8 @@ class Readers final : public Actor, private RelayListener {
   bool knows_all_groups() const { return relay_.table().is_whole_for(clock_.now()); }
   // Calls `then` once that is so, or answers 503.
   void with_all_groups(std::shared_ptr<HttpExchange> exchange, std::function<void()> then);
+  // Calls `then` once the table meets that need, or gives back the request's one prompt and answers 503.
+  void with_table(const Reading& reading, TableNeed need, std::function<void()> then);
   KeyLimits& limits() { return limits_; }
   SlotLines& slot_lines() { return slot_lines_; }
   // Calls `then` with the time by which to date a request, or gives back its one prompt and answers 503.
@@ -61,9 +63,10 @@ class Readers final : public Actor, private RelayListener {
   Micros poll() override;
 
  private:
-  struct CensusWait {
-    std::shared_ptr<HttpExchange> exchange;
+  struct TableWait {
+    TableNeed need;
     std::function<void()> then;
+    std::function<void(const ApiError&)> refuse;
     Micros since = 0;
   };
 
@@ -94,7 +97,7 @@ class Readers final : public Actor, private RelayListener {
   void on_refused(const Refused& refused) override;
   bool is_awaited(ReaderId reader) override;
 
-  Micros end_census_waits();
+  Micros end_table_waits();
   void note_freeze();
   void note_cluster(const GroupTable& table);
   Micros advance_requests();
@@ -107,7 +110,7 @@ class Readers final : public Actor, private RelayListener {
   Transport& transport_;
   const Offload offload_;
   LaneTime time_{clock_};
-  std::deque<CensusWait> census_waits_;
+  std::vector<TableWait> table_waits_;
   Outbox outbox_;
   Relay relay_;
   KeyLimits limits_{front_.options.groups, clock_, transport_};

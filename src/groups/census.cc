@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "streams/store/formats.h"
 
 namespace moehub {
 
@@ -24,7 +25,9 @@ void Census::merge(const std::vector<GroupFact>& facts) {
 
 void Census::note_formats(const GroupTable& table) {
   GroupFact own = of(table.home);
-  own.common_format = std::max(table.common_format, table.whole_at != 0 ? table.lowest_format() : 0);
+  // The first format is left out, so that it marks a cluster which has run an earlier release.
+  const bool has_later_format = table.whole_at != 0 && table.lowest_format() > kFirstFormat;
+  own.common_format = std::max(table.common_format, has_later_format ? table.lowest_format() : 0);
   merge(own);
 }
 

@@ -50,7 +50,7 @@ struct AnswerFormat {
     kUnseen,
     kSeen,     // it is not whole
     kMarked,   // and its arguments gain a comma, even after text has followed. Only for a chat
-    kAwaited,  // what follows its brace is held back until that is known. It needs store format 7
+    kAwaited,  // what follows its brace is held back until that is known. 0.13.1 lacks it
   };
   struct Marker {
     Token token = 0;

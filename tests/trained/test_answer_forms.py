@@ -16,7 +16,6 @@ VALUES = ["3.10", "90210", "true", "null", "[]", "{}", '"b"']
 @contextlib.contextmanager
 def serving(model):
     with Cluster(model.path.parent, model=model.path, workers=2, coordinators=1) as cluster:
-        wait_until(lambda: cluster.coordinators[0].status()["store_format"] >= 7, "the newest store format")
         yield cluster
 
 
@@ -117,6 +116,36 @@ def test_a_format_makes_a_call_no_likelier_than_it_is_without_one(tmp_path):
     call = [model.ids["<tool_call>"]]
     assert call in before
     assert after == [call if tokens == call else [model.ids["{}"]] for tokens in before]
+
+
+@pytest.mark.parametrize("groups", [1, 2])
+def test_a_new_cluster_that_lacks_coordinators_answers_as_its_reference_or_not_at_all(tmp_path, groups):
+    call = '<tool_call>{"name": "f", "arguments": {"a": 1}},</tool_call>'
+    model = ScriptedModel(tmp_path, "qwen3", ["So", "<tool_call>", "{}", call])
+    tools = {"tools": [{"type": "function", "name": "f"}]}
+    formatted = {"messages": MESSAGES, "response_format": {"type": "json_object"}, "return_token_ids": True}
+    formatted |= tools | model.says("So", "<tool_call>", "{}") | {"max_tokens": 8}
+    with Cluster(tmp_path, "--gateway", model=model.path, workers=2 * groups, groups=groups) as cluster:
+        missing = cluster.coordinators[2:] if groups == 1 else cluster.coordinators[3:]
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.coordinators + cluster.workers:
+            node.wipe()
+        for node in set(cluster.nodes) - set(missing):
+            node.restart()
+        entrances = [cluster.coordinators[0], cluster.gateway]
+        for node in entrances:
+            wait_until(node.healthy)
+            refusal = node.post("/v1/chat/completions", formatted)
+            assert refusal.status == 503 and "store_format" in refusal.text()
+            response = node.post("/v1/responses", {"input": "Hi"} | tools | model.says(call)).json()
+            assert response["output"][0]["status"] == "completed"
+        for node in missing:
+            node.restart()
+        cluster.wait_calm()
+        for node in entrances:
+            answer = node.post("/v1/chat/completions", formatted).json()
+            assert answer["choices"][0]["token_ids"] == cluster.expected(formatted)
 
 
 @pytest.fixture(scope="module")

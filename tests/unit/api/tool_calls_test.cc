@@ -241,7 +241,7 @@ TEST_F(ToolCallsTest, AKeyedFormatBesideToolsKeepsItsIdAndSeedInEitherStoreForma
   std::vector<Submit> submits;
   for (const uint32_t format : {6, 7}) {
     control_.clear();
-    reply(GroupTable{.groups = {{.store_format = format}}});
+    reply(GroupTable{.groups = {{.store_format = format}}, .common_format = format});
     call("POST", "/v1/responses", body, {{"idempotency-key", "a"}});
     submits.push_back(accept());
     finish_with(submits.back().reader, {kEnd}, Finish::kStop);
@@ -252,6 +252,22 @@ TEST_F(ToolCallsTest, AKeyedFormatBesideToolsKeepsItsIdAndSeedInEitherStoreForma
   }
   EXPECT_EQ(submits[0].id, submits[1].id);
   EXPECT_EQ(submits[0].request.generation.sampling, submits[1].request.generation.sampling);
+}
+
+TEST_F(ToolCallsTest, AFormatBesideToolsWaitsUntilItIsKnownHowToDraw) {
+  const json body = json::parse(R"({"input": "hi", "tools": [{"type": "function", "name": "stock"}],
+                                    "text": {"format": {"type": "json_object"}}})");
+  for (const GroupTable& unsure : {GroupTable{.groups = {{.store_format = 6}}},
+                                   {.groups = {{.store_format = 7}, {.group = 1}}},
+                                   {.groups = {{.store_format = 6}}, .whole_at = 0, .common_format = 6}}) {
+    control_.clear();
+    reply(unsure);
+    call("POST", "/v1/responses", body);
+    reply(GroupTable{.groups = {{.store_format = 7}}});
+    const Submit submit = accept();
+    EXPECT_TRUE(Grammar::decode(submit.request.generation.extras.value().grammar, UINT32_MAX).value().fork);
+    finish_with(submit.reader, {kEnd}, Finish::kStop);
+  }
 }
 
 TEST_F(ToolCallsTest, AFollowUpIsTheSameHoweverItNamesTheEarlierTurn) {
