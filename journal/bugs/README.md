@@ -150,6 +150,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [One long prompt took a worker to nearly twice its `memory`](long-prompt-doubles-worker-memory.md) |
 | 1 | Fixed | [Six megabytes of requests took four gigabytes, and stopped other users](many-choices-exhaust-memory.md) |
 | 1 | Fixed | [After a miscomputation and a split, two readers got different tokens for one index](minority-delivers-its-own-version-of-a-token.md) |
+| 1 | Fixed | [A new cluster drew a format beside tools as the release before](new-cluster-draws-as-the-release-before.md) |
 | 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](new-end-token-changes-finished-streams.md) |
 | 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](new-folders-parents-not-synced.md) |
 | 1 | Fixed | [Gateways of two releases started two streams for one key](old-and-new-gateway-start-two-streams-for-one-key.md) |
