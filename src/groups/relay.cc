@@ -162,6 +162,7 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
 void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   leave_control(trip);
   trip.widen_search(chooser_, answer);
+  const StreamId own_id = trip.id();
   const Trip::Finding finding = trip.on_searched(table(), answer);
   if (finding == Trip::Finding::kGroupsUnknown) return wait_for_census(trip);
   if (finding == Trip::Finding::kMustWait) return wait_for_rival(trip);
@@ -174,7 +175,7 @@ void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   }
   if (!trip.saves()) trip.withdraw_claim(transport_);
   send_or_strand(trip);
-  if (trip.saves()) return;
+  if (trip.id() == own_id) return;
   MOEHUB_PROBE("groups.key_found_under_another_id");
   listener_.on_moved(trip.reader(), trip.id());
 }
@@ -199,8 +200,9 @@ void Relay::wait_for_rival(Trip& trip) {
 // One member's copy is enough for a search, and that attempt may then be denied instead of chosen.
 void Relay::search_without_attempt(Trip& trip) {
   MOEHUB_PROBE("groups.found_attempt_was_denied");
+  const StreamId found_id = trip.id();
   trip.begin_search(chooser_, clock_.now(), random_());
-  listener_.on_moved(trip.reader(), trip.id());
+  if (trip.id() != found_id) listener_.on_moved(trip.reader(), trip.id());
   wait_for_rival(trip);
 }
 

@@ -421,6 +421,8 @@ TEST_F(RelayTest, AnAttemptThatIsFoundBesideAnotherOfItsKeyIsOnlyRead) {
     submit_keyed();
     answer(KeyedFound{.id = kAway, .has_rival = !is_taken, .is_taken = is_taken});
     expect_asked(Attach::kKind, kAway);
+    answer(Refused{.why = Refusal::kNotFound, .was_never_saved = true});
+    EXPECT_EQ(moved_to_, std::nullopt);
     relay_.detach(trip_);
   }
 }
