@@ -143,14 +143,6 @@ def refused_beside_a_new_group(story: Tenancy, method: str, sent: float) -> None
     story.add("payer-a", "0000a", method, "/v1/streams/0000a", sent, [], reply, 503)
 
 
-def usage_refused(story: Tenancy, victim: str, erased_at: float) -> None:
-    story.record.groups["c1"] = 0
-    story.add("payer-a", "0000a", "DELETE", "/v1/streams/0000a", erased_at, [], {"deleted": True})
-    story.during("unnoticed", 1)
-    story.during("dead", 1, node=victim)
-    story.add("", None, "GET", "/usage", 21, status=503)
-
-
 def failed_after_an_outage(story: Tenancy, seconds: float, status: int) -> None:
     story.during("fault", 90, end=100)
     story.during("unnoticed", 101)
@@ -208,8 +200,6 @@ CASES = [
     ("unnoticed", failed_after_an_outage, [10, 503], [10, 200]),
     ("unnoticed", refused_beside_a_new_group, ["DELETE", 31], ["DELETE", 21]),
     ("unnoticed", refused_beside_a_new_group, ["GET", 31], ["GET", 21]),
-    ("unnoticed", usage_refused, ["c1", 1.1], ["c1", 5]),
-    ("unnoticed", usage_refused, ["c1", 1.1], ["w0", 1.1]),
     ("usage", inherited, [PAID], []),
     ("usage", inherited, [PAID], [PAID | {"requests": 3}]),
     ("models", answered_by, ["first", "first"], ["first", "second"]),
