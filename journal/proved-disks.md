@@ -58,7 +58,7 @@ The plan was to keep the takeover number there too. But those numbers have no or
 The worker has a better fact: a coordinator was current under a list of members that lacks this one. It marks the missing ones until each says that it is current again.
 That needs no note, and a start with the wrong cluster file marks nobody.
 
-Coordinators that were left out have proved disks, and become current a second after their start. A worker may be slower than that.
+A proved member becomes current a second after its start, and the worker that knows better may be slower than that.
 So a member whose standing rests on its page gives it up when it is accused, until it has heard every peer.
 
 ## The leap
@@ -85,7 +85,7 @@ An old unit test caught a stream that appeared after its 404. The measure is now
 After a reboot, a snapshot that no answering peer or worker remembers leaves every byte in reach as a power cut would. Streams must go on after a power cut,
 so they go on here too, but nothing older is ended or erased. `distrust_restarts` refuses in both cases.
 
-A page cannot see what its folder did elsewhere, and a snapshot of a machine's memory takes the page along. Such a page vouches for an old disk,
-and only a peer or a worker can overrule it. A machine that is resumed from such a snapshot with its process running was never noticed either.
-The same holds for coordinators that were left out, if there is no note and no worker ran meanwhile. Both cases are worse than before in one way:
-the old disks may now also end streams and give 404.
+A page cannot see what its folder or its group did while the coordinator was down, and a snapshot of a machine's memory takes the page along.
+The first design let such a page vouch alone, and [an old disk then ended streams and gave 404](bugs/stale-page-lets-an-old-disk-end-streams.md).
+So a proof also needs a worker that has run ever since the member was current, and `distrust_restarts` overrules it.
+If that worker was cut off or put back too, only another worker or a peer can tell. A machine that is resumed from a snapshot with its process running was never noticed either.

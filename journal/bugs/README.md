@@ -42,6 +42,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Limit | [After a restart, a disk that was new charges up to 64 unsaved tokens](new-disk-charges-unsaved-tokens-after-a-restart.md) |
 | 1 | Limit | [A node whose file lacked a group said "gone" and "erased" for it](old-cluster-file-says-404-for-an-added-groups-stream.md) |
 | 1 | Limit | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
+| 1 | Limit | [A stale page let an old disk end streams and give 404](stale-page-lets-an-old-disk-end-streams.md) |
 | 1 | Limit | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
 | 1 | Limit | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
 | 2 | Limit | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |

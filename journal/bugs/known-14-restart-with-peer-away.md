@@ -7,6 +7,7 @@ Rank 2, fixed for a restart. After a reboot it is a limit.
 **Cause.** A restarted member cannot tell its disk from an old snapshot, so it cuts no older stream short until it has merged from every peer.
 
 **Fix.** A page in the host's memory [proves the disk](../proved-disks.md) after a restart of the process, and the member becomes current without the peer.
+That also takes [a worker that has run throughout](stale-page-lets-an-old-disk-end-streams.md). Without one, a restart counts as a reboot.
 
 After a reboot the call for an ending is saved by one ballot whose value is "carry on", and nobody computes such a stream. It ends, at its saved length, when the peer returns or is declared lost.
 `moehub declare-lost` [no longer gives up tokens unasked](known-9-declare-lost-gives-up-tokens.md).

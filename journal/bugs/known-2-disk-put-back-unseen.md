@@ -22,7 +22,7 @@ No fix exists that keeps the other promises. Take two histories with c0 down at 
 c1 and c2 hold the same bytes and get the same messages in both. The first is a majority with intact disks, which must serve its streams, so they serve them in the second too.
 Only something outside the snapshot could tell the two apart. After a power cut of everything, that is only the workers' disks. To be sure, every cancel, erasure and read after a reboot would have to wait for those, on which nothing depends today.
 
-**The setting.** With `distrust_restarts = 1` the group refuses in both histories: every start that is not proved counts as an older copy until it has heard every peer. It is off by default, since a power cut that kills one machine for good would then need an operator with `--accept-loss` before any older stream is served.
+**The setting.** With `distrust_restarts = 1` the group refuses in both histories: every start counts as an older copy until it has heard every peer. It is off by default, since a power cut that kills one machine for good would then need an operator with `--accept-loss` before any older stream is served.
 
 **Cost.** While a coordinator has rebooted and a peer is still away, older streams' tokens wait for one more commit.
 

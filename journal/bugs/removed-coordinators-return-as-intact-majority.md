@@ -31,6 +31,6 @@ The limit: without the note and without such a worker in reach, the two have the
 still down, and there they must serve. No rule can tell those apart. Nor can any show that copies of the folders went on under the same names, if no peer or worker
 remembers their counters. The manual says to empty such folders.
 
-With [`distrust_restarts`](known-2-disk-put-back-unseen.md) the two also wait if their hosts have rebooted. Before 0.14.0 they waited after any stop.
+With [`distrust_restarts`](known-2-disk-put-back-unseen.md) the two wait after any stop. Without it they serve, but [end nothing and give no 404](stale-page-lets-an-old-disk-end-streams.md).
 
 Tests: `tests/cluster/saved_streams/test_returning_coordinators.py`, whose case with a late note shows the limit until it comes, and `Restarts.AWorkerShowsThatTheGroupWentOnWithoutThem`.

@@ -60,6 +60,7 @@ class WorkerActors final : private PartHost {
   }
   WorkerAgent& agent() { return agent_; }
   const Holdings& holdings() const { return holdings_; }
+  const CounterWitness& witness() const { return witness_; }
   // Why the last load failed; empty after a success.
   const std::string& fault() const { return fault_; }
 

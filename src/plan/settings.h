@@ -43,8 +43,8 @@
   DURATION(silence_timeout, 1, 0.5, 600)                                                               \
   DURATION(restore_after, 5, 0, 86'400)                                                                \
   DURATION(max_clock_skew, 30, 0.1, 86'400)                                                            \
-  /* 1 takes a rebooted coordinator's disk for a possible older copy, so that a snapshot which is */   \
-  /* put back undoes no cancel or erasure. Off, since a reboot with a peer away then needs an */       \
+  /* 1 takes a restarted coordinator's disk for a possible older copy, so that a snapshot which is */  \
+  /* put back undoes no cancel or erasure. Off, since a restart with a peer away then needs an */      \
   /* operator. Turn it on where disks are snapshotted: journal/bugs/known-2-disk-put-back-unseen.md. */\
   COUNT(distrust_restarts, 0, 0, 1)                                                                    \
   DURATION(drain_time, 3600, 0, 3600)                                                                  \

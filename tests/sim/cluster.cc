@@ -237,8 +237,13 @@ size_t SimCluster::damaged_disks() {
 
 bool SimCluster::has_proved_majority() {
   refresh_disk_states();
-  const auto counts = [](const SimNode* node) {
-    return node->process && node->is_proved && !node->disk_damaged;
+  const auto counts = [&](const SimNode* node) {
+    if (!node->process || !node->is_proved || node->disk_damaged) return false;
+    const auto has_run_throughout = [&](const SimNode* worker) {
+      return worker->process && worker->process->worker->witness().has_heard_current(node->id);
+    };
+    return node->process->control->coordinator().streams().replica().health().current ||
+           std::ranges::any_of(workers, has_run_throughout);
   };
   return std::cmp_greater(std::ranges::count_if(coordinators, counts), minority());
 }

@@ -42,7 +42,7 @@ Micros CounterWitness::poll() {
   if (!on_disk_ && !load()) return remind_at_ = clock_.now() + kWaitForDisk;
   for (const auto& [member, counter, left_out] : memory_.known) {
     if (is_member(member))
-      transport_.send(Address::of(member), WriteCounter{counter, heard_current_.contains(member), left_out});
+      transport_.send(Address::of(member), WriteCounter{counter, has_heard_current(member), left_out});
   }
   if (Bytes contents = encoded(); contents != *on_disk_ && disk_.write(contents))
     on_disk_ = std::move(contents);

@@ -19,7 +19,8 @@ class WitnessDisk {
 };
 
 // A worker's memory of its coordinators. While the peers that could tell are away, it shows that a disk is an
-// old snapshot, or that the group has gone on without it. Nothing waits for a witness.
+// old snapshot, or that the group has gone on without it. A host's page proves a disk only beside a witness
+// that has run throughout. Nothing else waits for one.
 class CounterWitness final : public Actor {
  public:
   // Does nothing if there are no members.
@@ -28,6 +29,7 @@ class CounterWitness final : public Actor {
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
+  bool has_heard_current(NodeId member) const { return heard_current_.contains(member); }
 
  private:
   // These two are stored, so fields may only be appended.

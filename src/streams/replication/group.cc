@@ -217,10 +217,15 @@ void ReplicaGroup::on_witness(Address worker, const WriteCounter& kept) {
     compare_write_counter(kept.counter);
     if (kept.left_out) doubt_disk("a worker remembers that the group went on without this stream store");
   }
+  has_unbroken_witness_ |= kept.current;
   // Its commits then store the former group's counter.
   if (awaits_former_group()) return;
-  const WriteCounter told{has_every_witness() ? 0 : durable_counter_, current_on_disk()};
+  const WriteCounter told = news_for_witnesses();
   if (told.counter > kept.counter || (told.current && !kept.current)) transport_.send(worker, told);
+}
+
+WriteCounter ReplicaGroup::news_for_witnesses() const {
+  return {has_every_witness() ? 0 : durable_counter_, current_on_disk()};
 }
 
 void ReplicaGroup::merge_lost_versions(Seat from, const std::vector<uint32_t>& versions) {
@@ -466,8 +471,12 @@ const Standing& ReplicaGroup::begin_commit(HostPage& page) {
 
 void ReplicaGroup::end_commit(HostPage& page) {
   page.reported = page.writing;
+  const bool was_current = current_on_disk();
   durable_counter_ = committing_counter_;
   dates_.end_commit();
+  if (was_current || !current_on_disk()) return;
+  // At once, since the next start needs their word.
+  for (const NodeId worker : witnesses_) transport_.send(Address::of(worker), news_for_witnesses());
 }
 
 }  // namespace moehub

@@ -104,7 +104,8 @@ class ReplicaGroup {
   // And what it merged has been committed, so that its disk can now stand in for a peer's.
   bool current_on_disk() const { return current_ && durable_counter_ > counter_when_current_; }
   void settle() { settled_ = true; }
-  bool is_proved() const { return standing_.provenance->proved; }
+  // A page cannot see what the folder or the group did while this member was down. A worker would have.
+  bool is_proved() const { return standing_.provenance->proved && has_unbroken_witness_; }
   // `read` are the members that it has merged from, and itself.
   void become_current(MemberSet read);
   Trust trust_for(const RecordOrigin& origin) const;
@@ -161,6 +162,7 @@ class ReplicaGroup {
   static bool tells_of_no_record(MessageKind kind);
   void on_status(Seat from, MemberStatus status);
   void on_witness(Address worker, const WriteCounter& kept);
+  WriteCounter news_for_witnesses() const;
   const std::optional<FormerGroup>& former() const { return standing_.provenance->former; }
   void look_for_former_group();
   void stop_awaiting_former_group();
@@ -194,7 +196,8 @@ class ReplicaGroup {
   bool started_ = false;
   bool settled_ = false;
   bool current_ = false;
-  bool rests_on_proof_ = false;  // it became current without a peer that is not declared lost
+  bool has_unbroken_witness_ = false;  // a worker has run ever since it heard that this member was current
+  bool rests_on_proof_ = false;        // it became current without a peer that is not declared lost
   bool standing_changed_ = false;
   bool guess_accepted_ = false;
   uint64_t counter_at_start_ = 0;

@@ -75,7 +75,8 @@ Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> 
   if (takeover != 0) standing.provenance->takeover = takeover;
   if (salvaged || copied || may_be_left_out) suspect(standing);
   judge_by_page(standing, page);
-  if (distrusts_restarts && stored && !standing.provenance->proved) suspect(standing);
+  // Even a proved disk, since a snapshot can take the page and the workers' memory along.
+  if (distrusts_restarts && stored) suspect(standing);
   return standing;
 }
 

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import completion, moehub, wait_until
+from harness import PAGES, completion, moehub, wait_until
 
 from saved_streams.test_damage import assert_serves, finish_streams, health
 from saved_streams.test_power_loss import Disk, spare_disk  # noqa: F401 (a fixture)
@@ -81,7 +81,7 @@ def test_a_declaration_that_arrives_late_does_nothing(group):
     wait_until(lambda: restarted.status()["caught_up"], "it to stop waiting")
 
 
-def hide_a_cancel(group, copy, put_back):
+def hide_a_cancel(group, copy, put_back, *to_declare):
     """Only the first coordinator, which is then down, knows of it. Returns the stream and its length."""
     witness, rolled_back, unaware = group.coordinators
     stream = witness.stream(ENDLESS).read(40)
@@ -89,7 +89,7 @@ def hide_a_cancel(group, copy, put_back):
     kill(unaware, rolled_back)
     copy()
     restart(rolled_back)
-    assert declare_lost(group, unaware.name).returncode == 0
+    assert declare_lost(group, unaware.name, *to_declare).returncode == 0
     wait_until(lambda: rolled_back.status()["caught_up"], "it to stop waiting")
     length = witness.cancel(stream.stream_id).json()["length"]
     kill(witness, rolled_back)
@@ -135,7 +135,10 @@ def test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guard
 
 @pytest.fixture
 def forgets():
-    """Who loses what it knew of the disk: its host by a reboot, and the workers with their folders."""
+    """Who loses what it knew of the disk: its host by a reboot, and the workers with their folders.
+
+    With "page" the host keeps the page of the snapshot's time, as if the folder had since run elsewhere.
+    """
     return {"host", "workers"}
 
 
@@ -143,15 +146,22 @@ def forgets():
 def behind_a_snapshot(group, distrust_restarts, forgets, tmp_path, spare_disk):  # noqa: F811
     """A cancel that a copy of a whole file system hides, which no program on it can tell."""
     node, image, old = group.coordinators[1], tmp_path / "disk.img", tmp_path / "old.img"
-    disk = Disk(image, node.data_dir)
+    disk, pages = Disk(image, node.data_dir), {}
 
     def copy(source, target):
         disk.unmount()
         subprocess.run(["cp", "--sparse=always", source, target], check=True)
         disk.mount()
 
+    def take():
+        copy(image, old)
+        pages.update({page: page.read_bytes() for page in PAGES.glob(f"{node.name}-*")})
+
     def put_back():
         copy(old, image)
+        if "page" in forgets:
+            for page, contents in pages.items():
+                page.write_bytes(contents)
         if "host" in forgets:
             node.forget_page()
         for worker in group.workers:
@@ -165,7 +175,7 @@ def behind_a_snapshot(group, distrust_restarts, forgets, tmp_path, spare_disk): 
     try:
         restart(node)
         group.wait_calm()
-        yield hide_a_cancel(group, lambda: copy(image, old), put_back)
+        yield hide_a_cancel(group, take, put_back, *["--accept-loss"] * distrust_restarts)
     finally:
         group.stop()
         disk.unmount()
@@ -173,12 +183,26 @@ def behind_a_snapshot(group, distrust_restarts, forgets, tmp_path, spare_disk): 
 
 @pytest.mark.parametrize(
     ("distrust_restarts", "forgets"),
-    [(True, {"host", "workers"}), (False, {"host"}), (False, {"workers"})],
+    [
+        (True, {"host", "workers"}),
+        (True, {"page", "workers"}),
+        (False, {"host"}),
+        (False, {"page"}),
+        (False, {"workers"}),
+    ],
 )
 def test_a_snapshot_that_is_put_back_undoes_no_cancel(group, behind_a_snapshot):
     stream_id, length = behind_a_snapshot
     resumed = group.coordinators[2].resume(stream_id)
     assert resumed.status == 503 or len(resumed.read(length + 1).tokens) == length
+
+
+@pytest.mark.parametrize("forgets", [{"host", "workers"}, {"page", "workers"}])
+def test_a_snapshot_that_nobody_remembers_ends_no_stream(group, behind_a_snapshot):
+    stream_id, _ = behind_a_snapshot
+    unaware = group.coordinators[2]
+    assert unaware.cancel(stream_id).status == 503
+    assert unaware.resume(32 * "0").status == 503
 
 
 def test_a_snapshot_that_nobody_remembers_is_served_and_cuts_no_delivered_token(group, behind_a_snapshot):

@@ -17,12 +17,9 @@ def usage(node):
     return list(reading.json()["keys"].values())
 
 
-@pytest.mark.parametrize(
-    ("how", "both", "settings"),
-    [(signal.SIGKILL, False, []), (signal.SIGINT, True, ["distrust_restarts=1"])],
-)
-def test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer(start_cluster, how, both, settings):
-    cluster = start_cluster(workers=3, rtt_ms=2, set=settings)
+@pytest.mark.parametrize(("how", "both"), [(signal.SIGKILL, False), (signal.SIGINT, True)])
+def test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer(start_cluster, how, both):
+    cluster = start_cluster(workers=3, rtt_ms=2)
     cluster.wait_calm()
     first, second, absent = cluster.coordinators
     running = first.stream(ENDLESS | {"background": True}, headers={"Idempotency-Key": "k"}).read(10)

@@ -70,6 +70,7 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(
     moehub("declare-lost", "--accept-loss", "--config", config, alone.name)
     wait_until(alone.healthy, "it to serve")
     assert alone.request("DELETE", f"/v1/streams/{erased.stream_id}").status == 200
+    newer = alone.stream(completion(4)).read()
     assert str(note) in moehub("files", "--config", config, "127.0.0.1").stdout.split()
     if note_comes != "first":
         unsent = note.rename(cluster.dir / "unsent")
@@ -79,13 +80,11 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(
         if not workers_remember:
             worker.kill()
             worker.wipe()
-    if settings:
-        for node in left_out:
-            node.forget_page()
     start_again(whole, [*left_out, *workers])
     if note_comes == "late":
         for node in left_out:
             wait_until(node.healthy, f"{node} to serve")
+        assert left_out[0].resume(newer.stream_id).status == 503
         config.write_text("mistake\n" + whole)
         unsent.rename(note)
         wait_until(lambda: cluster.logs(1000).count("restart this coordinator") >= 2, "them to put it off")
@@ -100,7 +99,8 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(
     cluster.wait_calm()
     for node in cluster.coordinators:
         assert node.resume(erased.stream_id).status == 404
-        assert node.resume(kept.stream_id).read().chunks == kept.chunks
+        for stream in (kept, newer):
+            assert node.resume(stream.stream_id).read().chunks == stream.chunks
 
 
 def test_a_lone_salvage_writes_the_note_since_damage_may_hide_a_former_group(start_cluster):

@@ -15,6 +15,7 @@ class Restarts : public GroupFixture {
       member->page = std::make_shared<HostPage>();
       restart(*member);
     }
+    start_witness();
     wait();
   }
 
@@ -41,6 +42,22 @@ class Restarts : public GroupFixture {
     return snapshot;
   }
 
+  // As when B's folder has run on another host since the snapshot.
+  void return_with_a_stale_page() {
+    create(a_);
+    wait();
+    c_.crash();
+    const HostPage stale = *b_.page;
+    const auto snapshot = b_.disk.contents;
+    drive(a_, 10);
+    cancel(a_);
+    a_.crash();
+    b_.crash();
+    *b_.page = stale;
+    restart(b_, snapshot);
+    c_.start();
+  }
+
   void expect_the_cancel_to_wait_for_its_witness() {
     wait(5 * kSecond);
     EXPECT_FALSE(b_->health().current);
@@ -63,10 +80,8 @@ class Restarts : public GroupFixture {
 };
 
 TEST_F(Restarts, AtAnyMomentLeaveAMajorityThatEndsStreams) {
-  for (const auto& member : members_) member->options().distrusts_restarts = true;
   create(a_);
   c_.crash();
-  start_witness();
   for (uint32_t round = 0; round < 90; ++round) {
     ASSERT_EQ(open(a_), std::nullopt) << round;
     a_->append(kId, saved(a_), true_token(kId, saved(a_)), Finish::kNone);
@@ -93,6 +108,20 @@ TEST_F(Restarts, JustAfterASyncAndAgainJustBeforeTheNextKeepTheProof) {
   ASSERT_NE(b_.page->reported, b_.page->writing);
   restart(b_);
   ASSERT_TRUE(network_.run_until([&, synced = b_.page->writing] { return b_.page->writing != synced; }));
+  restart(b_);
+  wait();
+  EXPECT_TRUE(b_->health().current);
+}
+
+TEST_F(Restarts, JustAfterCatchingUpNeedNoAbsentPeer) {
+  c_.crash();
+  reboot(b_);
+  start_witness();
+  wait();
+  c_.start();
+  ASSERT_TRUE(network_.run_until([&] { return b_->health().current; }));
+  wait(50 * kMillisecond);
+  c_.crash();
   restart(b_);
   wait();
   EXPECT_TRUE(b_->health().current);
@@ -125,38 +154,57 @@ TEST_F(Restarts, DuringTheFirstCommitAfterARebootCastNoSuspicion) {
 }
 
 TEST_F(Restarts, ThePageShowsASnapshot) {
+  network_.crash(kWorker);
   restart(b_, save_a_cancel_on_two());
   c_.start();
   expect_the_cancel_to_wait_for_its_witness();
 }
 
 TEST_F(Restarts, AWorkerShowsASnapshotThoughEverythingHasRebooted) {
-  start_witness();
   reboot(b_, save_a_cancel_on_two());
   reboot(c_);
   start_witness();
   expect_the_cancel_to_wait_for_its_witness();
 }
 
-// As when the folder has run on another host meanwhile.
-TEST_F(Restarts, AWorkerThatComesLateOverrulesAStalePage) {
-  start_witness();
-  wait();
-  const HostPage stale = *b_.page;
-  const auto snapshot = b_.disk.contents;
-  save_a_cancel_on_two();
+TEST_F(Restarts, AStalePageEndsNothingWithoutAWorkerThatRanThroughout) {
   network_.crash(kWorker);
-  *b_.page = stale;
-  restart(b_, snapshot);
-  c_.start();
-  wait();
-  ASSERT_TRUE(b_->health().current);
+  return_with_a_stale_page();
   start_witness();
+  wait(5 * kSecond);
+  ASSERT_EQ(open(c_), std::nullopt);
+  cancel(c_);
+  EXPECT_EQ(ending(c_), Finish::kNone);
+}
+
+TEST_F(Restarts, AWorkerThatComesLateOverrulesAStalePageAndAWorkerThatWasCutOff) {
+  constexpr NodeId kLate = kWorker + 1;
+  MemoryWitnessDisk late_disk;
+  SimLane& lane = network_.lane(Address::of(kLate));
+  CounterWitness late(0, {1, 2, 3}, late_disk, lane, lane);
+  lane.add(late);
+  network_.isolate(kWorker);
+  return_with_a_stale_page();
+  network_.heal();
+  network_.isolate(kLate);
+  wait();
+  EXPECT_TRUE(b_->health().current);
+  network_.heal();
+  expect_the_cancel_to_wait_for_its_witness();
+  network_.crash(kLate);
+}
+
+TEST_F(Restarts, AStalePageWaitsWhereRestartsAreDistrusted) {
+  b_.options().distrusts_restarts = true;
+  network_.isolate(kWorker);
+  return_with_a_stale_page();
+  network_.heal();
   expect_the_cancel_to_wait_for_its_witness();
 }
 
 // Every byte in reach is as after a power cut, when streams must go on.
 TEST_F(Restarts, ASnapshotAndARebootThatNobodyRemembersAreServedButEndNothing) {
+  network_.isolate(kWorker);
   reboot(b_, save_a_cancel_on_two());
   c_.start();
   wait();
@@ -168,6 +216,7 @@ TEST_F(Restarts, ASnapshotAndARebootThatNobodyRemembersAreServedButEndNothing) {
 }
 
 TEST_F(Restarts, ASnapshotAndARebootWaitWhereRestartsAreDistrusted) {
+  network_.crash(kWorker);
   b_.options().distrusts_restarts = true;
   reboot(b_, save_a_cancel_on_two());
   c_.start();
@@ -175,7 +224,6 @@ TEST_F(Restarts, ASnapshotAndARebootWaitWhereRestartsAreDistrusted) {
 }
 
 TEST_F(Restarts, AWorkersMemoryOfAnEarlierDiskCastsNoSuspicion) {
-  start_witness();
   create(a_);
   c_.crash();
   // Commits of which only the worker hears.
@@ -199,7 +247,6 @@ TEST_F(Restarts, AWorkersMemoryOfAnEarlierDiskCastsNoSuspicion) {
 }
 
 TEST_F(Restarts, AWorkerShowsThatTheGroupWentOnWithoutThem) {
-  start_witness();
   create(a_);
   wait();
   for (const auto& member : members_) member->crash();
@@ -214,7 +261,8 @@ TEST_F(Restarts, AWorkerShowsThatTheGroupWentOnWithoutThem) {
   go_on_as({1, 2, 3});
   b_.start();
   wait();
-  EXPECT_TRUE(a_->health().current && b_->health().current);
+  EXPECT_FALSE(a_->health().disk_suspect || b_->health().disk_suspect);
+  EXPECT_EQ(open(b_), std::nullopt);
   b_.crash();
 
   go_on_as({1});
@@ -236,7 +284,6 @@ TEST_F(Restarts, AWorkerShowsThatTheGroupWentOnWithoutThem) {
 }
 
 TEST_F(Restarts, AWorkersDamagedFileAccusesNobody) {
-  start_witness();
   c_.crash();
   create(a_);
   wait();
@@ -247,7 +294,7 @@ TEST_F(Restarts, AWorkersDamagedFileAccusesNobody) {
     start_witness();
     restart(b_);
     wait();
-    ASSERT_TRUE(b_->health().current) << byte;
+    ASSERT_FALSE(b_->health().disk_suspect) << byte;
   }
 }
 
