@@ -136,7 +136,8 @@ It flips the byte that a chosen read is about to take, and the flip must be repo
 | Check blocks before their fractions are added | Missed | Caught |
 | Check a small expert before its last visit | Missed | Caught |
 
-No test flips a bit in the table for logprobs, or in a table while a worker answers for a split head.
+No test flips a bit in the table for logprobs, or in a table while a worker answers for a split head. On real processes both stopped their nodes.
+Two tables of lanes [were left out at first](bugs/flipped-lane-table-changes-tokens.md).
 
 ## AMX on a real processor
 

@@ -14,4 +14,4 @@ With `may_follow_a_hidden_erasure` taken out, the seed passes.
 
 **The limit.** After a reboot the follow-up waits until the peer returns or is declared lost. Reporting it could lose it to a `DELETE` that a snapshot hides.
 
-**Tests.** `simulator_held_follow_up` replays the seed, and `test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer` has the cause.
+**Test.** `test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer` has the cause. The seed takes another course since the messages changed.

@@ -1,6 +1,7 @@
 #include "kernels/fixed_point.h"
 
 #include "base/flipped_bit.h"
+#include "kernels/lane_tables.h"
 
 namespace moehub {
 namespace {
@@ -102,10 +103,19 @@ constexpr std::array<int16_t, kQuarterTurn + 1> kQuarterSine =
       for (int64_t n = 10; n > 0; n -= 2) series = kOne - (series * square >> 30) / (n * (n + 1));
       return round_shift(series * angle, 60 - kRotationBits);
     });
+constexpr SetLanes kSetLanes = tabulate<SetLanes>([](uint32_t i) {
+  uint32_t set = i / kLanesInASet;
+  for (size_t earlier = 0; earlier < i % kLanesInASet; ++earlier) set &= set - 1;
+  return set == 0 ? 0 : std::countr_zero(set);
+});
+constexpr TileSlots kTileSlots = tabulate<TileSlots>([](uint32_t i) {
+  const size_t byte = i % kSlotRunBytes;
+  return std::array{byte / 4 % kTile, byte / kTile / 2 * 2 + byte % 2, byte % kTile}[i / kSlotRunBytes];
+});
 
 void check_tables() {
   if (!are_intact<kExp2Coarse, kExp2Fine, kExp2Eighths, kSigmoid, kSigmoidRise, kSigmoidBend, kEighthsToFit,
-                  kInverseRoot, kQuarterSine>())
+                  kInverseRoot, kQuarterSine, kSetLanes, kTileSlots>())
     report_flipped_bit("the arithmetic's tables");
 }
 

@@ -134,15 +134,7 @@ MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) {
   return _mm256_movemask_ps(_mm256_castsi256_ps(raw(a < b))) ^ 0xff;
 }
 MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
-  // The numbers of the set bits, a byte each.
-  static constexpr auto kSources = [] {
-    std::array<uint64_t, 256> sources{};
-    for (uint32_t set = 1; set < sources.size(); ++set) {
-      sources[set] = sources[set & (set - 1)] << 8 | __builtin_ctz(set);
-    }
-    return sources;
-  }();
-  return vec(_mm256_permutevar8x32_epi32(raw(v), raw(load_int8(&kSources[lanes]))));
+  return vec(_mm256_permutevar8x32_epi32(raw(v), raw(load_int8(&kSetLanes[lanes * kLanesInASet]))));
 }
 
 MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {

@@ -18,6 +18,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "kernels/kernels.h"
+#include "kernels/lane_tables.h"
 #include "kernels/parity.h"
 #include "kernels/staged_rows.h"
 #include "kernels/tile_list.h"

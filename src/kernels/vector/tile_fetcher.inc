@@ -104,27 +104,17 @@ class JoinedTile {
     MOEHUB_UNROLL for (size_t plane = 0; plane < 2; ++plane) {
       MOEHUB_UNROLL for (size_t i = 0; i < kTile * Size; i += sizeof(Vec)) {
         const size_t at = plane * kPlaneBytes<Size> + i;
-        blend.template operator()<sizeof(Vec)>(&kSlots[plane][i % kSlots[0].size()], first.keys + at,
-                                               last.keys + at, planes_ + at);
+        blend.template operator()<sizeof(Vec)>(&kTileSlots[plane * kSlotRunBytes + i % kSlotRunBytes],
+                                               first.keys + at, last.keys + at, planes_ + at);
       }
     }
     for (size_t at = 0; at <= kToValueExponents; at += kBlockRows)
-      blend.template operator()<kTile>(kSlots[2].data(), first.exponents + at, last.exponents + at, exponents_ + at);
+      blend.template operator()<kTile>(&kTileSlots[2 * kSlotRunBytes], first.exponents + at, last.exponents + at,
+                                       exponents_ + at);
     return {planes_, exponents_};
   }
 
  private:
-  // Of each byte of a tile's keys, values and exponents.
-  static constexpr auto kSlots = [] {
-    std::array<std::array<int8_t, size_t{kTile} * kTile>, 3> slots{};
-    for (size_t i = 0; i < slots[0].size(); ++i) {
-      slots[0][i] = i / 4 % kTile;
-      slots[1][i] = i / kTile / 2 * 2 + i % 2;
-      slots[2][i] = i % kTile;
-    }
-    return slots;
-  }();
-
   alignas(kCacheLine) uint8_t planes_[(kBlockRows + kTile) * Size];
   uint8_t exponents_[kToValueExponents + kTile];
 };

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/flipped_bit.h"
+#include "kernels/lane_tables.h"
 #include "model/presets.h"
 #include "model/reference.h"
 #include "model/sampler.h"
@@ -275,6 +276,8 @@ TEST(FlippedTablesTest, EveryBitIsChecked) {
   flip_each_bit(kInverseRoot);
   flip_each_bit(kEighthsToFit);
   flip_each_bit(kQuarterSine);
+  flip_each_bit(kSetLanes);
+  flip_each_bit(kTileSlots);
   EXPECT_EQ(place_of_stop(check_tables), "");
 }
 
