@@ -106,6 +106,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A keyed request's first attempt could delete its running retry in two more ways](first-attempt-of-a-key-deletes-its-retry-in-two-more-ways.md) |
 | 1 | Fixed | [In a group of five, clocks that were wrong one after another made a running stream expire](five-clocks-agree-one-after-another.md) |
 | 1 | Fixed | [One flipped bit in a key's name let it read and delete another user's streams](flipped-bit-in-a-name-gives-anothers-streams.md) |
+| 1 | Fixed | [A flipped bit in a table of lanes changed tokens unnoticed](flipped-lane-table-changes-tokens.md) |
 | 1 | Fixed | [A follow-up at a gateway with a longer deadline outwaited a DELETE](follow-up-at-gateway-with-longer-deadline-outwaits-a-delete.md) |
 | 1 | Fixed | [A follow-up cached a salted conversation without its salt](follow-up-is-cached-without-its-salt.md) |
 | 1 | Fixed | [A follow-up lost all of an answer before a quoted `</think>`](follow-up-loses-answer-before-a-quoted-think-tag.md) |
