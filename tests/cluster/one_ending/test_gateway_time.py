@@ -9,7 +9,6 @@ from saved_streams.test_old_disks import restart_with_a_fast_clock, with_faked_c
 def test_a_gateway_with_a_wrong_clock_waits_for_a_majority_to_tell_it_the_time(start_cluster):
     cluster = start_cluster("--gateway", workers=2, set="silence_timeout_s=10")
     gateway, late = cluster.gateway, cluster.coordinators[1:]
-    restart_with_a_fast_clock(gateway)
 
     def serves_on_the_word_of_one():
         """That one soon misses its peers, and a busy host may not have started the gateway by then."""
@@ -18,7 +17,7 @@ def test_a_gateway_with_a_wrong_clock_waits_for_a_majority_to_tell_it_the_time(s
         cluster.wait_calm()
         for coordinator in late:
             coordinator.freeze()
-        gateway.restart()
+        restart_with_a_fast_clock(gateway)
         wait_until(lambda: gateway.healthy() or not cluster.coordinators[0].healthy(), interval=0.005)
         return gateway.healthy()
 
