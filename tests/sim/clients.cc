@@ -64,6 +64,8 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
       charged.mapped()->list_charged = true;
   });
   if (envelope.kind == DiskReports::kKind) note_reports(envelope);
+  envelope.handle<StartStream>(
+      [this](const StartStream& start) { users_.at(start.id).drivers.insert(start.driver); });
   envelope.handle<TokensMade>([this](const TokensMade& made) {
     for (const TokenMade& token : made.tokens) note_token_made(token);
   });
@@ -75,7 +77,8 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<BatchDone>([this](const BatchDone& done) {
     for (size_t index = 0; const Step& step : done.steps) {
       const size_t size = done.hidden.size() / done.steps.size();
-      check_hidden(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size));
+      check_hidden(step.id, step.stamp.driver, step.position + step.count,
+                   done.hidden.subspan(index++ * size, size));
     }
   });
   note_causes_to_wait(to, envelope);
@@ -526,9 +529,10 @@ void Clients::note_token_made(const TokenMade& made) {
 }
 
 // A wrong hidden state seldom changes the very next token, so look at the state itself.
-void Clients::check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden) {
+void Clients::check_hidden(const StreamId& id, uint64_t driver, uint32_t end, ByteView last_hidden) {
   if (id.high == 0) return;  // a hub's trial of a resting runner, with random tokens
   const User& user = users_.at(id);
+  if (user.misled_drivers.contains(driver)) return;
   const Workload::Sample& sample = cluster_.workload.samples()[user.sample];
   if (end < sample.generation.prompt.size() || is_excused(user, Rule::kReference)) return;
   const size_t index = end - sample.generation.prompt.size();

@@ -91,7 +91,9 @@ class Clients final : public ApiClient {
     Micros retention = kNever;     // the shortest of the attempts that were shown
     Micros may_end_from = kNever;  // unless by its deadline
     uint32_t tokens_made = 0;
-    uint32_t tokens_saved = 0;  // as any hub was told
+    std::set<uint64_t> drivers;
+    std::set<uint64_t> misled_drivers;  // of an earlier stream with this id, which had wrong tokens
+    uint32_t tokens_saved = 0;          // as any hub was told
     uint32_t cancel_at_token = UINT32_MAX;
 
     void note_cause_to_end(Micros now) { may_end_from = std::min(may_end_from, now); }
@@ -169,7 +171,7 @@ class Clients final : public ApiClient {
   void on_refused(const Refused& refused);
   void note_saved(const StreamId& id, uint32_t tokens);
   void note_token_made(const TokenMade& made);
-  void check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden);
+  void check_hidden(const StreamId& id, uint64_t driver, uint32_t end, ByteView last_hidden);
   Micros kept_until(const User& user) const;
   void report_violations(History& history);
   void insist(User& user, Verb verb, SimNode* coordinator);

@@ -22,7 +22,7 @@ void Clients::use_a_key_twice() {
   User& user = make_user();
   user.idempotent = true;
   user.dated = dice_.one_in(2);
-  const User unused = user;
+  User unused = user;
   live_first_life(user, away);
 
   const uint32_t absence = dice_.between(0, 3);
@@ -32,6 +32,8 @@ void Clients::use_a_key_twice() {
   network.run_for(kLongestErasure);
   check();
   forget(user.id);
+  // The one that is away may have stopped in the middle of a step, and finishes it when it wakes.
+  if (user.miscomputed) unused.misled_drivers = user.drivers;
   user = unused;
 
   const Micros span = cluster_.scenario.answer_time();
