@@ -9,6 +9,11 @@ import pytest
 from harness import Cluster
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.get_closest_marker("longest") is None)
+
+
 @contextlib.contextmanager
 def cluster_starter(tmp_path_factory, note_folder=lambda _: None):
     with contextlib.ExitStack() as stack:

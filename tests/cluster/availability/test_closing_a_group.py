@@ -58,6 +58,8 @@ def namesakes(start_cluster, tmp_path):
     return cluster, base, tuned
 
 
+# Each removal waits some 50 s for the erasures that keep its idempotency keys from running again.
+@pytest.mark.longest
 def test_three_changes_with_a_full_line_and_a_kill_in_each_step(start_cluster, tmp_path):
     cluster = start_cluster("--gateway", "--keys", rtt_ms=2, set=SHORT_LIVES)
     operator = Operator(cluster, tmp_path, cluster.model, "--set layout=spans")
