@@ -546,6 +546,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A reader whose stream expired under it waited past `stall_timeout_s`](expiry-restarts-a-readers-wait.md) |
 | 3 | Fixed | [Keyed lists that were finished during an upgrade held up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
 | 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](first-keyed-request-loses-its-turn.md) |
+| 3 | Fixed | [On a busy host, the first requests of a new cluster each computed their common prefix](first-requests-give-up-on-their-usher.md) |
 | 3 | Fixed | [After 0.12.0 removed a group, the first upgraded coordinator refused keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Fixed | [When flex streams paused for people, a gateway failed the flex requests that waited](flex-pause-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |

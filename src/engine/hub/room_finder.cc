@@ -130,9 +130,10 @@ bool RoomFinder::awaits_prefixes(const Search& search, Micros now) const {
   const auto is_awaited = [&](Address runner) {
     const RouteTable::Standing standing = routes_.standing(runner);
     if (standing == RouteTable::Standing::kUnlinked || waited >= waits::kLocateLimit) return false;
-    // Its link may have to be dialled first.
-    const Micros unit = heard_from_.contains(runner) ? patience : 4 * patience;
-    if (runner == search.usher && waited < waits::kLocateRepeat + 8 * unit) return true;
+    // Its link may have to be dialled first, which takes as long for a short prompt as for a long one.
+    const bool is_new = !heard_from_.contains(runner);
+    if (runner == search.usher && (is_new || waited < waits::kLocateRepeat + 8 * patience)) return true;
+    const Micros unit = is_new ? 4 * patience : patience;
     if (standing != RouteTable::Standing::kSound) return waited < unit;
     return waited < waits::kLocateRepeat + 4 * unit || is_on(routes_.wanted(search.track), runner);
   };

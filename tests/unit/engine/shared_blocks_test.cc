@@ -109,6 +109,34 @@ TEST_P(SharedBlocks, NobodyWaitsLongForARequestThatHasRoomButNeverStarts) {
   EXPECT_GT(probe_counts()["engine.followed_a_prompt"], followed);
 }
 
+// A runner answers nothing while its links are being dialled, which takes long on a busy host.
+TEST(NewLinks, RequestsWaitForAnUsherThatHasYetToAnswerTheirHub) {
+  for (NodeId late = kWorker; late < kWorker + 6; ++late) {
+    EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
+    cluster.network.pause(late);
+    const Generation generation = cluster.random_generation(1025, 3);
+    for (NodeId request = 0; request < 4; ++request) cluster.request(generation, kHub + request % 2);
+    cluster.network.run_for(3 * kSecond / 2);
+    cluster.network.resume(late);
+    cluster.network.run_for(5 * kSecond);
+    EXPECT_EQ(cluster.control().report.prompt_tokens + cluster.control(kOtherHub).report.prompt_tokens,
+              1024 + 4)
+        << late;
+  }
+}
+
+TEST(NewLinks, AFrozenUsherHoldsUpNoRequestOnceItHasAnswered) {
+  for (NodeId frozen = kWorker; frozen < kWorker + 6; ++frozen) {
+    EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
+    cluster.request(cluster.random_generation(129, 3));
+    cluster.network.run_for(kSecond);
+    cluster.network.pause(frozen);
+    const StreamId id = cluster.request(cluster.random_generation(1025, 3));
+    EXPECT_TRUE(cluster.network.run_until([&] { return cluster.control().made.contains(id); }, kSecond / 4))
+        << frozen;
+  }
+}
+
 // Two workers hold the one span, each with room for two whole answers.
 class GrowingRoom : public testing::Test {
  protected:
