@@ -34,6 +34,8 @@ class Work:
         return self.computed - before
 
 
+# A starved usher looks like a frozen one, and requests do without that.
+@pytest.mark.alone
 @pytest.mark.parametrize("layout", ["spans", "per-layer", "mixed"])
 def test_requests_choices_forks_and_turns_share_rows(start_cluster, layout):
     cluster = start_cluster(layout=layout)
