@@ -85,6 +85,9 @@ UPGRADE = {
     "closing": ("rest_of_an_upgrade", "upgraded_gateway", "everything"),
 }
 NEW_CUT = {"opening": ("calm", "added_group"), "faults": (*CHANGE_FAULTS, "lost_workers", "lost_host")}
+RESTARTS = TENANTS | {
+    "faults": (*3 * ["restart_without_a_peer"], "storm", "lost_disk", "wiped_witness", "forgotten_erasure")
+}
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     # Enough streams for batches of many rows.
@@ -272,6 +275,9 @@ TRIALS = {
     "racks": Trial(
         "--layout per-layer --preset tiny --workers 6 --racks 3 --rtt-ms 1", faults=SITE_FAULTS, **FAR
     ),
+    "restarts": Trial(f"{SMALL} --gateway", **RESTARTS),
+    "restarts-five": Trial(f"{SMALL} --coordinators 5", **RESTARTS),
+    "reboots": Trial(f"{SMALL} --gateway", reboots=True, **TENANTS),
 }
 
 

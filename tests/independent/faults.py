@@ -13,9 +13,10 @@ from pathlib import Path
 
 from .damage import HARMS, damage, files_in
 from .nodes import Node, until
+from .prompts import RESPONSES
 from .reading import COMPLETE
 from .record import Period
-from .users import Users
+from .users import Stream, Users
 
 FAULTS = (
     "one_worker",
@@ -315,12 +316,10 @@ class Faults:
         """A cancel is forgotten, and the client repeats its key."""
         users = self.users
         async with self.forgetful_witness() as witness:
-            request = replace(users.prompts.request(endless=True), key=users.prompts.key())
-            request.body["max_tokens" if "max_tokens" in request.body else "max_output_tokens"] = 400
-            stream, _ = await users.post(request, 1, witness)
+            stream = await self.unfinished_stream(keyed=True, node=witness)
             await users.ask("POST", f"/v1/streams/{stream.id}/cancel", witness)
         async with self.patiently(3):  # long enough for them to go on without the others
-            await users.complete(request)
+            await users.complete(stream.request)
 
     async def bare_majority(self) -> None:
         """Coordinators die one after another, and only the first returns, with a disk that lags."""
@@ -330,6 +329,43 @@ class Faults:
         await self.strike(others, "dead")
         first.revive()
         await self.expect_service()
+
+    async def restart_without_a_peer(self) -> None:
+        """A bare majority, some of it restarted and some behind, must do all that a whole group does."""
+        users, coordinators = self.users, self.cluster.coordinators
+        await self.strike(self.some_coordinators(majority=False), "dead")
+        async with asyncio.timeout(self.patience_s):
+            older = await asyncio.gather(*(self.unfinished_stream(keyed) for keyed in (False, True) * 2))
+            turn, *_ = await users.complete(users.prompts.request(RESPONSES))
+        staying = self.some_coordinators(majority=True)
+        spared = self.rng.sample(staying, self.rng.randrange(len(staying)))
+        await self.strike([node for node in coordinators if node not in spared], "dead")
+        for node in staying:
+            node.revive()
+        await self.expect_service()
+        async with self.patiently():
+            for node in staying:
+                while not (await self.current_status(node))["caught_up"]:
+                    await asyncio.sleep(0.1)
+        follow_up = users.prompts.request(RESPONSES)
+        follow_up.body |= {"previous_response_id": f"resp_{turn.stream}", "input": "And?"}
+        with self.period("unnoticed"):
+            async with self.patiently():
+                for stream in older:
+                    await users.cancel(stream, self.rng.choice(staying))
+                    await users.follow(stream, 0)
+                    await users.erase(stream, self.rng.choice(staying))
+                    await users.seek_erased(stream)
+                await users.complete(follow_up, self.rng.choice(staying))
+                for node in staying:
+                    await users.ask("GET", "/usage", node)
+
+    async def unfinished_stream(self, keyed: bool, node: Node | None = None) -> Stream:
+        prompts = self.users.prompts
+        request = replace(prompts.request(endless=True), key=prompts.key() if keyed else None)
+        request.body["max_tokens" if "max_tokens" in request.body else "max_output_tokens"] = 400
+        stream, _ = await self.users.post(request, 1, node)
+        return stream
 
     async def storm(self) -> None:
         await self.rain_blows([self.cluster.coordinators, self.cluster.workers])

@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 import tomllib
 from collections.abc import Callable
@@ -33,8 +34,12 @@ def add_key(program: Path, folder: Path, name: str, *terms: str) -> str:
     return next(word for word in added.stdout.split() if word.startswith("mh-"))
 
 
+def environment_with(pages: Path) -> dict[str, str]:
+    return os.environ | {"MOEHUB_RUNTIME_DIR": str(pages)}
+
+
 class Node:
-    def __init__(self, entry: dict, record: Record, program: Path):
+    def __init__(self, entry: dict, record: Record, program: Path, pages: Path):
         self.name, self.argv, self.url = entry["name"], [program, *entry["argv"][1:]], entry.get("url")
         self.data_dir, self.log = Path(entry["data_dir"]), Path(entry["log"])
         self.carriers: dict[str, list[subprocess.Popen]] = {"nodes": [], "gateway": []}  # see links.py
@@ -42,7 +47,8 @@ class Node:
         self.record, self.group = record, entry.get("group")
         self.fault: Period | None = None
         self.site: str | None = None
-        self.environment = dict(os.environ)  # for its next start
+        self.environment = environment_with(pages)  # for its next start
+        self.pages, self.reboots = pages, False
         self.child: subprocess.Popen | None = None
         if "pid" in entry:
             self._watch(entry["pid"])
@@ -50,6 +56,8 @@ class Node:
             self._start()
 
     def _start(self) -> None:
+        for page in self.pages.glob(f"{self.name}-*") if self.reboots else []:
+            page.unlink()
         with self.log.open("ab") as log:
             self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, cwd="/", env=self.environment)
         self._watch(self.child.pid)
@@ -134,11 +142,13 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, listing: dict, record: Record, strangers_key: str, program: Path, upgrades: bool):
-        self.program, self.upgrades = program, upgrades
+    def __init__(
+        self, listing: dict, record: Record, strangers_key: str, program: Path, upgrades: bool, pages: Path
+    ):
+        self.program, self.upgrades, self.pages = program, upgrades, pages
         self.groups = {e["name"]: e["group"] for e in listing["nodes"] if e["role"] == "coordinator"}
         self.model, self.key, self.strangers_key = listing["model"], listing["api_key"], strangers_key
-        self.nodes = {entry["name"]: Node(entry, record, program) for entry in listing["nodes"]}
+        self.nodes = {entry["name"]: Node(entry, record, program, pages) for entry in listing["nodes"]}
         # Clients call every group's coordinators. Faults that pick their victims strike group 0.
         self.entrances = [self.nodes[e["name"]] for e in listing["nodes"] if e["role"] == "coordinator"]
         group = [self.nodes[entry["name"]] for entry in listing["nodes"] if entry["group"] == 0]
@@ -152,7 +162,7 @@ class Cluster:
                 "url": listing["gateway_url"],
                 "data_dir": "none",
             }
-            self.gateways.append(Node(entry, record, program))
+            self.gateways.append(Node(entry, record, program, pages))
         self.processes = [*self.nodes.values(), *self.gateways]
         self.folder = self.entrances[0].data_dir.parent
         self.record, self.config = record, self.folder / "cluster.toml"
@@ -168,7 +178,7 @@ class Cluster:
                 argv = [self.program, "node", "--config", self.config, "--name", name]
                 url = f"http://{table['api']}" if table["role"] == "coordinator" else None
                 entry = table | {"argv": argv, "url": url, "log": self.folder / f"logs/{name}.log"}
-                started.append(Node(entry, self.record, self.program))
+                started.append(Node(entry, self.record, self.program, self.pages))
                 self.ever_started.append(started[-1])
         return started
 
@@ -200,13 +210,20 @@ async def running_cluster(first: Path, program: Path, folder: Path, options: lis
     listing, log = folder / "nodes.json", folder.with_suffix(".log")
     with contextlib.ExitStack() as cleanup:
         output = cleanup.enter_context(log.open("wb"))
-        up = cleanup.enter_context(subprocess.Popen(command, stdout=output, stderr=output))
+        pages = Path(
+            cleanup.enter_context(tempfile.TemporaryDirectory(prefix="moehub-test-", dir="/dev/shm"))
+        )
+        up = cleanup.enter_context(
+            subprocess.Popen(command, stdout=output, stderr=output, env=environment_with(pages))
+        )
         cleanup.callback(up.send_signal, signal.SIGINT)
         await until(lambda: listing.exists() or up.poll() is not None, 300)
         if not listing.exists():
             raise RuntimeError(f"the cluster did not start: {log.read_text()}")
         strangers_key = add_key(first, folder, "stranger")
-        cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program, first != program)
+        cluster = Cluster(
+            json.loads(listing.read_text()), record, strangers_key, program, first != program, pages
+        )
         cleanup.callback(cluster.end)
         yield cluster
         for node in cluster.processes:

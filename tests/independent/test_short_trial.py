@@ -4,6 +4,8 @@ import os
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
+
 from .rules import History, violations
 from .tenants import MAX_STREAMS
 from .trial import Trial
@@ -34,12 +36,19 @@ def was_held_back(e, readings) -> bool:
     return e.status == 429
 
 
-def test_the_promises_hold_under_faults(tmp_path):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_the_promises_hold_under_faults(tmp_path, reboots):
     faults = ("no_layer", "no_majority", "lonely_disk", "bare_majority", "storm")
-    record = replace(SHORT, faults=faults).run(PROGRAM, tmp_path, seed=1)
+    record = replace(SHORT, faults=faults, reboots=reboots).run(PROGRAM, tmp_path, seed=1)
     assert_no_violation(record, tmp_path)
     assert record.answers
     assert all(period.streams for period in record.periods_of("recall"))
+
+
+def test_a_restart_needs_no_absent_peer(tmp_path):
+    record = replace(SHORT, faults=3 * ("restart_without_a_peer",)).run(PROGRAM, tmp_path, seed=1)
+    assert_no_violation(record, tmp_path)
+    assert len(record.periods_of("unnoticed")) == 3
 
 
 def test_the_sdk_loses_nothing_behind_a_gateway_or_to_an_upgrade(tmp_path):

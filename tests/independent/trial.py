@@ -67,6 +67,7 @@ class Trial:
     constraints: tuple[dict, ...] = ()  # see prompts.py. Calls need the `dated` model
     instruction_sets: tuple[str, ...] = ()  # dealt out to the nodes, for when they restart
     carries_workers: bool = False  # whether workers' links can be cut and slowed too
+    reboots: bool = False  # whether a node that starts again has lost its page, as after a reboot
     has_models: bool = False  # whether the groups take those of change_faults.py in turn
     successor: Path | None = None  # the release to which upgrades go
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
@@ -144,6 +145,8 @@ class Trial:
             talks = dialogues.move_in(self.talkers, self.waiters, 4 * (CALL in self.constraints))
             for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):
                 node.environment["MOEHUB_ISA"] = name
+            for node in cluster.entrances:
+                node.reboots = self.reboots
             if cluster.gateways and "switch_of_groups" not in self.faults:  # that needs one file for all
                 await faults.strike(cluster.processes, "dead")
                 carried = list(cluster.nodes.values()) if self.carries_workers else cluster.entrances

@@ -122,11 +122,11 @@ class Users:
         stream, first = await self.post(request, self.rng.choice([1, FOREVER]), node)
         return [first] if first.ending else [first, *await self.follow(stream, len(first.tokens))]
 
-    async def cancel(self, stream: Stream) -> None:
+    async def cancel(self, stream: Stream, node=None) -> None:
         api = (
             "responses/resp_" if stream.request.path == RESPONSES and self.rng.random() < 0.5 else "streams/"
         )
-        await self.ask("POST", f"/v1/{api}{stream.id}/cancel")
+        await self.ask("POST", f"/v1/{api}{stream.id}/cancel", node)
 
     async def erase(self, stream: Stream, node=None) -> None:
         stream.erased = True
