@@ -12,12 +12,14 @@ from dataclasses import replace
 from pathlib import Path
 
 from .damage import HARMS, damage, files_in
+from .history import reach
 from .nodes import Node, until
 from .prompts import RESPONSES
-from .reading import COMPLETE
-from .record import Period
+from .reading import COMPLETE, read
+from .record import Exchange, Period
 from .users import Stream, Users
 
+GATEWAY_HOLD_S = 3  # of a request that no coordinator has taken
 FAULTS = (
     "one_worker",
     "one_coordinator",
@@ -205,8 +207,18 @@ class Faults:
     async def recall(self) -> None:
         """With every node dead, starts only the coordinators, and reads the latest tokens again."""
         users, crash = self.users, time.monotonic()
-        await until(lambda: all(e.closed or e.sent > crash for e in self.record.exchanges), self.patience_s)
+        gateways = {node.name for node in self.cluster.gateways}
+
+        def still_open() -> list[Exchange]:
+            return [e for e in self.record.exchanges if not e.closed and e.sent <= crash]
+
+        await until(lambda: all(e.node in gateways for e in still_open()), self.patience_s)
+        # A gateway keeps an answer that has begun until `stall_timeout_s`, which this wait must not use up.
+        await until(lambda: not still_open(), GATEWAY_HOLD_S + self.record.slack_s)
         await asyncio.sleep(0.05)
+        for held in (read(e) for e in self.record.exchanges if not e.closed):
+            if stream := users.streams.get(held.stream):
+                stream.reach = max(stream.reach, reach([held]))
         latest = sorted(
             (s for s in users.streams.values() if s.reach and not s.erased), key=lambda s: s.heard
         )[-80:]

@@ -116,7 +116,9 @@ def saved(history: History):
     for period in history.record.periods_of("recall"):
         for stream in period.streams:
             readings = history.streams[stream]
-            before = reach([r for r in readings if r.exchange.closed < period.start])
+            before = max(
+                (t.index + 1 for r in readings for t in r.tokens if t.time < period.start), default=0
+            )
             again = [
                 t.index + 1
                 for r in readings

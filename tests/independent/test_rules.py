@@ -146,6 +146,7 @@ DOCTORINGS = [
     ("saved", "is unknown", lambda s: s.refuse(404)),
     ("saved", "ended at 2", lambda s: s.cancel(20, "cancelled", 2)),
     ("saved", "not recalled", lambda s: s.resume.events.clear()),
+    ("saved", "not recalled", lambda s: (s.resume.events.clear(), setattr(s.post, "closed", 12))),
     ("one_ending", "endings differ", lambda s: s.cancel(20, "cancelled", 3)),
     ("one_ending", "no reason", lambda s: s.only(data({"error": CANCELLED}))),
     ("one_ending", "no reason", lambda s: s.only(data({"error": CANCELLED | {"code": "deadline_exceeded"}}))),
