@@ -361,7 +361,7 @@ class Faults:
                     await asyncio.sleep(0.1)
         follow_up = users.prompts.request(RESPONSES)
         follow_up.body |= {"previous_response_id": f"resp_{turn.stream}", "input": "And?"}
-        with self.period("unnoticed"):
+        with self.period("recovered"):
             async with self.patiently():
                 for stream in older:
                     await users.cancel(stream, self.rng.choice(staying))

@@ -61,6 +61,7 @@ class Period:
     must-answer              by its end, awaited POSTs sent before it have had time for their answers
     tolerated                the docs promise that clients of the other coordinators get no error
     unnoticed                the same, until the repair is over, and for new requests too
+    recovered                the same, but it follows an outage, whose own requests may still fail
     recall                   no worker runs, so whatever `streams` deliver comes from disks
     earlier                  the nodes still ran an earlier release
     two-releases             some nodes may have run an earlier release

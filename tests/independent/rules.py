@@ -406,13 +406,15 @@ def undisturbed(history: History):
 def unnoticed(history: History):
     """From a tolerated loss to the end of its repair, the other nodes refuse nothing and drop no reader."""
     erasures = [r for readings in history.erasures.values() for r in readings]
-    for period in history.record.periods_of("unnoticed"):
+    for period in history.record.periods_of("unnoticed", "recovered"):
         strikes = history.record.periods_of("dead", "frozen", "draining", "cut", "damaged")
         struck = {p.node for p in strikes if period.covers(p.start)}
         for r in history.readings + erasures:
             e = r.exchange
             failed = e.status == 503 or (r.error and r.error["resumable"] and e.status == 200)
-            spared = failed and e.node not in struck and period.covers(e.closed)
+            spared = bool(failed) and e.node not in struck and period.covers(e.closed)
+            if period.kind == "recovered" and e.sent < period.start:
+                spared &= e.closed > period.start + history.record.slack_s
             if spared and not queued_through_an_outage(history, e):
                 yield f"{r}: {r.error} {e.closed - period.start:.1f} s into {period.note}"
 

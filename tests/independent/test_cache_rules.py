@@ -143,6 +143,11 @@ def refused_beside_a_new_group(story: Tenancy, method: str, sent: float) -> None
     story.add("payer-a", "0000a", method, "/v1/streams/0000a", sent, [], reply, 503)
 
 
+def refused_after_a_recovery(story: Tenancy, sent: float, closed: float) -> None:
+    story.during("recovered", 30, end=50)
+    story.add("", None, "GET", "/usage", sent, status=503).closed = closed
+
+
 def failed_after_an_outage(story: Tenancy, seconds: float, status: int) -> None:
     story.during("fault", 90, end=100)
     story.during("unnoticed", 101)
@@ -200,6 +205,8 @@ CASES = [
     ("unnoticed", failed_after_an_outage, [10, 503], [10, 200]),
     ("unnoticed", refused_beside_a_new_group, ["DELETE", 31], ["DELETE", 21]),
     ("unnoticed", refused_beside_a_new_group, ["GET", 31], ["GET", 21]),
+    ("unnoticed", refused_after_a_recovery, [29, 30.1], [30.05, 30.1]),
+    ("unnoticed", refused_after_a_recovery, [29, 30.1], [29, 40]),
     ("usage", inherited, [PAID], []),
     ("usage", inherited, [PAID], [PAID | {"requests": 3}]),
     ("models", answered_by, ["first", "first"], ["first", "second"]),

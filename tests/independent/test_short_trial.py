@@ -48,7 +48,7 @@ def test_the_promises_hold_under_faults(tmp_path, reboots):
 def test_a_restart_needs_no_absent_peer(tmp_path):
     record = replace(SHORT, faults=3 * ("restart_without_a_peer",)).run(PROGRAM, tmp_path, seed=1)
     assert_no_violation(record, tmp_path)
-    assert len(record.periods_of("unnoticed")) == 3
+    assert len(record.periods_of("recovered")) == 3
 
 
 def test_the_sdk_loses_nothing_behind_a_gateway_or_to_an_upgrade(tmp_path):
