@@ -381,6 +381,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [With `n`, a new prompt was often reported as cached](new-prompt-with-n-is-reported-as-cached.md) |
 | 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](nfc-differs-from-transformers-for-newer-marks.md) |
 | 2 | Fixed | [A replaced file could come back after a power cut](no-folder-sync-after-rename.md) |
+| 2 | Fixed | [No worker proved a restart after the first five were removed](no-witness-after-the-first-workers-are-removed.md) |
 | 2 | Fixed | [A stream was offered a younger one's room, and refused it, for ever](offered-room-is-refused-for-ever.md) |
 | 2 | Fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Fixed | [The check for forged control tokens in old folders missed some templates, and refused the model's own words](old-folder-check-misses-and-overreaches.md) |
@@ -701,6 +702,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A scored prompt outran the output head](scored-prompt-outruns-the-head.md) |
 | 3 | Fixed | [Scored prompts got `stalled` while they queued for a split head](scored-prompts-stall-behind-a-split-head.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](sdk-repeats-background-chat-after-503.md) |
+| 3 | Fixed | [The simulator blamed a key's second stream for a step of its first](simulator-blames-a-keys-second-stream.md) |
 | 3 | Fixed | [The simulator missed two planted bugs](simulator-misses-two-planted-bugs.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |

@@ -38,12 +38,12 @@ uint64_t memory_beyond(const NodeSpec& spec, uint64_t weight_bytes) {
 }
 
 // A few workers of each group are enough, and a thousand would keep its coordinators busy.
-std::vector<NodeId> witnessed_by(const NodeSpec& spec) {
+std::vector<NodeId> witnessed_by(const NodeSpec& spec, const ClusterConfig& latest) {
   constexpr ptrdiff_t kWitnesses = 5;
-  const std::vector<const NodeConfig*> workers = spec.config.workers(spec.self().group);
+  const std::vector<const NodeConfig*> workers = latest.workers(spec.self().group);
+  const auto self = std::ranges::find(workers, spec.name, &NodeConfig::name);
   std::vector<NodeId> members;
-  if (spec.self().spare || std::ranges::find(workers, &spec.self()) - workers.begin() >= kWitnesses)
-    return members;
+  if (self == workers.end() || self - workers.begin() >= kWitnesses) return members;
   for (const NodeConfig* member : spec.config.coordinators(spec.self().group))
     members.push_back(member->id());
   return members;
@@ -62,8 +62,13 @@ WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transp
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
       agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)),
-      witness_(spec.self().group, witnessed_by(spec), witness_disk, clock, transport) {
+      witness_(spec.self().group, witnessed_by(spec, spec.config), witness_disk, clock, transport) {
   leave_the_rest_for_caches();
+}
+
+void WorkerActors::reconfigure(const ClusterConfig& config) {
+  agent_.reconfigure(config);
+  witness_.take_on(witnessed_by(spec_, config));
 }
 
 void WorkerActors::begin_load(PartId part) {

@@ -58,6 +58,7 @@ class WorkerActors final : private PartHost {
   std::vector<Actor*> actors() {
     return {&agent_, head_.get(), experts_.get(), runner_.get(), &witness_, &delays_};
   }
+  void reconfigure(const ClusterConfig& config);
   WorkerAgent& agent() { return agent_; }
   const Holdings& holdings() const { return holdings_; }
   const CounterWitness& witness() const { return witness_; }

@@ -77,7 +77,7 @@ class WorkerRole final : public NodeRole, private Actor {
   }
 
   void close_to_clients() override { monitor_.reset(); }
-  void reconfigure(const ClusterConfig& config) override { worker_.agent().reconfigure(config); }
+  void reconfigure(const ClusterConfig& config) override { worker_.reconfigure(config); }
   void drain() override { worker_.agent().drain(); }
   bool drained() override { return worker_.agent().drained(); }
 

@@ -198,7 +198,7 @@ void SimCluster::push_file_to(SimNode& node) {
   if (node.is_coordinator) {
     node.process->control->membership().reconfigure(file);
   } else {
-    node.process->worker->agent().reconfigure(file);
+    node.process->worker->reconfigure(file);
   }
   network.lane(Address::of(node.id)).wake();
 }
@@ -212,6 +212,10 @@ std::vector<SimNode*> SimCluster::workers_of(GroupId group) const { return those
 
 void SimCluster::refresh_disk_states() {
   for (SimNode* node : coordinators) {
+    for (SimNode* worker : workers) {
+      if (worker->process && worker->process->worker->witness().has_heard_current(node->id))
+        worker->process->heard_current.insert(node->id);
+    }
     if (!node->process) continue;
     const ReplicaHealth health = node->process->control->coordinator().streams().replica().health();
     if (health.damaged_wall != 0 && !node->ever_corrupted)
@@ -240,7 +244,7 @@ bool SimCluster::has_proved_majority() {
   const auto counts = [&](const SimNode* node) {
     if (!node->process || !node->is_proved || node->disk_damaged) return false;
     const auto has_run_throughout = [&](const SimNode* worker) {
-      return worker->process && worker->process->worker->witness().has_heard_current(node->id);
+      return worker->process && worker->process->heard_current.contains(node->id);
     };
     return node->process->control->coordinator().streams().replica().health().current ||
            std::ranges::any_of(workers, has_run_throughout);

@@ -61,6 +61,7 @@ struct SimProcess {
   std::unique_ptr<SimExecutor> executor;
   std::unique_ptr<SimExecutor> disk_executor;
   std::unique_ptr<WorkerActors> worker;
+  std::set<NodeId> heard_current;  // kept here too, so that a witness which forgets excuses nothing
 };
 
 struct SimNode {

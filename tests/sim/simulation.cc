@@ -1,5 +1,7 @@
 #include "sim/simulation.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "sim/changing_groups.h"
 #include "sim/faults.h"
@@ -17,6 +19,12 @@ constexpr Micros kLeftoverLimit = 300 * kSecond;
 constexpr Micros kErasureLimit = 90 * kSecond;
 // For parts to be loaded and news to spread.
 constexpr Micros kTimeToSettle = 10 * kSecond;
+constexpr size_t kPromisedWitnesses = 5;
+constexpr Micros kWitnessLimit = 2 * kSecond;
+
+bool is_current(const SimNode* node) {
+  return node->process->control->coordinator().streams().replica().health().current;
+}
 
 class Simulation {
  public:
@@ -78,6 +86,7 @@ class Simulation {
     }
     if (cluster_.violations.empty()) clients_.demand_erased_bytes_gone();
     cluster_.refresh_disk_states();
+    if (cluster_.violations.empty()) demand_witnesses();
     if (cluster_.violations.empty()) demand_rest();
     if (cluster_.violations.empty())
       dice_.one_in(8) ? demand_catching_up_with_a_slow_peer() : demand_short_pauses();
@@ -146,6 +155,22 @@ class Simulation {
     return false;
   }
 
+  // Otherwise a witness that is never told would excuse every need for an operator.
+  void demand_witnesses() {
+    const auto is_unwitnessed = [&](const SimNode* member) {
+      if (!member->process || !is_current(member)) return false;
+      return std::ranges::any_of(
+          cluster_.scenario.config.workers(kHomeGroup) | std::views::take(kPromisedWitnesses),
+          [&](const NodeConfig* worker) {
+            const auto& process = cluster_.node(worker->id()).process;
+            return process && !process->worker->witness().has_heard_current(member->id);
+          });
+    };
+    if (!network_.run_until([&] { return std::ranges::none_of(cluster_.coordinators, is_unwitnessed); },
+                            kWitnessLimit))
+      cluster_.violation("progress: a worker cannot vouch for a coordinator that is current");
+  }
+
   // With no client left, nothing may stay watched, counted or leased.
   void demand_rest() {
     if (!dice_.one_in(8) ||
@@ -162,9 +187,6 @@ class Simulation {
   // Audits would pass without this, since the slow one may serve them all.
   void demand_catching_up_with_a_slow_peer() {
     faults_.restart_beside_a_slow_peer();
-    const auto is_current = [](const SimNode* node) {
-      return node->process->control->coordinator().streams().replica().health().current;
-    };
     for (Micros waited = 0; !std::ranges::all_of(cluster_.coordinators, is_current); waited += kSecond) {
       if (waited >= kRecoveryLimit)
         return cluster_.violation("progress: a coordinator did not catch up beside a slow peer");

@@ -21,6 +21,10 @@ CounterWitness::CounterWitness(GroupId group, std::vector<NodeId> members, Witne
                                const Clock& clock, Transport& transport)
     : members_(std::move(members)), disk_(disk), clock_(clock), transport_(transport), memory_{group} {}
 
+void CounterWitness::take_on(std::vector<NodeId> members) {
+  if (members_.empty()) members_ = std::move(members);
+}
+
 bool CounterWitness::is_member(NodeId node) const { return std::ranges::count(members_, node) > 0; }
 
 void CounterWitness::on_message(const Envelope& envelope) {

@@ -23,9 +23,12 @@ class WitnessDisk {
 // that has run throughout. Nothing else waits for one.
 class CounterWitness final : public Actor {
  public:
-  // Does nothing if there are no members.
+  // Does nothing while there are no members.
   CounterWitness(GroupId group, std::vector<NodeId> members, WitnessDisk& disk, const Clock& clock,
                  Transport& transport);
+
+  // One that has members keeps them, since its word must cover all the time for which it has run.
+  void take_on(std::vector<NodeId> members);
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
@@ -47,7 +50,7 @@ class CounterWitness final : public Actor {
   bool load();
   Bytes encoded() const;
 
-  const std::vector<NodeId> members_;
+  std::vector<NodeId> members_;
   WitnessDisk& disk_;
   const Clock& clock_;
   Transport& transport_;

@@ -77,6 +77,27 @@ def test_two_that_are_killed_in_turn_under_load_cancel_erase_and_count_exactly(s
     assert usage_of(cluster) == counted
 
 
+def test_a_worker_that_moves_up_to_the_first_five_proves_a_restart(start_cluster):
+    cluster = start_cluster(workers=5)
+    heir = cluster.add_node("heir", "worker")
+    first, restarted, absent = cluster.coordinators
+    config = cluster.dir / "cluster.toml"
+    wait_until(lambda: first.states().get(heir.name) == "up", "it to join")
+    removed = cluster.workers
+    for worker in removed:
+        worker.kill()
+    tables = config.read_text().split("[[node]]")
+    kept = [table for table in tables if not any(f'name = "{worker}"' in table for worker in removed)]
+    config.write_text("[[node]]".join(kept))
+    wait_until((heir.data_dir / "coordinators").exists, "it to become a witness")
+    cluster.wait_calm()
+    older = turn(first, "Hi")
+    absent.kill()
+    restart(restarted)
+    wait_until(lambda: restarted.status()["caught_up"], "it to catch up")
+    assert delete(restarted, older).status == 200
+
+
 def test_a_background_follow_up_runs_and_gives_its_keys_slot_back(start_cluster):
     cluster = start_cluster("--keys")
     key = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ann", "--max-streams", 1).stdout.strip()
