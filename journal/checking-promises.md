@@ -215,3 +215,33 @@ These ran with 0.12.0, on 22 busy AMD Zen 5 cores. The independent check took it
 | The 59 trials' longest pauses through a gateway | 1.7 s for a group's lost layer, and 1.0 s for all its workers; 0.3 s for a site or rack; 0.1 s for a change of model or cut; 0.6 s for an upgrade |
 | `moehub chaos --faults 30 --users 100`, in each layout with one group and with two | None of 9,335 streams failed, and the longest pause was 3.0 s |
 | Planted bugs, on earlier builds | All 36 are caught: 33 by the simulator and 3 by `moehub chaos`, which missed one until it damaged checkpoints more heavily |
+
+## Results of 0.13.1
+
+These ran on the last builds of 0.13.1, side by side on 32 overloaded cores. The independent check took its reference from 0.13.0, and rolled from it.
+
+| Check | Result |
+|---|---|
+| `tests.independent --seconds 45`, one run of each of the 59 trials | No wrong or lost token. [Three failed](bugs/keyed-requests-get-503-in-a-roll.md), by refusals or silence |
+| The cluster tests under ASan, UBSan and TSan | [A few fail](bugs/untraced-failures-under-sanitizers.md). The vector kernels are checked only for the heap |
+| Each fuzzer for four minutes | No finding |
+
+## The check of 0.14.0
+
+A model that had written none of the release ran 16 trials on 594ebaed and 47 on 177ba487, each with a fresh seed. The host had two to five runnable threads for each core.
+`large`, `large-spans`, `long`, `medium` and `fernhollow-per-layer` did not run. Four of the five runs of `moehub chaos` had `--users 100 --distinct 400`.
+
+| Trial and seed | What failed | Verdict |
+|---|---|---|
+| `cold`, 30414 | A 503 for another body with an old key | [A bug](bugs/old-key-with-another-body-gets-503-after-a-retry.md), which repeats at will |
+| `upgrade-back`, 423085 | A drain was refused | [A link had broken](bugs/links-break-soon-after-a-start-on-a-busy-host.md), for a reason that was not traced |
+| `tenants-groups`, 54035 | An unstreamed answer took 41.6 s, and `limits` judged nothing | The overload. The stream ran at 9 tokens/s, like those beside it, and its longest gap was 1.2 s |
+| `tenants`, 302624 | `limits` judged nothing | Outages took so much of the 45 s that a key never reached its rate |
+| `restarts`, 346031 | A 503 just after a recovery | The new rule was wrong, as below |
+
+**Restarts.** The check had no written excuse for them. But after a restart beside an absent peer it demanded only that streams move, which 0.13.1 did too.
+And since [the page](proved-disks.md), none of its trials met a reboot. So `restarts` now demands cancels, erasures, follow-ups and usage, and `reboots` takes the page away at each start.
+The new fault, run with reboots, fails with 36 refusals. A reading of usage can then take over 8 s to fail, since it waits for the one before it.
+
+The new rule at first allowed no error from the moment that service returned. But two coordinators that restart without the third take 2.8 s to trust their clocks, in 0.13.1 too, and a gateway holds a request for 3 s.
+So a request from the outage failed 0.02 s into that period. Such a request may now fail within the slack. Another model checked that change.
