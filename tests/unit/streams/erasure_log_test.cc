@@ -134,8 +134,9 @@ TEST(ErasureLog, ReadsTheLinesOfEarlierReleasesThatNameTheirCluster) {
   std::string text;
   for (const std::string& message :
        {"cluster marks=00000000" + end, fmt::format("erasure made=77 {} before={}", stream, kWall),
-        erased + " key_mark=4-5-6" + end, "cancelled " + stream + " created=34 length=56 restore=7" + end,
-        "saved " + stream + " created=34 length=64" + end, erased})
+        fmt::format("{} key_mark=4-5-6{}", erased, end),
+        fmt::format("cancelled {} created=34 length=56 restore=7{}", stream, end),
+        fmt::format("saved {} created=34 length=64{}", stream, end), erased})
     text += "2026-01-02 03:04:05.678 c0 info: " + message + "\n";
   const ClusterLogs logs = read_own_logs(text).value();
   ASSERT_EQ(logs.erasures.size(), 1);
