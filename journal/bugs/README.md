@@ -20,6 +20,8 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
+| 3 | Open | [On a busy host, a node's links can break a few seconds after its start](links-break-soon-after-a-start-on-a-busy-host.md) |
+| 3 | Open | [A key from before the upgrade gets 503 for another body, just after a retry](old-key-with-another-body-gets-503-after-a-retry.md) |
 | 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
