@@ -39,3 +39,19 @@ Both now come from Debian's shared libraries, which the package copies like its 
 With both changes and an empty compiler cache, `make` took 53 s, and 1,330 s of user time against 2,150. Each is one run. By itself the first change can have saved at most 75 s of processor time, so the rest is the second's.
 
 Precompiled headers were not tried: clang-tidy reads the same compile commands, and cannot read GCC's.
+
+## Quicker checks
+
+`.ci/run` took 33 minutes on 32 cores. These were measured on a virtual Xeon, mostly beside other work.
+
+| Change | Before | After |
+|---|---|---|
+| Each unit test program runs in eight shards | `streams_test` alone took 300 s | All of them take 98 s on 20 cores |
+| Three cluster tests for four cores, with work stealing | One for four cores | 1,700 tests take about 6 minutes with 18 or 28 at once. One of them takes 200 s, and starts first |
+| The upgrade tests run side by side, and the last release is built once | Two releases were built in every run | 29 tests take 5 minutes on five cores |
+| ccache has a base folder, and the version is compiled into one file | Each clone compiled everything, which takes 121 minutes of processor time | A second tree builds `moehub` in 7 s |
+
+The base folder alone gained nothing: ccache judges the specs file by its date, so every checkout missed. It now judges it by content.
+
+A file takes 10 s to compile, and no one cause explains that. For three typical files, `-O0` saved 12 to 35%, `-O1` 16 to 25%, and a precompiled header of the libraries 0 to 11%.
+The rest is the project's own headers and their templates. clang-tidy parses them all again, and is now the longest step.

@@ -24,6 +24,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [A key from before the upgrade gets 503 for another body, just after a retry](old-key-with-another-body-gets-503-after-a-retry.md) |
 | 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
+| 3 | Open | [The simulator did not catch the planted bug `overlook-a-rollback`](simulator-misses-an-overlooked-rollback.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
