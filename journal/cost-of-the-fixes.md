@@ -2,6 +2,89 @@
 
 Each [bug's entry](bugs/README.md) gives its own cost in availability and formats. This is the speed of all together, on the main job.
 
+## 0.14.0
+
+This adds the parity checks of [weights](parity-of-weights.md) and [cache rows](parity-of-rows.md), among other fixes. No fix was timed by itself.
+
+- The main job shows no cost beyond the noise.
+- `scale` with 8-bit experts is unsettled. Its median rate was 6% lower on a quiet host, where the ranges overlap, and 24% lower on a busy one.
+- `scale` with 4-bit experts was 13% faster on the quiet host. The busy one neither confirms nor refutes that.
+- **One thread pays well over the aim of 5%.** A narrow or wide product of one row takes 15 to 17% longer, and `fernhollow`'s layers 9 to 23%.
+
+0.13.1 is 4f246f8c. The builds took turns, the old one first, on two virtual machines of 32 AMD EPYC cores with AVX2 (Zen 3: family 25, model 1).
+Each pair had fresh clusters and its own seed, and each build used its own client. The tables have every run, in order.
+**Stolen** is the share of the processors' time that the host took, from a cluster's start to its end.
+
+No request failed or was refused, and no run had a violation. The main job compared 32 answers a run with the reference, and the other clusters one.
+
+### Clusters on a quiet host
+
+0.14.0 is 76ccd4ec here, some fixes before the release. The main job is `bench/demo.py build/moehub --seconds 10`.
+`scale` is [the real job at a sixteenth of its size](../docs/performance.md#real-size), for 15 s. A separate script drove it, so expect somewhat other figures from `bench/real_size.py`. The seeds were 71001 to 71003.
+
+| Load | Build | Tokens/s | Median gap, ms | p99 gap, ms | Longest pause, ms | Median first token, ms | Its p99 | Stolen, % |
+|---|---|---|---|---|---|---|---|---|
+| The main job | 0.13.1 | 44,487; 46,089; 45,111 | 8.9; 8.6; 8.8 | 14.5; 12.7; 13.8 | 35; 29; 34 | 106; 99; 101 | 218; 221; 214 | 0.16; 0.04; 0.08 |
+| | 0.14.0 | 45,577; 44,867; 43,074 | 8.8; 8.8; 9.2 | 12.5; 12.9; 13.4 | 27; 38; 29 | 99; 92; 103 | 185; 163; 256 | 0.01; 0.05; 0.08 |
+| `scale`, 4 bits | 0.13.1 | 1,641; 1,663; 1,691 | 244; 244; 234 | 285; 272; 264 | 324; 305; 322 | 836; 754; 741 | 1,062; 1,445; 1,192 | 0.03; 0.06; 0.06 |
+| | 0.14.0 | 1,878; 1,904; 1,796 | 215; 212; 224 | 248; 246; 256 | 277; 280; 287 | 664; 676; 750 | 1,144; 1,075; 968 | 0.01; 0.01; 0.01 |
+| `scale`, 8 bits | 0.13.1 | 1,746; 1,798; 1,797 | 227; 223; 225 | 279; 262; 260 | 295; 305; 270 | 721; 729; 848 | 1,007; 1,001; 1,208 | 0.11; 0.02; 0.02 |
+| | 0.14.0 | 1,694; 1,799; 1,693 | 234; 221; 236 | 266; 251; 268 | 346; 292; 294 | 713; 668; 717 | 941; 979; 981 | 0.01; 0.01; 0.03 |
+
+All of the main job's ranges overlap, and its median rate is 0.5% lower. Three pairs cannot show a cost of a few percent.
+With 8 bits the rates and gaps overlap too, but two of the three new runs were slower than every old one.
+
+With 4 bits the rates and gaps do not overlap. The gain was not expected, and its cause was not looked for.
+A product now reads again only the blocks that have fractions, which may explain it. But the single products below show no gain.
+
+### Clusters on a busy host
+
+0.14.0 is 46755876 from here on, which also checks the tables that arrange lanes. The lone stream is the main job with `--users 1 --warmup 1 --seconds 4`. The seeds were 72001 to 72004.
+
+| Load | Build | Tokens/s | Median gap, ms | p99 gap, ms | Longest pause, ms | Median first token, ms | Stolen, % |
+|---|---|---|---|---|---|---|---|
+| `scale`, 4 bits | 0.13.1 | 1,110; 1,268; 1,584; 1,297 | 322; 293; 255; 289 | 594; 741; 291; 430 | 597; 767; 329; 518 | 1,130; 897; 1,057; 983 | 3.1; 2.2; 0.1; 3.4 |
+| | 0.14.0 | 1,349; 1,399; 1,480; 1,455 | 291; 279; 272; 283 | 381; 395; 311; 315 | 442; 498; 339; 335 | 913; 1,020; 1,073; 840 | 1.6; 1.8; 0.4; 0.9 |
+| `scale`, 8 bits | 0.13.1 | 1,429; 1,401; 1,533; 1,584 | 283; 283; 264; 252 | 324; 319; 303; 303 | 400; 344; 346; 322 | 848; 1,106; 815; 987 | 0.5; 0.8; 0.4; 0.8 |
+| | 0.14.0 | 794; 1,403; 1,058; 1,191 | 410; 285; 356; 315 | 872; 391; 623; 578 | 889; 412; 634; 589 | 1,540; 836; 1,286; 963 | 8.3; 0.9; 2.4; 4.0 |
+| A lone stream | 0.13.1 | 759; 772; 751; 734 | 1.28; 1.28; 1.29; 1.29 | 2.06; 1.63; 1.69; 1.80 | 74.6; 4.6; 4.9; 5.0 | 112; 74; 71; 150 | Under 0.1 |
+| | 0.14.0 | 736; 691; 719; 734 | 1.29; 1.38; 1.31; 1.30 | 1.78; 1.87; 1.80; 1.70 | 5.1; 4.6; 5.0; 5.1 | 121; 153; 82; 124 | Under 0.1 |
+
+The rate of `scale` follows the stolen time here. With 8 bits, the three slow new runs lost 2.4 to 8.3% of their time, and the one pair that lost alike had the same rate.
+That suggests the host, but does not clear the new build. With 4 bits the old build lost more in three pairs. In the quietest pair the new build was 7% slower.
+
+A lone stream's median rate is 4% lower. The ranges just overlap, but the new build was faster in no pair, so a small cost is likely. Its first tokens are too few to compare.
+
+### One thread
+
+These ran on one core of the busy host, with no stolen time. They compare no results with the reference. `kernel_shapes` was changed to print one more digit.
+
+    kernel_shapes --tables products --rows 1 12 --rounds 11
+    kernel_bench --presets fernhollow --streams 100 --decode-rows 1 32 --prompt-rows 32
+
+| Product, G multiply-adds/s | 0.13.1 | 0.14.0 | Time added to the median | The ranges overlap |
+|---|---|---|---|---|
+| One row: narrow | 15.9; 15.1; 15.4; 16.2 | 13.8; 13.0; 13.3; 14.3 | **15%** | No |
+| Wide | 14.2; 13.3; 13.8; 14.3 | 12.2; 11.6; 11.8; 12.6 | **17%** | No |
+| 8 bits | 17.0; 16.0; 16.0; 16.8 | 16.4; 15.3; 15.6; 16.8 | 2% | Yes |
+| 4 bits | 33.4; 33.0; 33.1; 33.2 | 33.1; 31.6; 31.9; 34.1 | 2% | Yes |
+| 12 rows: narrow | 89.6; 80.8; 88.1; 89.6 | 85.4; 81.3; 85.3; 86.6 | 4% | Yes |
+| Wide | 68.7; 66.1; 68.8; 66.4 | 67.0; 65.7; 66.1; 66.2 | 2% | Yes |
+| 8 bits | 85.1; 84.3; 84.9; 84.9 | 81.0; 80.7; 81.2; 81.6 | 5% | No |
+| 4 bits | 106.9; 107.1; 108.0; 105.8 | 104.1; 102.1; 103.7; 104.5 | 3% | No |
+
+| `fernhollow`, us a token | 0.13.1 | 0.14.0 | Time added to the median | The ranges overlap |
+|---|---|---|---|---|
+| Decoding one stream | 224; 219; 220; 227 | 279; 268; 288; 260 | **23%** | No |
+| Decoding 32 | 133; 128; 129; 139 | 152; 150; 163; 146 | **15%** | No |
+| A prompt in pieces of 32 | 91; 92; 87; 97 | 102; 99; 113; 98 | **9%** | No |
+| The head and sampling, one row | 11.8; 12.6; 8.4; 11.6 | 13.0; 18.2; 11.9; 16.5 | 26% | Yes |
+
+Only the 8-bit and 4-bit products fetch during their check, and only they stay near the old speed at one row. The same for narrow and wide ones is worth a trial on AMD, as is [XORing a product's own loads](parity-of-weights.fused.patch).
+The main job's rate does not show the layers' cost. A small cluster that is limited by its arithmetic probably would.
+
+Products on 30 threads gave no figure: all eight runs, of both builds, were cut off by the 15 s allowed. Not timed: AMD with AVX-512, `slice`, keyed or limited requests, gateways and loading.
+
 ## 0.13.1
 
 The method is that of 0.13.0 below, and the build is ed46b192 for the main job and 8abab2b4 for the keyed requests, some small fixes before the release. No request failed, and every checked answer matched.

@@ -37,6 +37,7 @@ A product had 2,560 outputs and inputs, and took its weights in turn from 640 Mi
 A second copy of the old program ran too. It differed from the first by up to 3 points at 1 and 12 rows. At 256 rows it differed by up to 10, and by 19 with AMX.
 With the seals but no check, products differed by up to 4 points. No AMD processor was at hand. The prototype's reading again cost 8 to 25% at one row on Zen 4, and a core of Zen 5 reads memory
 about three times as fast as one here. **So expect more on AMD than these tables show.** Many threads were not timed either.
+[Later runs on Zen 3](cost-of-the-fixes.md#one-thread) bore that out for narrow and wide products of one row, which took 15 to 17% longer.
 
 ## Options
 
