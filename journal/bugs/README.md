@@ -26,6 +26,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
 | 3 | Open | [The simulator did not catch the planted bug `overlook-a-rollback`](simulator-misses-an-overlooked-rollback.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
+| 2 | Partly fixed | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
 | 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
@@ -48,7 +49,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Limit | [A stale page let an old disk end streams and give 404](stale-page-lets-an-old-disk-end-streams.md) |
 | 1 | Limit | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
 | 1 | Limit | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
-| 2 | Limit | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
 | 2 | Limit | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
 | 2 | Limit | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Limit | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |

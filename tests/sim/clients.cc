@@ -176,8 +176,10 @@ bool Clients::only_votes_are_awaited() const {
     // That holds too for one that an order's cut-off covers but that its list lacked.
     const bool erased_unclaimed = user.idempotent && history_.erasures.contains(user.id) &&
                                   (was_told_nothing(user) || user.owner == kLeavingOwner);
-    return !user.audit_pending || user.cancel_sent || user.miscomputed || scenario.short_deadline ||
-           scenario.short_retention || erased_unclaimed;
+    // journal/bugs/acknowledged-follow-up-waits-for-a-peer.md
+    const bool is_unbegun_follow_up = !user.sources.empty() && user.tokens_made == 0;
+    return !user.audit_pending || is_unbegun_follow_up || user.cancel_sent || user.miscomputed ||
+           scenario.short_deadline || scenario.short_retention || erased_unclaimed;
   });
 }
 

@@ -1,5 +1,7 @@
 #include "streams/erasure/bars.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "streams/erasure/copy_marks.h"
 #include "streams/erasure/verdicts.h"
 #include "streams/ledger/ledger_exchange.h"
@@ -101,6 +103,22 @@ TEST_F(BarsWithAPeerAway, AnErasureThatASnapshotHidTakesNoAcknowledgedFollowUp) 
   wait();
   const bool is_lost = was_acknowledged && open(a_).has_value();
   EXPECT_FALSE(is_lost);
+}
+
+// Expected to fail: journal/bugs/acknowledged-follow-up-waits-for-a-peer.md.
+TEST_F(BarsWithAPeerAway, AnAcknowledgedFollowUpThatHasNotBegunShouldOpenAfterAReboot) {
+  create(a_, kSource);
+  wait();
+  Request request = make_request(a_->wall(), kMaxTokens);
+  request.sources = {kSource};
+  a_->create(kId, request, false);
+  ASSERT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
+  wait();
+  restart_b_without_c();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open(b_), std::nullopt), "open");
+  c_.start();
+  wait();
+  EXPECT_EQ(open(b_), std::nullopt);
 }
 
 TEST_F(BarsWithAPeerAway, AConversationThatBeganAfterTheRestartGoesOn) {
