@@ -34,6 +34,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
 | 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
 | 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
+| 3 | Partly fixed | [On a busy host, the first requests of a new cluster each computed their common prefix](first-requests-give-up-on-their-usher.md) |
 | 3 | Partly fixed | [Background follow-ups that got 503 keep their key's slots](held-follow-ups-take-a-keys-slots.md) |
 | 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
@@ -550,7 +551,6 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A reader whose stream expired under it waited past `stall_timeout_s`](expiry-restarts-a-readers-wait.md) |
 | 3 | Fixed | [Keyed lists that were finished during an upgrade held up a removal](finished-lists-block-a-removal-after-the-upgrade.md) |
 | 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](first-keyed-request-loses-its-turn.md) |
-| 3 | Fixed | [On a busy host, the first requests of a new cluster each computed their common prefix](first-requests-give-up-on-their-usher.md) |
 | 3 | Fixed | [After 0.12.0 removed a group, the first upgraded coordinator refused keyed requests for 5 s](first-upgraded-coordinator-refuses-keys-for-5-s.md) |
 | 3 | Fixed | [When flex streams paused for people, a gateway failed the flex requests that waited](flex-pause-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |

@@ -1,6 +1,6 @@
 # On a busy host, the first requests of a new cluster each computed their common prefix
 
-Rank 3, fixed.
+Rank 3, partly fixed.
 
 **Showed.** `test_requests_choices_forks_and_turns_share_rows[per-layer]` failed once on a crowded host. Sixteen requests computed 16,864 positions, where 4,960 suffice.
 Three of them were saved after 1.1 s with `cached_tokens` of 0. Every answer was right. 0.13.1 has the bug too.
@@ -31,7 +31,9 @@ No wait can tell such an usher from a frozen one, and [the manual](../../docs/ca
 With it `Crews.NoPauseExceedsThreeRoundsWhicheverOfACrewStopsAndWhen` failed: one pause was 3.006 rounds, against 2.904 without.
 Other trials moved as far either way, so the greetings probably just shift the simulated network's draws, and that bound has little slack.
 
-**Cost.** A hub lane's first prompt of over 128 tokens waits up to 2 s if its usher has just frozen.
+**Cost.** Each prompt of over 128 tokens waits up to 2 s for an usher that froze before its hub lane ever heard it, until that usher is taken for dead.
+
+**What remains.** A hub never forgets that it has heard an usher, so one that has restarted or is dialled again gets the short wait. No test shows that yet.
 An usher that has answered before is still given up after 8 ms a block.
 
 **Test.** `NewLinks.RequestsWaitForAnUsherThatHasYetToAnswerTheirHub` fails without the fix. `AFrozenUsherHoldsUpNoRequestOnceItHasAnswered` bounds the cost.

@@ -177,7 +177,8 @@ bool Clients::only_votes_are_awaited() const {
     const bool erased_unclaimed = user.idempotent && history_.erasures.contains(user.id) &&
                                   (was_told_nothing(user) || user.owner == kLeavingOwner);
     // journal/bugs/acknowledged-follow-up-waits-for-a-peer.md
-    const bool is_unbegun_follow_up = !user.sources.empty() && user.tokens_made == 0;
+    const bool is_unbegun_follow_up =
+        !user.sources.empty() && user.tokens_made == 0 && !cluster_.has_proved_majority();
     return !user.audit_pending || is_unbegun_follow_up || user.cancel_sent || user.miscomputed ||
            scenario.short_deadline || scenario.short_retention || erased_unclaimed;
   });

@@ -115,7 +115,8 @@ TEST_F(BarsWithAPeerAway, AnAcknowledgedFollowUpThatHasNotBegunShouldOpenAfterAR
   ASSERT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
   wait();
   restart_b_without_c();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open(b_), std::nullopt), "open");
+  EXPECT_EQ(open(b_, kSource), std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(open(b_), OpenFailure::kUnavailable), "kUnavailable");
   c_.start();
   wait();
   EXPECT_EQ(open(b_), std::nullopt);
