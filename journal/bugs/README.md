@@ -41,6 +41,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
 | 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
 | 1 | Limit | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
+| 1 | Limit | [An ending that only a lost disk knew leaves usage a few tokens high](ending-lost-with-its-only-disk.md) |
 | 1 | Limit | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Limit | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Limit | [A member that never had a stream lost its note at a restart](member-without-the-record-loses-its-note-at-a-restart.md) |

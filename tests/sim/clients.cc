@@ -492,6 +492,7 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
   }
   if (told.ending == Finish::kNone) last_news_at_ = cluster_.network.now();
   told = {ended.length, ended.finish};
+  if (!is_complete(ended.finish)) note_who_knows_the_ending(user);
   if (ended.finish == Finish::kCancelled) MOEHUB_PROBE("sim.ended_by_cancel");
   if (ended.finish == Finish::kDiverged) MOEHUB_PROBE("sim.ended_by_divergence");
   if (ended.finish == Finish::kDeadline) MOEHUB_PROBE("sim.ended_by_deadline");

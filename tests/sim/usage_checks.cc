@@ -61,6 +61,25 @@ void Clients::read_usage(std::function<void()> then) {
   cluster_.network.lane(Address::of(node.id)).wake();
 }
 
+void Clients::note_who_knows_the_ending(User& user) {
+  for (const SimNode* node : cluster_.coordinators) {
+    if (!node->process) continue;
+    const Replica& replica = node->process->control->coordinator().streams().replica();
+    bool knows = replica.holds(user.id);
+    replica.for_each_unfinished([&](const RecordView& record) { knows &= record.id != user.id; });
+    if (knows) user.knew_the_ending[node->id] = node->times_damaged;
+  }
+}
+
+// It then costs its longest copy (journal/bugs/ending-lost-with-its-only-disk.md).
+bool Clients::may_have_gone_without_its_ending(const User& user) const {
+  const auto lost_its_disk = [&](const auto& knower) {
+    return cluster_.node(knower.first).times_damaged > knower.second;
+  };
+  return (user.may_be_erased || cluster_.scenario.short_retention) && !user.knew_the_ending.empty() &&
+         std::ranges::all_of(user.knew_the_ending, lost_its_disk);
+}
+
 // Where its client cannot know a stream's fate, either will do.
 std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User& user) const {
   const Generation& generation = cluster_.workload.samples()[user.sample].generation;
@@ -74,7 +93,9 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
              (cluster_.scenario.config.settings.deadline + kShortRetention);
     lives = std::min<uint64_t>(lives, 10);
   }
-  const bool has_length = is_certain && lives == 1 && told.ending != Finish::kNone;
+  const bool has_length =
+      is_certain && lives == 1 && told.ending != Finish::kNone && !may_have_gone_without_its_ending(user);
+  if (may_have_gone_without_its_ending(user)) MOEHUB_PROBE("sim.ending_may_be_lost");
   const UsageCounts most{
       lives, lives * generation.prompt.size(),
       has_length ? told.tokens : lives * std::min(user.tokens_made, generation.max_tokens)};
