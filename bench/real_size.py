@@ -1,8 +1,11 @@
 #!/usr/bin/env python3
 """Runs the real job, shrunk to this machine, and prints the share of the roofline that it reaches.
 
-`scale` is all 15 workers at a sixteenth of their size, and `slice` two of them at their real width.
-Each worker gets cores of its own. They are meant for 32 cores, and `slice` needs 40 GB of memory.
+`scale` is all 15 workers at a sixteenth of their size. `wire` is the same with round trips of 2.4 ms, which
+is the real job in slow motion. `slice` is two of the workers at their real width. Each worker gets cores of
+its own. They are meant for 32 cores, and `slice` needs 40 GB of memory.
+
+Several programs take turns on the same requests. The first also makes the model and sends the load.
 """
 
 import argparse
@@ -11,34 +14,59 @@ import json
 import os
 import random
 import re
+import statistics
 import subprocess
+import sys
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from emulation import PROPORTIONS, Emulation, measure_experts
 from local_cluster import local_cluster
 from roofline import Round, loopback_round_trip_s, roofline
 
 
 @dataclass(frozen=True)
 class Shape:
+    preset: str
     workers: int
     users: int
-    up_options: str = ""
+    worker_memory: str = "4GiB"
+    rtt_ms: float = 0.3
+    prompt_tokens: int = 250
+    prompt_spread: float = 0.06  # of a length's logarithm
+
+    @property
+    def answer_tokens(self) -> int:
+        return 2 * self.prompt_tokens
+
+
+@dataclass(frozen=True)
+class Program:
+    """A moehub, and the settings of its cluster file."""
+
+    name: str
+
+    @property
+    def path(self) -> Path:
+        return Path(self.name.split(",")[0])
+
+    @property
+    def settings(self) -> list[str]:
+        return self.name.split(",")[1:]
 
 
 SHAPES = {
-    "scale": Shape(workers=15, users=400),
-    # Its experts stay split, as the real job's must.
-    "slice": Shape(2, 54, "--worker-memory 20GiB --layout mixed --set spans=1 --set planned_streams=54"),
+    "scale": Shape("scale", workers=15, users=400),
+    "wire": Shape("scale", workers=15, users=400, rtt_ms=2.4),
+    "slice": Shape("slice", workers=2, users=54, worker_memory="20GiB"),
 }
+REAL_LAYOUT = ["layout=mixed", "spans=1", "workers.max_expert_share=1/1"]
+QUICK = {"layers": 12, "warmup": 1, "seconds": 3, "check": 0}
 FAULTS = {"kill": "--fault 5:kill:w1", "freeze": "--fault 5:freeze:w1", "slow": "--slow-worker w1"}
-PROMPT_TOKENS = 250
-ANSWER_TOKENS = 500
 HISTORIES = 5
-ADDED_RTT_MS = 0.3
 CORES_FOR_THE_REST = 2
 
 
@@ -67,11 +95,15 @@ def draw_histories(draw: random.Random, longest: int) -> list[list[int]]:
     return [[], *(text[: longest >> halvings] for halvings in reversed(range(HISTORIES)) if longest)]
 
 
-def draw_requests(draw: random.Random, users: int, histories: list[list[int]]) -> list[tuple[list[int], int]]:
+def draw_requests(
+    draw: random.Random, shape: Shape, histories: list[list[int]]
+) -> list[tuple[list[int], int]]:
     """First answers need no prompt, and end one after another: so the load is steady from the start."""
-    sizes = [(4, 3 + ANSWER_TOKENS * user // users) for user in range(users)]
+    sizes = [(4, 3 + shape.answer_tokens * user // shape.users) for user in range(shape.users)]
     draw.shuffle(sizes)
-    sizes += [(round(PROMPT_TOKENS * draw.uniform(0.9, 1.1)), ANSWER_TOKENS) for _ in range(10 * users)]
+    for _ in range(4 * shape.users):
+        unevenness = draw.lognormvariate(-(shape.prompt_spread**2) / 2, shape.prompt_spread)
+        sizes.append((round(shape.prompt_tokens * unevenness), shape.answer_tokens))
     odds = [0.5**index for index in range(len(histories))]
     return [
         (draw.choices(histories, odds)[0] + draw_tokens(draw, prompt), answer) for prompt, answer in sizes
@@ -122,114 +154,221 @@ def wait_until_loaded(moehub: Path, folder: Path) -> None:
             raise SystemExit("A worker could not load its weights.")
         if states == {"up"}:
             return
-        time.sleep(0.5)
+        time.sleep(0.1)
 
 
-def mean_round(report: Any, warm_up_s: float, history: float) -> Round:
+def mean_round(report: Any, shape: Shape, warm_up_s: float, history: float) -> Round:
     counters = report["raw"]["server"]["counters"]
-    made = min(report["stream_rate"]["mean"] * (warm_up_s + report["seconds"] / 2), ANSWER_TOKENS)
-    with_prompts = made / ANSWER_TOKENS
+    made = min(report["stream_rate"]["mean"] * (warm_up_s + report["seconds"] / 2), shape.answer_tokens)
+    with_prompts = made / shape.answer_tokens
     return Round(
         streams=report["streams"],
         prompt_rows=report["streams"] * counters["/prompt_tokens"] / counters["/tokens"],
-        context=history + with_prompts * (PROMPT_TOKENS + made / 2) + (1 - with_prompts) * made,
+        context=history + with_prompts * (shape.prompt_tokens + made / 2) + (1 - with_prompts) * made,
+        runners=shape.workers,
     )
 
 
-def describe(report: Any, work: Round, config: Any, limits: Any, round_trip_s: float) -> str:
-    least = roofline(config, work, limits, round_trip_s)
-    rate, best = report["tokens_per_second"], work.streams / least.seconds
+def describe(report: Any, work: Round) -> str:
     gap, first = report["gap_ms"], report["first_token_ms"]
     return (
-        f"{rate:.0f} tokens/s, {rate / best:.0%} of the roofline's {best:.0f}\n"
-        f"  gap p50 {gap['p50']:.0f}, p99 {gap['p99']:.0f}, longest {gap['max']:.0f} ms"
-        f" ({gap['max'] / gap['p50']:.1f} usual gaps); first token p50 {first['p50']:.0f},"
-        f" p99 {first['p99']:.0f} ms\n"
-        f"  {report['refusals']} refused, {report['failed']} failed, {report['checked_answers']} checked,"
-        f" {report['violations']} wrong\n"
-        f"  limits with {limits['isa']}: {limits['multiply_adds'] / 1e9:.0f} G multiply-adds/s,"
-        f" {limits['bytes'] / 1e9:.0f} GB/s, round trip {round_trip_s * 1e3:.2f} ms\n"
-        f"  {work.streams:.0f} streams and {work.prompt_rows:.0f} prompt rows need"
-        f" {least.arithmetic * 1e3:.0f} ms of arithmetic, {least.reading * 1e3:.0f} of reading and"
-        f" {least.round_trips * 1e3:.0f} of round trips"
+        f"{report['tokens_per_second']:.0f} tokens/s; gap p50 {gap['p50']:.1f}, p99 {gap['p99']:.1f},"
+        f" longest {gap['max']:.0f} ms; first token p50 {first['p50']:.0f}, p99 {first['p99']:.0f} ms\n"
+        f"  {work.streams:.0f} streams and {work.prompt_rows:.0f} prompt rows a round;"
+        f" {report['refusals']} refused, {report['failed']} failed, {report['checked_answers']} checked,"
+        f" {report['violations']} wrong"
     )
 
 
-def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
-    """Prints a run's figures, and says whether every stream was served rightly."""
-    shape, moehub, server = SHAPES[name], arguments.moehub, arguments.server or arguments.moehub
-    cores = sorted(os.sched_getaffinity(0))
-    threads = (len(cores) - CORES_FOR_THE_REST) // shape.workers
-    if threads < 1:
-        raise SystemExit(f"{name} needs {shape.workers + CORES_FOR_THE_REST} cores.")
-    busy = threads * shape.workers
-    machine_limits = [*on_cores(cores[:busy]), moehub.resolve().with_name("machine_limits")]
-    before = ask(*machine_limits)
-    round_trip_s = ADDED_RTT_MS / 1e3 + loopback_round_trip_s()
-    synth = [moehub, "synth", "--preset", name, "--expert-bits", arguments.expert_bits, "--no-weights"]
-    subprocess.run([*synth, "--out", model], stdout=subprocess.DEVNULL, check=True)
-
-    settings = [f"--set={setting}" for setting in [f"workers.threads={threads}", *arguments.set]]
-    options = [f"--model={model}", f"--workers={shape.workers}", *shape.up_options.split(), *settings]
-    draw = random.Random(arguments.seed)
-    histories = draw_histories(draw, arguments.history)
-    with local_cluster(server, *options, rtt_ms=str(ADDED_RTT_MS)) as folder:
-        wait_until_loaded(server, folder)
-        give_each_worker_its_cores(folder, cores, threads)
-        for history in histories[1:]:
-            alone = run_load(
-                moehub,
-                folder,
-                cores[busy:],
-                [(history + [10], 1)],
-                "--users 1 --requests 1 --check 0 --patience 900",
-            )
-            print(
-                f"alone, up to {len(history)} tokens: {alone['first_token_ms']['max'] / 1e3:.1f} s",
-                flush=True,
-            )
-        users = arguments.users or shape.users
-        load = f"--users {users} --ramp 0.3 --warmup {arguments.warmup} --seconds {arguments.seconds}"
-        load += f" --seed {arguments.seed} --check {arguments.check} {FAULTS.get(arguments.fault, '')}"
-        requests = draw_requests(draw, users, histories)
-        report = run_load(moehub, folder, cores[busy:], requests, load)
-    if report["gap_ms"]["p50"] == 0:
-        raise SystemExit("Too few tokens arrived: give more --seconds.")
-    # A host's other work only ever lowers a limit, and would flatter the share.
-    limits = {key: max(before[key], after) for key, after in ask(*machine_limits).items()}
-    config = json.loads((model / "config.json").read_text())
-    work = mean_round(report, arguments.warmup, sum(len(prompt) for prompt, _ in requests[:users]) / users)
-    print(f"{name}: {describe(report, work, config, limits, round_trip_s)}", flush=True)
-    return not (report["refusals"] or report["failed"] or report["violations"])
+def describe_roofline(report: Any, work: Round, config: Any, limits: Any, round_trip_s: float) -> str:
+    least = roofline(config, work, limits, round_trip_s)
+    best = work.streams / least.seconds
+    return (
+        f"{report['tokens_per_second'] / best:.0%} of the roofline's {best:.0f} tokens/s:"
+        f" {least.arithmetic * 1e3:.0f} ms of arithmetic, {least.reading * 1e3:.0f} of reading and"
+        f" {least.round_trips * 1e3:.0f} of round trips\n"
+        f"  limits with {limits['isa']}: {limits['multiply_adds'] / 1e9:.0f} G multiply-adds/s,"
+        f" {limits['bytes'] / 1e9:.0f} GB/s, round trip {round_trip_s * 1e3:.2f} ms"
+    )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("moehub", type=Path, help="with the program machine_limits beside it")
-    parser.add_argument("--shape", choices=SHAPES, help="[both]")
-    parser.add_argument("--expert-bits", choices=["4", "8"], default="8")
-    parser.add_argument("--fault", choices=FAULTS, help="what happens to one worker")
-    parser.add_argument("--server", type=Path, help="another moehub to run the cluster, such as an older one")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `moehub up`")
-    parser.add_argument("--users", type=int, help="[400 for scale, 54 for slice]")
-    parser.add_argument(
+def describe_ratios(reports: list[Any], baseline: list[Any]) -> str:
+    """Each turn's figure over the baseline's in that turn: the median, and the range."""
+
+    def ratio(*keys: str) -> str:
+        pairs = list(zip(reports, baseline, strict=True))
+        for key in keys:
+            pairs = [(ours[key], theirs[key]) for ours, theirs in pairs]
+        ratios = [ours / theirs for ours, theirs in pairs if theirs] or [float("nan")]
+        return f"{statistics.median(ratios):.2f} ({min(ratios):.2f} to {max(ratios):.2f})"
+
+    return (
+        f"tokens/s {ratio('tokens_per_second')}, p99 gap {ratio('gap_ms', 'p99')},"
+        f" first token {ratio('first_token_ms', 'p50')}"
+    )
+
+
+class Bench:
+    """One shape of one model, on which the programs take turns."""
+
+    def __init__(self, arguments: argparse.Namespace, model: Path) -> None:
+        self.arguments, self.model, self.moehub = arguments, model, arguments.programs[0].path
+        self.shape = SHAPES[arguments.shape]
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.threads = (len(self.cores) - CORES_FOR_THE_REST) // self.shape.workers
+        if self.threads < 1:
+            raise SystemExit(f"{arguments.shape} needs {self.shape.workers + CORES_FOR_THE_REST} cores.")
+        self.busy = self.threads * self.shape.workers
+        self.config = self.write_model()
+        self.emulation = self.emulate() if arguments.emulate else None
+        self.shape = replace(self.shape, users=arguments.users or self.shape.users)
+        self.limits = None if arguments.quick else ask(*self.tool("machine_limits"))
+
+    def tool(self, name: str) -> list[Any]:
+        return [*on_cores(self.cores[: self.busy]), self.moehub.resolve().with_name(name)]
+
+    def write_model(self) -> Any:
+        synth = f"synth --preset {self.shape.preset} --expert-bits {self.arguments.expert_bits} --no-weights"
+        subprocess.run(
+            [self.moehub, *synth.split(), "--out", self.model], stdout=subprocess.DEVNULL, check=True
+        )
+        config = json.loads((self.model / "config.json").read_text())
+        if self.arguments.emulate:
+            config |= PROPORTIONS[self.arguments.emulate].shrunken
+        if self.arguments.layers:
+            config["num_hidden_layers"] = self.arguments.layers
+        (self.model / "config.json").write_text(json.dumps(config))
+        return config
+
+    def emulate(self) -> Emulation:
+        rate_here = measure_experts(self.tool("kernel_shapes"), self.config, self.busy)
+        emulation = Emulation(self.arguments.emulate, self.config, rate_here, self.arguments.server_t * 1e12)
+        print(emulation.describe_servers())
+        self.shape = replace(self.shape, rtt_ms=emulation.rtt_ms, prompt_tokens=1000, prompt_spread=0.4)
+        return emulation
+
+    def up_options(self, program: Program) -> list[str]:
+        settings = [
+            *([] if self.arguments.planned_layout else REAL_LAYOUT),
+            f"workers.threads={self.threads}",
+            f"workers.memory={self.shape.worker_memory}",
+            f"planned_streams={self.shape.users}",
+            "planned_context=800",
+            *self.arguments.set,
+            *program.settings,
+        ]
+        return [
+            f"--model={self.model}",
+            f"--workers={self.shape.workers}",
+            *(f"--set={it}" for it in settings),
+        ]
+
+    def serve(
+        self, program: Program, histories: list[list[int]], requests: list[tuple[list[int], int]]
+    ) -> Any:
+        arguments, rest = self.arguments, self.cores[self.busy :]
+        with local_cluster(program.path, *self.up_options(program), rtt_ms=str(self.shape.rtt_ms)) as folder:
+            wait_until_loaded(program.path, folder)
+            give_each_worker_its_cores(folder, self.cores, self.threads)
+            for history in histories[1:]:
+                load = "--users 1 --requests 1 --check 0 --patience 900"
+                alone = run_load(self.moehub, folder, rest, [(history + [10], 1)], load)
+                print(f"alone, up to {len(history)} tokens: {alone['first_token_ms']['max'] / 1e3:.1f} s")
+            load = f"--users {self.shape.users} --ramp 0.3 --warmup {arguments.warmup}"
+            load += f" --seconds {arguments.seconds} --seed {arguments.seed} --check {arguments.check}"
+            load += f" {FAULTS.get(arguments.fault, '')}"
+            return run_load(self.moehub, folder, rest, requests, load)
+
+    def run(self, program: Program, turn: int) -> Any:
+        """Prints a run's figures, and ends the script unless every stream was served rightly."""
+        shape, draw = self.shape, random.Random(self.arguments.seed + turn)
+        histories = draw_histories(draw, self.arguments.history)
+        requests = draw_requests(draw, shape, histories)
+        report = self.serve(program, histories, requests)
+        if report["gap_ms"]["p50"] == 0:
+            raise SystemExit("Too few tokens arrived: give more --seconds.")
+        history = statistics.mean(len(prompt) for prompt, _ in requests[: shape.users])
+        work = mean_round(report, shape, self.arguments.warmup, history)
+        print(f"{program.name}: {describe(report, work)}")
+        if self.limits:
+            # A host's other work only ever lowers a limit, and would flatter the share.
+            after = ask(*self.tool("machine_limits"))
+            self.limits = {key: max(before, after[key]) for key, before in self.limits.items()}
+            round_trip_s = shape.rtt_ms / 1e3 + loopback_round_trip_s()
+            print(f"  {describe_roofline(report, work, self.config, self.limits, round_trip_s)}")
+        if self.emulation:
+            print(f"  {self.emulation.describe_run(report)}")
+        sys.stdout.flush()
+        if report["refusals"] or report["failed"] or report["violations"]:
+            raise SystemExit(1)
+        return report
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add(
+        "programs",
+        nargs="+",
+        type=Program,
+        metavar="MOEHUB[,KEY=VALUE...]",
+        help="machine_limits must be beside the first",
+    )
+    add("--shape", choices=SHAPES, default="wire", help="[wire]")
+    add("--turns", type=int, default=1, help="runs of each program")
+    add(
+        "--quick",
+        action="store_true",
+        help="12 layers for 3 s, with no roofline or check. The head and the hub weigh four times too much",
+    )
+    add(
+        "--emulate",
+        choices=PROPORTIONS,
+        help="set the delay from this machine's speed, and report what 16 real servers would make of"
+        " this model. kernel_shapes must be beside the first program",
+    )
+    add("--server-t", type=float, default=15, help="an emulated server's T multiply-adds/s [15]")
+    add("--expert-bits", choices=["4", "8"], default="4")
+    add("--layers", type=int, help="[the model's]")
+    add("--fault", choices=FAULTS, help="what happens to one worker")
+    add("--planned-layout", action="store_true", help="let the planner choose [mixed, in one stage]")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `moehub up`")
+    add("--users", type=int, help="[400, or 54 for slice]")
+    add(
         "--history",
         type=int,
         default=0,
         metavar="TOKENS",
         help="half of the requests follow a cached text of up to this length",
     )
-    parser.add_argument("--warmup", type=float, default=6, help="seconds")
-    parser.add_argument("--seconds", type=float, default=20, help="to measure")
-    parser.add_argument("--check", type=int, default=1, help="answers to compare with the reference")
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="repeats the requests")
+    add("--warmup", type=float, default=6, help="seconds")
+    add("--seconds", type=float, default=20, help="to measure")
+    add("--check", type=int, default=1, help="answers to compare with the reference")
+    add("--seed", type=int, default=random.randrange(10**6), help="repeats the requests")
+    if parser.parse_args().quick:
+        parser.set_defaults(**QUICK)
     arguments = parser.parse_args()
+    if arguments.emulate and arguments.shape != "wire":
+        parser.error("--emulate needs the shape wire")
+    if arguments.emulate and arguments.layers:
+        parser.error("--emulate needs all the model's layers, so it takes neither --quick nor --layers")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
     processor = re.findall(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())[0]
-    print(f"{processor}, seed {arguments.seed}")
-    for name in [arguments.shape] if arguments.shape else SHAPES:
-        with tempfile.TemporaryDirectory() as model:
-            if not measure(arguments, name, Path(model)):
-                raise SystemExit(1)
+    print(f"{arguments.shape} on {processor}, seed {arguments.seed}", flush=True)
+    with tempfile.TemporaryDirectory() as model:
+        bench = Bench(arguments, Path(model))
+        turns = [
+            [bench.run(program, turn) for program in arguments.programs] for turn in range(arguments.turns)
+        ]
+    *others, baseline = map(list, zip(*turns, strict=True))
+    for program, reports in zip(arguments.programs, others, strict=False):
+        print(f"{program.name} over {arguments.programs[-1].name}: {describe_ratios(reports, baseline)}")
 
 
 if __name__ == "__main__":

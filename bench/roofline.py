@@ -11,11 +11,12 @@ FOUR_BIT_BYTES = 1 / 2 + 1 / 32
 
 @dataclass(frozen=True)
 class Round:
-    """One batch through every layer, in which each weight is read once."""
+    """One batch through every layer. Each expert is read once, but every runner reads the dense weights."""
 
     streams: float
     prompt_rows: float
     context: float
+    runners: int
 
 
 @dataclass(frozen=True)
@@ -47,27 +48,51 @@ def loopback_round_trip_s() -> float:
         return min(timeit.repeat(round_trip, number=1000)) / 1000
 
 
-def roofline(config: dict[str, Any], work: Round, limits: dict[str, Any], round_trip_s: float) -> Roofline:
-    """`config` is the model's config.json, and `limits` what `machine_limits` prints."""
+@dataclass(frozen=True)
+class Needs:
+    """What a round asks of all the workers together."""
+
+    dense_multiply_adds: float
+    expert_multiply_adds: float
+    bytes_read: float
+
+    @property
+    def multiply_adds(self) -> float:
+        return self.dense_multiply_adds + self.expert_multiply_adds
+
+
+def expert_weights(config: dict[str, Any]) -> int:
+    return int(3 * config["hidden_size"] * config["moe_intermediate_size"])
+
+
+def needs(config: dict[str, Any], work: Round) -> Needs:
+    """`config` is the model's config.json."""
     hidden, layers, experts = config["hidden_size"], config["num_hidden_layers"], config["num_experts"]
     queries = config["num_attention_heads"] * config["head_dim"]
     keys = config["num_key_value_heads"] * config["head_dim"]
-    expert = 3 * hidden * config["moe_intermediate_size"]
-    dense = hidden * (2 * queries + 2 * keys + experts) + expert
+    shared_width = config.get("shared_intermediate_size", config["moe_intermediate_size"])
+    dense = hidden * (2 * queries + 2 * keys + experts + 3 * shared_width)
     head = hidden * config["vocab_size"]
     whole = 1 / config["full_attention_interval"]
     attended = whole * work.context + (1 - whole) * min(work.context, config["sliding_window"])
 
     rows = work.streams + work.prompt_rows
-    visits = rows * config["num_experts_per_tok"]
-    four_bits = config.get("expert_bits") == 4
-    arithmetic = (layers * rows * (dense + 2 * queries * attended) + work.streams * head) / limits[
-        "multiply_adds"
-    ]
-    arithmetic += (
-        layers * visits * expert / limits["four_bit_multiply_adds" if four_bits else "multiply_adds"]
-    )
     reached = experts * (1 - (1 - config["num_experts_per_tok"] / experts) ** rows)
-    expert_bytes = expert * (FOUR_BIT_BYTES if four_bits else 1)
-    read = layers * (dense + reached * expert_bytes + work.streams * 2 * keys * attended) + head
-    return Roofline(arithmetic, read / limits["bytes"], layers * round_trip_s)
+    expert_bytes = expert_weights(config) * (FOUR_BIT_BYTES if config.get("expert_bits") == 4 else 1)
+    cached = work.streams * 2 * keys * attended
+    return Needs(
+        dense_multiply_adds=layers * rows * (dense + 2 * queries * attended) + work.streams * head,
+        expert_multiply_adds=layers * rows * config["num_experts_per_tok"] * expert_weights(config),
+        bytes_read=layers * (work.runners * dense + reached * expert_bytes + cached) + head,
+    )
+
+
+def roofline(config: dict[str, Any], work: Round, limits: dict[str, Any], round_trip_s: float) -> Roofline:
+    """`limits` is what `machine_limits` prints."""
+    needed = needs(config, work)
+    expert_rate = limits["four_bit_multiply_adds" if config.get("expert_bits") == 4 else "multiply_adds"]
+    return Roofline(
+        needed.dense_multiply_adds / limits["multiply_adds"] + needed.expert_multiply_adds / expert_rate,
+        needed.bytes_read / limits["bytes"],
+        config["num_hidden_layers"] * round_trip_s,
+    )
