@@ -3,6 +3,7 @@
 
 #include "api/monitor.h"
 #include "base/wiping.h"
+#include "base/zones.h"
 #include "node/background_loader.h"
 #include "node/checkpoint_folder.h"
 #include "node/exit_deadline.h"
@@ -42,6 +43,11 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   add("link_writes_total", "Writes to links", traffic.writes);
   add("link_reads_total", "Reads from links", traffic.reads);
   add("lane_sleeps_total", "Times that the lane went to sleep", traffic.sleeps);
+  const auto totals = zone_totals();
+  for (size_t zone = 0; zone < kZoneCount; ++zone) {
+    add("zone_seconds_total", "The worker's time, each moment in one zone", totals[zone] / 1e6,
+        {{"zone", std::string(zone_name(static_cast<Zone>(zone)))}});
+  }
   return report;
 }
 
@@ -61,6 +67,7 @@ class WorkerRole final : public NodeRole, private Actor {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
     lane_.add(*this);
     begin_wiping();
+    start_keeping_zones();
   }
 
   // Their jobs belong to the actors.
