@@ -82,7 +82,7 @@ class Share {
     const Limits limits = measure_limits(active_isa(), threads);
     ThreadPool pool(threads);
     Batch batch(config_, &pool);
-    ExpertBatch served(config_, &pool);
+    ExpertBatch served(config_, &pool, {config_, true});
     run_pass(batch, served);
     const double unshared = unshared_multiply_adds(pool);
     const std::jthread host =
@@ -182,8 +182,7 @@ class Share {
       total += seconds;
     };
     const std::vector<Choice> visits = uneven_visits(layer);
-    std::vector<uint32_t> all_rows(rows());
-    std::iota(all_rows.begin(), all_rows.end(), 0);
+    std::vector<Partial> partials;
     time(kAttention, [&] { batch.attend_and_route(layers_[layer]); });
     time(kShared, [&] { batch.add_shared_expert(layers_[layer]); });
     time(kRouted, [&] {
@@ -197,9 +196,10 @@ class Share {
     }
     time(kCombine, [&] {
       for (size_t first = 0; first < visits.size(); first += rows()) {
-        const size_t count = std::min(rows(), visits.size() - first);
-        batch.add_partials(std::span(all_rows).first(count),
-                           {served.partial(first).data(), count * partial_bytes(config_)});
+        partials.clear();
+        for (uint32_t row = 0; row < std::min(rows(), visits.size() - first); ++row)
+          partials.push_back({row, served.partial(first + row), visits[first + row].weight});
+        batch.add_partials(partials);
       }
       batch.finish_layer();
     });

@@ -105,17 +105,14 @@ ByteView Batch::expert_input(size_t row) const {
   return {reinterpret_cast<const uint8_t*>(expert_inputs_[row].values), expert_input_bytes(config_)};
 }
 
-void Batch::add_partials(std::span<const uint32_t> rows, ByteView partials) {
-  const size_t size = partial_bytes(config_);
-  MOEHUB_CHECK(partials.size() == rows.size() * size);
-  const auto add = kernels(config_.arithmetic).add_partial;
+void Batch::add_partials(std::span<const Partial> partials) {
   received_.reshape(places_.size(), config_.hidden);
-  share_row_step(rows.size(), config_.hidden / 2, pool_, [&](size_t first, size_t end) {
+  share_row_step(partials.size(), config_.hidden / 2, pool_, [&](size_t first, size_t end) {
     for (size_t i = first; i < end; ++i) {
-      const uint32_t row = rows[i];
+      const uint32_t row = partials[i].row;
       MOEHUB_CHECK(row < has_received_.size());
       if (!std::exchange(has_received_[row], true)) std::fill_n(received_[row], config_.hidden, 0);
-      add(&partials[i * size], config_.hidden, received_[row]);
+      add_partial_to(config_, partials[i], received_[row]);
     }
   });
 }
@@ -141,9 +138,13 @@ void Batch::compact(size_t row) {
   kernels(config_.arithmetic).compact(residuals_[row], config_.hidden, hidden_[row]);
 }
 
-ExpertBatch::ExpertBatch(const ModelConfig& config, ThreadPool* pool) : config_(config), pool_(pool) {}
+ExpertBatch::ExpertBatch(const ModelConfig& config, ThreadPool* pool, PartialSizes sizes)
+    : config_(config), pool_(pool), sizes_(sizes) {}
 
-void ExpertBatch::clear() { sources_.clear(); }
+void ExpertBatch::clear() {
+  sources_.clear();
+  starts_.resize(1);
+}
 
 void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
   MOEHUB_CHECK(input.size() == expert_input_bytes(config_) && choices.size() <= config_.experts_per_token);
@@ -151,21 +152,24 @@ void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
   sources_.push_back(input.data());
   choices_.reshape(rows(), config_.experts_per_token);
   std::fill(std::ranges::copy(choices, choices_[rows() - 1]).out, choices_[rows()], kNobody);
+  if (sizes_.is_single_output(choices.size())) choices_[rows() - 1]->weight = 1 << kWeightBits;
+  starts_.push_back(starts_.back() + sizes_.bytes(choices.size()));
 }
 
 void ExpertBatch::run(ExpertShards shards) {
   const auto restore_scales = kernels(config_.arithmetic).restore_scales;
   inputs_.reshape(rows(), config_.hidden, config_.expert_outliers);
   totals_.reshape(rows(), config_.hidden);
-  partials_.reshape(rows(), partial_bytes(config_));
-  if (config_.is_dense(shards.front()->layer())) return std::fill(partials_[0], partials_[rows()], 0);
+  partials_.reshape(starts_.back(), 1);
+  if (config_.is_dense(shards.front()->layer())) return std::fill(partials_[0], partials_[starts_.back()], 0);
   share_row_step(rows(), config_.hidden / 2, pool_, [&](size_t first, size_t end) {
     for (size_t row = first; row < end; ++row) {
       std::memcpy(inputs_[row].values, sources_[row], expert_input_bytes(config_));
       restore_scales(config_.hidden, inputs_[row]);
     }
   });
-  sum_experts(shards, {config_, rows(), inputs_.data(), choices_[0], totals_[0], pool_}, partials_);
+  sum_experts(shards, {config_, rows(), inputs_.data(), choices_[0], totals_[0], pool_}, starts_.data(),
+              partials_[0]);
   config_.check();
   check_tables();
 }

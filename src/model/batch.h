@@ -63,9 +63,9 @@ class Batch {
   ByteView expert_input(size_t row) const;
   // Best first. None in a dense layer.
   std::span<const Choice> choices(size_t row) const { return {choices_[row], choices_.width()}; }
-  // `partials` are an ExpertBatch's: partial_bytes() for each of `rows`, which all differ.
-  void add_partials(std::span<const uint32_t> rows, ByteView partials);
-  void add_partial(uint32_t row, ByteView partial) { add_partials({&row, 1}, partial); }
+  // They are an ExpertBatch's, and their rows all differ.
+  void add_partials(std::span<const Partial> partials);
+  void add_partial(uint32_t row, ByteView sum) { add_partials(std::array{Partial{row, sum}}); }
 
   void finish_layer();
   // hidden_bytes() long. Consecutive rows are adjacent in memory.
@@ -148,11 +148,13 @@ class Batch {
   size_t waiting_outputs_ = 0;
 };
 
-// An expert server's rows: inputs and choices in, one partial sum a row out. For one thread at a time.
+// An expert server's rows: inputs and choices in, one partial a row out. For one thread at a time.
 class ExpertBatch {
  public:
   // `pool` may be null.
-  ExpertBatch(const ModelConfig& config, ThreadPool* pool);
+  ExpertBatch(const ModelConfig& config, ThreadPool* pool, PartialSizes sizes);
+  // Makes only sums.
+  ExpertBatch(const ModelConfig& config, ThreadPool* pool) : ExpertBatch(config, pool, {config, false}) {}
 
   void clear();
   // `input` must be expert_input_bytes() long and last until run() returns. At most experts_per_token
@@ -163,17 +165,22 @@ class ExpertBatch {
   // caller checks with holds() that none is left out.
   void run(ExpertShards shards);
   void run(const ExpertWeights& weights) { run(std::array{&weights}); }
-  // partial_bytes() long and valid until the next run(). Consecutive rows are adjacent in memory.
-  ByteView partial(size_t row) const { return {partials_[row], partials_.width()}; }
+  // Valid until the next clear().
+  ByteView partials(size_t first_row, size_t rows) const {
+    return {partials_[starts_[first_row]], partials_[starts_[first_row + rows]]};
+  }
+  ByteView partial(size_t row) const { return partials(row, 1); }
 
  private:
   ModelConfig config_;
   ThreadPool* pool_;
+  PartialSizes sizes_;
   std::vector<const uint8_t*> sources_;
+  std::vector<size_t> starts_{0};  // of each row in partials_, and then their end
   QuantizedRows inputs_;
   Rows<Choice> choices_;
   Rows<int32_t> totals_;
-  Rows<uint8_t> partials_;
+  Rows<uint8_t> partials_;  // one byte wide
 };
 
 }  // namespace moehub

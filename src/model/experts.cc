@@ -298,14 +298,16 @@ void run_experts(const Expert* shared, const ExpertWeights* routed, const Expert
   });
 }
 
-void sum_experts(ExpertShards shards, const ExpertRows& rows, Rows<uint8_t>& partials) {
-  const auto store_partial = kernels(rows.config.arithmetic).store_partial;
+void sum_experts(ExpertShards shards, const ExpertRows& rows, const size_t* starts, uint8_t* partials) {
+  const auto store = [&](size_t row, const int32_t* total) {
+    store_partial(rows.config, total, {partials + starts[row], partials + starts[row + 1]});
+  };
   const uint32_t width = rows.config.hidden;
   Visits visits(nullptr, shards, rows);
   if (!visits.pay_to_share()) {
     std::fill_n(rows.totals, rows.count * width, 0);
     visits.add_alone();
-    for (size_t row = 0; row < rows.count; ++row) store_partial(rows.total_of(row), width, partials[row]);
+    for (size_t row = 0; row < rows.count; ++row) store(row, rows.total_of(row));
     return;
   }
   visits.share([&](size_t first, size_t end, const auto& add) {
@@ -315,7 +317,7 @@ void sum_experts(ExpertShards shards, const ExpertRows& rows, Rows<uint8_t>& par
     for (size_t row = first; row < end; ++row) {
       std::fill_n(total[0], width, 0);
       add(row, total[0]);
-      store_partial(total[0], width, partials[row]);
+      store(row, total[0]);
     }
   });
 }

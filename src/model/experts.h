@@ -6,6 +6,7 @@
 
 #include "kernels/rows.h"
 #include "kernels/thread_pool.h"
+#include "model/partials.h"
 #include "model/weights.h"
 
 namespace moehub {
@@ -52,8 +53,9 @@ using ExpertShards = std::span<const ExpertWeights* const>;
 // Either may be null, and if neither is, they are of one shape and form. Choices that `routed` does not hold
 // are skipped.
 void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows);
-// Stores each row's sum as a partial instead. The totals are only scratch.
-void sum_experts(ExpertShards shards, const ExpertRows& rows, Rows<uint8_t>& partials);
+// Stores each row's sum as a partial instead, from its start in `partials` to the next row's. The totals are
+// only scratch.
+void sum_experts(ExpertShards shards, const ExpertRows& rows, const size_t* starts, uint8_t* partials);
 
 // Whether the pool's threads would each have enough whole experts, and short ones.
 bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows);

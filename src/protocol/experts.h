@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "model/hidden.h"
+#include "model/partials.h"
 #include "plan/layout.h"
 #include "protocol/actor.h"
 
@@ -16,11 +16,6 @@ namespace moehub {
 // only orders the work: any tick gives the same answer.
 using Tick = uint64_t;
 constexpr Tick kNoTick = 0;
-
-struct ExpertChoice {
-  uint32_t row = 0;
-  Choice choice;
-};
 
 // Rows for some experts of one layer. A call without rows is a probe, and is answered at once.
 struct ExpertCall {
@@ -55,7 +50,12 @@ struct TickReport {
   std::vector<ExpertUse> experts;
 };
 
-// One partial sum a row, or nothing if the server lacks an expert.
+// Rows of small experts are short, so that a message costs more than its bytes.
+inline PartialSizes reply_sizes(const ModelConfig& config, const Layout& layout) {
+  return {config, layout.in_step};
+}
+
+// One partial a row, of reply_sizes(), or nothing if the server lacks an expert.
 struct ExpertReply {
   static constexpr MessageKind kKind = 0x0181;
   uint64_t call = 0;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "base/zones.h"
 #include "engine/waits.h"
 
 namespace moehub {
@@ -17,6 +18,7 @@ Dispatcher::Dispatcher(const EngineContext& context)
     : context_(context),
       in_step_(context.layout.in_step),
       lost_call_us_(has_large_experts(context.config) ? waits::kLargeCallLost : waits::kLeastUntilLost),
+      reply_sizes_(reply_sizes(context.config, context.layout)),
       most_call_rows_(std::max<size_t>(1, kMostReplyBytes / partial_bytes(context.config))),
       holders_(context, lost_call_us_),
       destinations_(context, holders_),
@@ -25,6 +27,7 @@ Dispatcher::Dispatcher(const EngineContext& context)
       next_call_(std::mt19937_64(context.seed)() >> 1) {}
 
 void Dispatcher::dispatch(LayerExchange& exchange) {
+  const TimedZone zone(Zone::kPacking);
   const Micros now = exchange.began = context_.clock.now();
   if (in_step_) exchange.tick = lockstep_.take_tick(exchange, now);
   visits_.clear();
@@ -185,8 +188,7 @@ void Dispatcher::on_reply(Address from, Address via) {
   const Micros now = context_.clock.now();
   const auto call = std::ranges::find(calls_, reply_.call, &Call::id);
   const bool is_awaited = call != calls_.end();
-  const bool is_whole =
-      is_awaited && reply_.partials.size() == partial_bytes(context_.config) * call->rows.size();
+  const bool is_whole = is_awaited && reply_sizes_.split(reply_.partials, call->visits, partials_);
   if (is_whole) combine(call, from, now);
   if (is_awaited && !is_whole) call->may_be_lost = true;
 
@@ -213,8 +215,9 @@ void Dispatcher::on_reply(Address from, Address via) {
 }
 
 void Dispatcher::combine(Calls::iterator call, Address from, Micros now) {
+  const TimedZone zone(Zone::kCombining);
   LayerExchange& exchange = *call->exchange;
-  exchange.batch->add_partials(call->rows, reply_.partials);
+  exchange.batch->add_partials(partials_);
   if (const std::optional<TickReport>& report = reply_.report) {
     const bool is_timed = call->tries == 1 && from != context_.transport.self();
     lockstep_.on_report(exchange, *report,

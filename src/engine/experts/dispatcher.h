@@ -12,7 +12,7 @@
 
 namespace moehub {
 
-// Dispatch and combine: sends a batch's rows to the holders of their experts, and adds each partial sum
+// Dispatch and combine: sends a batch's rows to the holders of their experts, and adds each partial
 // exactly once. A silent holder's rows are dealt to others. If all are silent they are sought through a hub,
 // and with no holder at all the rows wait.
 class Dispatcher {
@@ -69,6 +69,7 @@ class Dispatcher {
   EngineContext context_;
   bool in_step_;
   Micros lost_call_us_;
+  PartialSizes reply_sizes_;
   uint32_t most_call_rows_;
   MergedRosters rosters_;
   ExpertHolders holders_;
@@ -82,6 +83,7 @@ class Dispatcher {
   std::vector<ExpertChoice> visits_;
   ExpertCall message_;
   ExpertReply reply_;
+  std::vector<Partial> partials_;  // of that reply
 };
 
 }  // namespace moehub

@@ -1,5 +1,7 @@
 #include "engine/experts/expert_job.h"
 
+#include "base/zones.h"
+
 namespace moehub {
 
 bool ExpertJob::can_serve(const ExpertCall& call) const {
@@ -16,10 +18,12 @@ bool ExpertJob::can_serve(const ExpertCall& call) const {
 
 bool ExpertJob::run_slice() {
   if (calls.empty()) return true;
+  TimedZone zone(Zone::kExperts, {calls.front().call.layer});
   began_ = context_.clock.now();
   batch_.clear();
   rows_of_.assign(context_.config.experts, 0);
   for (const ReceivedCall& received : calls) add_rows(received.call);
+  zone.work.rows = batch_.rows();
   weights_.clear();
   for (const HeldShard& shard : shards) weights_.push_back(shard.weights.get());
   batch_.run(weights_);

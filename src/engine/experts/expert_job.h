@@ -28,7 +28,9 @@ class ExpertJob final : public Job {
   };
 
   explicit ExpertJob(const EngineContext& context)
-      : context_(context), batch_(context.config, is_heavy(context.config) ? context.machine.pool : nullptr) {
+      : context_(context),
+        batch_(context.config, is_heavy(context.config) ? context.machine.pool : nullptr,
+               reply_sizes(context.config, context.layout)) {
     takes_team = true;
   }
 
@@ -43,9 +45,7 @@ class ExpertJob final : public Job {
   bool run_slice() override;
 
   // Once done. The calls' rows follow each other.
-  ByteView partials(size_t first_row, size_t rows) const {
-    return {batch_.partial(first_row).data(), rows * partial_bytes(context_.config)};
-  }
+  ByteView partials(size_t first_row, size_t rows) const { return batch_.partials(first_row, rows); }
   uint32_t rows_of(uint32_t expert) const { return rows_of_[expert]; }
   Micros began() const { return began_; }
   Micros busy_us() const { return busy_us_; }

@@ -189,6 +189,29 @@ TEST(InStep, SlowLayersNeedOneCallAndNoProbeForEachServer) {
   EXPECT_GT(calls.size(), 500);
 }
 
+TEST(InStep, RepliesOfVersionFourTakeLittleMoreThanHalfOfSums) {
+  ModelConfig model = *find_preset("medium");
+  model.layers = 2;
+  model.experts = 16;
+  model.experts_per_token = 2;
+  model.vocabulary = 64;
+  model = with_four_bit_experts(model).value();
+  EngineCluster cluster(in_step(1, model), kWorkers, 1, 1, model);
+  size_t sums_bytes = 0;
+  size_t reply_bytes = 0;
+  cluster.network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<ExpertCall>([&](const ExpertCall& call) {
+      sums_bytes += call.inputs.size() / expert_input_bytes(model) * partial_bytes(model);
+    });
+    envelope.handle<ExpertReply>([&](const ExpertReply& reply) { reply_bytes += reply.partials.size(); });
+  };
+  for (int stream = 0; stream < 4; ++stream) cluster.start(cluster.random_generation(20, 10));
+  cluster.expect_reference_answers();
+  cluster.network.on_send = nullptr;
+  EXPECT_GT(reply_bytes, 0.52 * sums_bytes) << "some rows have both experts at one server";
+  EXPECT_LT(reply_bytes, 0.7 * sums_bytes);
+}
+
 TEST(InStep, WideRowsGoInSeveralCalls) {
   ModelConfig model = *find_preset("tiny");
   model.layers = 1;

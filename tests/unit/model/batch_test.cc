@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <map>
 #include <random>
 
 #include "model/layers.h"
@@ -199,6 +200,42 @@ TEST_P(BatchTest, RemoteExpertsCombineInAnyOrderWhileOtherBatchesRun) {
       for (size_t row = 0; row < batch.rows(); ++row) batch.add_partial(row, server.partial(row));
     }
     batch.add_experts(slice(3, 2));
+    batch.add_shared_expert(model_.layers[layer]);
+    batch.finish_layer();
+  }
+  for (size_t row = 0; row < batch.rows(); ++row)
+    EXPECT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[row]);
+}
+
+TEST_P(BatchTest, RepliesKeepTheBitsHoweverARowsExpertsAreDealt) {
+  use(ragged_config());
+  const Text text(source_, 60, 7);
+  SpanCache cache = make_cache(60);
+  Batch batch(config(), nullptr);
+  const PartialSizes sizes(config(), true);
+  ExpertBatch server(config(), nullptr, sizes);
+  std::mt19937 random(1);
+  model_.add_tokens(batch, cache, 0, text.tokens);
+  for (uint32_t layer = 0; layer < config().layers; ++layer) {
+    batch.attend_and_route(model_.layers[layer]);
+    std::array<std::vector<ExpertChoice>, 3> calls;
+    for (uint32_t row = 0; row < batch.rows(); ++row) {
+      for (const Choice& choice : batch.choices(row)) calls[random() % calls.size()].push_back({row, choice});
+    }
+    for (const std::vector<ExpertChoice>& visits : calls) {
+      if (visits.empty()) continue;
+      std::map<uint32_t, std::vector<Choice>> by_row;
+      for (const auto& [row, choice] : visits) by_row[row].push_back(choice);
+      server.clear();
+      for (const auto& [row, choices] : by_row) server.add_row(batch.expert_input(row), choices);
+      server.run(model_.experts[layer]);
+      const ByteView reply = server.partials(0, server.rows());
+      std::vector<Partial> partials;
+      EXPECT_FALSE(sizes.split(reply.subspan(1), visits, partials));
+      EXPECT_FALSE(sizes.split(reply, std::span(visits).first(visits.size() / 2), partials));
+      ASSERT_TRUE(sizes.split(reply, visits, partials));
+      batch.add_partials(partials);
+    }
     batch.add_shared_expert(model_.layers[layer]);
     batch.finish_layer();
   }
