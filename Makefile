@@ -68,7 +68,7 @@ lint: dev-tools
 	$(VENV)/bin/mypy
 	scripts/check_structure.py
 	$(call build,build,build.ninja)
-	run-clang-tidy-19 -p build -j $(JOBS) -quiet '$(CURDIR)/(src|tests|bench)/'
+	run-clang-tidy-22 -p build -j $(JOBS) -quiet '$(CURDIR)/(src|tests|bench)/'
 
 format: dev-tools
 	@clang-format-19 -i $(CXX_FILES)

@@ -55,3 +55,15 @@ The base folder alone gained nothing: ccache judges the specs file by its date, 
 
 A file takes 10 s to compile, and no one cause explains that. For three typical files, `-O0` saved 12 to 35%, `-O1` 16 to 25%, and a precompiled header of the libraries 0 to 11%.
 The rest is the project's own headers and their templates. clang-tidy parses them all again, and is now the longest step.
+
+## clang-tidy 22
+
+Version 19 matched its checks against every declaration in the system's headers, and then hid what it found there. Version 22 skips those, and Debian 12 has it too.
+
+| Processor seconds on a Xeon, one run | 19 | 22 |
+|---|---|---|
+| `src/engine/hub/hub.cc` | 28.0 | 7.2 |
+| `tests/unit/engine/crews_test.cc` | 20.7 | 7.3 |
+| `src/api/browser_guard.cc` | 5.4 | 1.8 |
+
+Every check that ran before still runs, with 15 new ones. Six other new ones are off, since they refuse what the project does on purpose, such as seeding a test's random numbers.

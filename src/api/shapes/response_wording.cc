@@ -243,6 +243,7 @@ class ResponseWording final : public Wording {
 
   const AnswerSoFar& shown(const AnswerSoFar& made) const {
     static const AnswerSoFar kNothing{.finish = Finish::kLength};
+    // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): no caller passes a temporary
     return prompt_only_ && !made.tokens.empty() ? kNothing : made;
   }
 
