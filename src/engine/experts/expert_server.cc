@@ -17,7 +17,7 @@ constexpr size_t kMostJobs = 2;
 // A prompt makes a worker late for a whole round, and chance for one layer.
 constexpr int64_t kLatenessSmoothing = 3;
 
-// A pure function of each call. All the waiting calls of a layer share one job, and so one read of each
+// A pure function of each call. All the waiting calls of a tick share one job, and so one read of each
 // expert.
 class ExpertServer final : public Actor {
  public:
@@ -94,7 +94,7 @@ class ExpertServer final : public Actor {
     if (spare_jobs_.empty()) spare_jobs_.emplace_back(context_);
     jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
     ExpertJob& job = jobs_.back();
-    fill(job, first->call.layer, stage.waiting);
+    fill(job, first->call.layer, first->call.tick, stage.waiting);
     job.ready_at = now;
     if (executor_) {
       executor_->start(job);
@@ -104,14 +104,14 @@ class ExpertServer final : public Actor {
     return stage.waiting.empty() ? kNever : 0;
   }
 
-  void fill(ExpertJob& job, uint32_t layer, std::deque<ReceivedCall>& waiting) {
+  void fill(ExpertJob& job, uint32_t layer, Tick tick, std::deque<ReceivedCall>& waiting) {
     for (const PartId part : shards_[layer]) {
       if (const std::shared_ptr<const PartWeights>& held = holdings_.parts[part].weights)
         job.shards.push_back({part, {held, &held->experts[layer - context_.layout.shard(part).first_layer]}});
     }
     size_t rows = 0;
     for (auto next = waiting.begin(); next != waiting.end() && rows < kMostJobRows;) {
-      if (next->call.layer != layer) {
+      if (next->call.layer != layer || next->call.tick != tick) {
         ++next;
         continue;
       }
@@ -138,7 +138,7 @@ class ExpertServer final : public Actor {
   void answer_all(ExpertJob& job) {
     note_work(job);
     const Rendezvous& rendezvous = stages_[context_.layout.span_of(job.calls.front().call.layer)].rendezvous;
-    const Address steward = rendezvous.steward();
+    const Address steward = rendezvous.steward(job.calls.front().call.tick);
     const Micros now = context_.clock.now();
     ExpertReply reply;
     if (context_.layout.in_step)
@@ -173,7 +173,10 @@ class ExpertServer final : public Actor {
     }
     if (!context_.layout.in_step) return;
     meter_.add_job(uses_.size(), all_rows, job.busy_us());
-    late_ns_ += (1000 * std::min(job.began() - job.ready_at, kSecond) - late_ns_) / kLatenessSmoothing;
+    // The plan of owners already allows for the time of the job before.
+    const Micros late_us = job.began() - std::max(job.ready_at, last_job_ended_);
+    late_ns_ += (1000 * std::clamp<Micros>(late_us, 0, kSecond) - late_ns_) / kLatenessSmoothing;
+    last_job_ended_ = job.began() + job.busy_us();
   }
 
   // To a probe, or to a call that cannot be served.
@@ -193,6 +196,7 @@ class ExpertServer final : public Actor {
   std::vector<ExpertUse> uses_;  // of the last job
   CostMeter meter_;
   uint32_t late_ns_ = 0;
+  Micros last_job_ended_ = 0;
 };
 
 }  // namespace

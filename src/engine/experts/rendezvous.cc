@@ -4,8 +4,8 @@
 
 namespace moehub {
 
-Address Rendezvous::steward() const {
-  return runners_.empty() ? Address{} : std::next(runners_.begin(), front_ % runners_.size())->first;
+Address Rendezvous::steward(Tick tick) const {
+  return runners_.empty() ? Address{} : std::next(runners_.begin(), tick % runners_.size())->first;
 }
 
 // A server that has just started learns how far the others are.

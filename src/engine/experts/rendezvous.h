@@ -14,7 +14,7 @@ class Rendezvous {
 
   Tick front() const { return front_; }
   // The runners take turns. Nobody if there are none.
-  Address steward() const;
+  Address steward(Tick tick) const;
   void on_call(Tick tick);
   void on_promise(Address runner, Tick tick, Micros now);
   void forget(Address runner) { runners_.erase(runner); }
