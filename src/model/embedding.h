@@ -31,4 +31,23 @@ class Embedding {
   Bytes parities_;  // by token
 };
 
+// An embedding that stays in its source, so that it takes none of the process's memory. Thread-safe.
+class StoredEmbedding {
+ public:
+  // Blocks, and meanwhile takes the memory of the whole embedding.
+  static Result<StoredEmbedding> open(const TensorSource& source);
+
+  // Writes the token's compact hidden state. False if its row is not at hand, or has changed since open().
+  bool embed(Token token, std::span<uint8_t> hidden) const;
+
+ private:
+  bool read_row(Token token, std::span<uint8_t> hidden) const;
+
+  Arithmetic arithmetic_ = Arithmetic::kNarrow;
+  uint32_t width_ = 0;
+  QuickRead values_;
+  QuickRead scales_;                 // in version 4, the exponents
+  std::vector<uint32_t> checksums_;  // of each token's compact hidden state
+};
+
 }  // namespace moehub

@@ -50,6 +50,10 @@ class StoredWeights final : public TensorSource {
       return file->read(tensor, out);
     });
   }
+  QuickRead quick_read(const TensorSpec& tensor) const override {
+    const Result<const SafetensorsFile*> file = open(file_name_of(tensor));
+    return file ? (*file)->quick_read(tensor) : QuickRead();
+  }
 
  private:
   Result<const SafetensorsFile*> open(const std::string& name) const {

@@ -122,4 +122,9 @@ Result<uint8_t> SafetensorsFile::read(const TensorSpec& tensor, std::span<uint8_
   return parity;
 }
 
+QuickRead SafetensorsFile::quick_read(const TensorSpec& tensor) const {
+  const auto found = entries_.find(tensor.name);
+  return found == entries_.end() ? QuickRead() : quick_read_of(path_, found->second.offset);
+}
+
 }  // namespace moehub

@@ -32,6 +32,7 @@ class SafetensorsFile {
 
   // As TensorSource::read_with_parity().
   Result<uint8_t> read(const TensorSpec& tensor, std::span<uint8_t> out) const;
+  QuickRead quick_read(const TensorSpec& tensor) const;
 
  private:
   struct Entry {

@@ -1,13 +1,39 @@
 #include "model/sampler.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/check.h"
+#include "base/wiping.h"
 #include "kernels/kernels.h"
 
 namespace moehub {
+namespace {
 
-Token Sampler::next_token(const HeadWeights& head, ByteView hidden, const Sampling& sampling,
+constexpr uint64_t kMostWeightsForOneThread = 2 << 20;
+
+struct SearchScratch {
+  LogitSlice slice;
+  SliceAnswer answer;
+  TokenChoice choice;
+};
+
+void find_entry(const SamplingKernels& kernel, const Draw& draw, std::span<int32_t> logits,
+                std::vector<uint32_t>& entry) {
+  thread_local ThreadScratch<SearchScratch> scratch;
+  scratch.slice.begin(logits, 0, scratch.choice.steering_at(draw.steered, draw.position, logits.size()));
+  TokenSearch search(kernel, draw, logits.size(), /*most_listed=*/logits.size());
+  while (!search.is_done()) {
+    scratch.slice.answer(kernel, search.question(), scratch.answer);
+    search.hear({&scratch.answer, 1});
+  }
+  entry.clear();
+  search.append_entry(entry);
+}
+
+}  // namespace
+
+Token Sampler::next_token(const OutputHead& head, ByteView hidden, const Sampling& sampling,
                           uint32_t position) {
   const Draw draw{hidden, sampling, position};
   Token token = 0;
@@ -15,32 +41,29 @@ Token Sampler::next_token(const HeadWeights& head, ByteView hidden, const Sampli
   return token;
 }
 
-void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens,
+void Sampler::next_tokens(const OutputHead& head, std::span<const Draw> draws, std::span<Token> tokens,
                           ThreadPool* pool) {
   MOEHUB_CHECK(draws.size() == tokens.size());
+  const bool is_large = head.vocabulary() > kLargestSmallVocabulary ||
+                        uint64_t{head.vocabulary()} * head.width() > kMostWeightsForOneThread;
   // Few enough that a small vocabulary's logits stay in the second-level cache.
-  const bool is_large = head.vocabulary() > kLargestSmallVocabulary;
   const size_t draws_at_once = is_large ? 96 : 12;
-  const SamplingKernels& kernel = head.kernel().sampling;
-  words_.clear();
-  entry_starts_.assign(1, 0);
+  if (!is_large) pool = nullptr;
+  entries_.resize(std::max(entries_.size(), draws.size()));
   for (size_t first = 0; first < draws.size(); first += draws_at_once) {
     const auto some = draws.subspan(first, std::min(draws_at_once, draws.size() - first));
     hidden_.clear();
     for (const Draw& draw : some) hidden_.push_back(draw.hidden);
-    head.logits(hidden_, logits_, is_large ? pool : nullptr);
-    for (size_t i = 0; i < some.size(); ++i) {
-      const Draw& draw = some[i];
-      slice_.begin({logits_[i], head.vocabulary()}, 0,
-                   choice_.steering_at(draw.steered, draw.position, head.vocabulary()));
-      TokenSearch search(kernel, draw, head.vocabulary(), /*most_listed=*/head.vocabulary());
-      while (!search.is_done()) {
-        slice_.answer(kernel, search.question(), answer_);
-        search.hear({&answer_, 1});
-      }
-      search.append_entry(words_);
-      tokens[first + i] = words_.back();
-      entry_starts_.push_back(words_.size());
+    head.logits(hidden_, logits_, pool);
+    const auto draw_one = [&](size_t index) {
+      std::vector<uint32_t>& entry = entries_[first + index];
+      find_entry(head.kernel().sampling, some[index], {logits_[index], head.vocabulary()}, entry);
+      tokens[first + index] = entry.back();
+    };
+    if (pool != nullptr && some.size() > 1) {
+      pool->run(some.size(), std::cref(draw_one));
+    } else {
+      for (size_t index = 0; index < some.size(); ++index) draw_one(index);
     }
   }
 }

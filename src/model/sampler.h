@@ -21,23 +21,17 @@ class Sampler {
  public:
   using Draw = moehub::Draw;
 
-  Token next_token(const HeadWeights& head, ByteView hidden, const Sampling& sampling, uint32_t position);
+  Token next_token(const OutputHead& head, ByteView hidden, const Sampling& sampling, uint32_t position);
   // The same for each draw, reading the output matrix once for several.
-  void next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens,
+  void next_tokens(const OutputHead& head, std::span<const Draw> draws, std::span<Token> tokens,
                    ThreadPool* pool = nullptr);
   // What to save for one of the last draws, as AnswerLayout describes it. Usually that is just the token.
-  std::span<const uint32_t> entry(size_t draw) const {
-    return std::span(words_).subspan(entry_starts_[draw], entry_starts_[draw + 1] - entry_starts_[draw]);
-  }
+  std::span<const uint32_t> entry(size_t draw) const { return entries_[draw]; }
 
  private:
   std::vector<ByteView> hidden_;
   Rows<int32_t> logits_;
-  LogitSlice slice_;
-  SliceAnswer answer_;
-  TokenChoice choice_;
-  std::vector<uint32_t> words_;
-  std::vector<size_t> entry_starts_;
+  std::vector<std::vector<uint32_t>> entries_;
 };
 
 }  // namespace moehub

@@ -18,22 +18,28 @@ namespace {
 // The standard deviation of the int8 weights, times 4.
 constexpr uint64_t kWeightSpread = 209;
 
+// The bytes of a tensor from `offset` on.
+struct Part {
+  std::span<uint8_t> bytes;
+  uint64_t offset = 0;
+};
+
 // Stores `element(index)` for each index, and returns the parity of what it meant to store.
 template <typename Integer>
-uint8_t store_each(std::span<uint8_t> out, const auto& element) {
+uint8_t store_each(Part out, const auto& element) {
   uint64_t parity = 0;
-  for (size_t index = 0; index < out.size() / sizeof(Integer); ++index) {
-    const std::make_unsigned_t<Integer> value = element(index);
-    std::memcpy(&out[index * sizeof value], &value, sizeof value);
+  for (size_t index = 0; index < out.bytes.size() / sizeof(Integer); ++index) {
+    const std::make_unsigned_t<Integer> value = element(out.offset / sizeof(Integer) + index);
+    std::memcpy(&out.bytes[index * sizeof value], &value, sizeof value);
     parity ^= value;
   }
   return byte_parity(parity ^ parity >> 32);
 }
 
 // Each weight is the sum of two 7-bit draws, less 127. Eight are made at once in one 64-bit word.
-uint8_t fill_weights(uint64_t key, std::span<uint8_t> out) {
+uint8_t fill_weights(uint64_t key, Part out) {
   constexpr uint64_t kEachByte = 0x0101010101010101;
-  MOEHUB_CHECK(out.size() % 8 == 0);
+  MOEHUB_CHECK(out.bytes.size() % 8 == 0 && out.offset % 8 == 0);
   return store_each<uint64_t>(out, [key](size_t word) {
     const uint64_t first = random_at(key, 2 * word) & 0x7f * kEachByte;
     const uint64_t second = random_at(key, 2 * word + 1) & 0x7f * kEachByte;
@@ -106,36 +112,27 @@ int32_t whole_row_scale(const ModelConfig& config, std::string_view name, uint32
 }
 
 template <typename Integer>
-uint8_t fill(uint64_t key, std::span<uint8_t> out, const auto& element) {
+uint8_t fill(uint64_t key, Part out, const auto& element) {
   return store_each<Integer>(out, [&](size_t index) { return element(random_at(key, index)); });
 }
 
 // Gains and scales, which all versions have.
 template <typename Integer>
-uint8_t fill_row_numbers(const ModelConfig& config, std::string_view name, uint64_t key,
-                         std::span<uint8_t> out) {
+uint8_t fill_row_numbers(const ModelConfig& config, std::string_view name, uint64_t key, Part out) {
   const bool are_gains = name.ends_with(".gain");
   const auto scale = config.is_whole_row() ? whole_row_scale : row_scale;
-  uint32_t row = 0;
+  uint32_t row = out.offset / sizeof(Integer);
   return fill<Integer>(key, out, [&](uint64_t random) -> int32_t {
     if (are_gains) return (3584 + random % 1025) << config.ranges().gain_bits >> kNarrowRanges.gain_bits;
     return scale(config, name, row++, random);
   });
 }
 
-}  // namespace
-
-Result<> SyntheticWeights::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
-  return read_with_parity(tensor, out).map([](uint8_t /*parity*/) {});
-}
-
-Result<uint8_t> SyntheticWeights::read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const {
-  MOEHUB_CHECK(out.size() == tensor_bytes(tensor));
-  const std::string_view name = tensor.name;
-  const uint64_t key = XXH3_64bits_withSeed(name.data(), name.size(), config_.seed);
+uint8_t fill_tensor(const ModelConfig& config, std::string_view name, Part out) {
+  const uint64_t key = XXH3_64bits_withSeed(name.data(), name.size(), config.seed);
   if (name.ends_with(".gain") || name.ends_with(".scale"))
-    return (config_.is_whole_row() ? fill_row_numbers<int32_t> : fill_row_numbers<int16_t>)(config_, name,
-                                                                                            key, out);
+    return (config.is_whole_row() ? fill_row_numbers<int32_t> : fill_row_numbers<int16_t>)(config, name, key,
+                                                                                           out);
   if (name.ends_with(".nibbles")) return fill<uint64_t>(key, out, std::identity());
   if (name.ends_with(".factor")) {
     return fill<int8_t>(key, out, [](uint64_t random) {
@@ -148,9 +145,27 @@ Result<uint8_t> SyntheticWeights::read_with_parity(const TensorSpec& tensor, std
   if (name.ends_with(".preference"))
     return fill<int32_t>(key, out, [](uint64_t random) { return random % (1 << 21); });
   if (name == "embedding.exponent") return fill<uint8_t>(key, out, [](uint64_t /*random*/) { return 0; });
-  if (name == "embedding.weight" && config_.is_whole_row())
+  if (name == "embedding.weight" && config.is_whole_row())
     return fill<int16_t>(key, out, [](uint64_t random) { return random % 56755 - 28377; });
   return fill_weights(key, out);
+}
+
+}  // namespace
+
+Result<> SyntheticWeights::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
+  return read_with_parity(tensor, out).map([](uint8_t /*parity*/) {});
+}
+
+Result<uint8_t> SyntheticWeights::read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const {
+  MOEHUB_CHECK(out.size() == tensor_bytes(tensor));
+  return fill_tensor(config_, tensor.name, {out});
+}
+
+QuickRead SyntheticWeights::quick_read(const TensorSpec& tensor) const {
+  return [config = config_, name = tensor.name](uint64_t offset, std::span<uint8_t> out) {
+    fill_tensor(config, name, {out, offset});
+    return true;
+  };
 }
 
 }  // namespace moehub

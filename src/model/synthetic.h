@@ -14,6 +14,7 @@ class SyntheticWeights final : public TensorSource {
   const ModelConfig& config() const override { return config_; }
   Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const override;
   Result<uint8_t> read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const override;
+  QuickRead quick_read(const TensorSpec& tensor) const override;
 
  private:
   ModelConfig config_;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/quick_read.h"
 #include "base/result.h"
 #include "model/config.h"
 
@@ -32,6 +33,8 @@ class TensorSource {
   virtual Result<uint8_t> read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const {
     return read(tensor, out).map([&] { return byte_parity(parity_of(out)); });
   }
+  // Reads whole elements of a tensor, unverified, and may outlive the source. Empty if that is not possible.
+  virtual QuickRead quick_read(const TensorSpec& /*tensor*/) const { return {}; }
 };
 
 }  // namespace moehub

@@ -17,10 +17,16 @@ namespace moehub {
 // So far below any steered logit that it has no weight at any temperature.
 constexpr int32_t kForbiddenLogit = -(1 << 28);
 
+// These need the stream's text.
+inline bool has_penalties(const Extras& extras) {
+  return extras.presence_penalty != 0 || extras.frequency_penalty != 0 ||
+         extras.repetition_penalty != Sampling::kOne;
+}
+
 // A stream with Extras.
 struct SteeredStream {
   const Extras* extras = nullptr;
-  std::span<const Token> text;  // the whole prompt, and the answer so far
+  std::span<const Token> text;  // the whole prompt and the answer so far, if it scores or has_penalties()
   uint32_t prompt_length = 0;
   std::span<const uint64_t> allowed;  // a TokenMask, if the stream has a grammar
 };

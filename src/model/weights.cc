@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/flipped_bit.h"
 #include "base/parallel.h"
+#include "base/wiping.h"
 #include "kernels/parallel_kernels.h"
 #include "model/embedding.h"
 #include "model/hidden.h"
@@ -56,8 +57,7 @@ class Packer {
 
   // Every token's compact hidden state, ready to copy. Its parity comes from a second computation, so that a
   // flip in the first cannot become part of it.
-  const uint8_t* add_embedding() {
-    const uint8_t* first = next_;
+  void add_embedding() {
     outcome_ =
         outcome_.and_then([&] { return Embedding::read(source_); }).map([&](const Embedding& embedding) {
           for (Token token = 0; token < source_.config().vocabulary; ++token) {
@@ -67,7 +67,6 @@ class Packer {
           }
           check_tables();
         });
-    return first;
   }
 
   Result<> finish() const {
@@ -152,14 +151,13 @@ size_t HeadWeights::bytes_for(const ModelConfig& config, bool is_split) {
 Result<HeadWeights> HeadWeights::load(const TensorSource& source, bool is_split) {
   const ModelConfig& config = source.config();
   return HeadShare::load(source, {0, is_split ? 0 : config.vocabulary})
-      .and_then([&](const HeadShare& output) {
+      .and_then([&](const HeadShare& output) { return OutputHead::load(source, output); })
+      .and_then([&](const OutputHead& output) {
         HeadWeights weights;
-        weights.config_ = config;
-        weights.output_ = output;
-        weights.memory_ = allocate_huge_pages(bytes_for(config, /*is_split=*/true));
-        Packer packer(source, weights.memory_.get());
-        weights.gains_ = packer.add(head_spec(config).norm);
-        weights.embedded_ = packer.add_embedding();
+        static_cast<OutputHead&>(weights) = output;
+        weights.embedded_ = allocate_huge_pages(config.vocabulary * (hidden_bytes(config) + 1));
+        Packer packer(source, weights.embedded_.get());
+        packer.add_embedding();
         return packer.finish().map([&] { return weights; });
       });
 }
@@ -167,14 +165,25 @@ Result<HeadWeights> HeadWeights::load(const TensorSource& source, bool is_split)
 void HeadWeights::embed(Token token, uint8_t* hidden) const {
   MOEHUB_CHECK(token < vocabulary());
   const size_t bytes = hidden_bytes(config_);
-  const uint8_t* const stored = embedded_ + token * (bytes + 1);
+  const uint8_t* const stored = embedded_.get() + token * (bytes + 1);
   std::memcpy(hidden, stored, bytes);
   // The token is a client's, and so stays out of the log.
   if (byte_parity(parity_of(hidden, bytes)) != stored[bytes]) report_flipped_bit("the embedding");
 }
 
-void HeadWeights::normalize(std::span<const ByteView> hidden, QuantizedRows& out) const {
-  thread_local Rows<int32_t> residuals;
+Result<OutputHead> OutputHead::load(const TensorSource& source, const HeadShare& output) {
+  const TensorSpec norm = head_spec(source.config()).norm;
+  OutputHead head;
+  head.config_ = source.config();
+  head.output_ = output;
+  head.memory_ = allocate_huge_pages(packed_bytes(norm));
+  Packer packer(source, head.memory_.get());
+  head.gains_ = packer.add(norm);
+  return packer.finish().map([&] { return head; });
+}
+
+void OutputHead::normalize(std::span<const ByteView> hidden, QuantizedRows& out) const {
+  thread_local ThreadScratch<Rows<int32_t>> residuals;
   const uint32_t width = config_.hidden;
   residuals.reshape(hidden.size(), width);
   out.reshape(hidden.size(), width);
@@ -188,10 +197,10 @@ void HeadWeights::normalize(std::span<const ByteView> hidden, QuantizedRows& out
   config_.check();
 }
 
-void HeadWeights::logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool) const {
+void OutputHead::logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool) const {
   const IdRange ids = output_.ids();
   MOEHUB_CHECK(ids.count == vocabulary());
-  thread_local QuantizedRows inputs;
+  thread_local ThreadScratch<QuantizedRows> inputs;
   normalize(hidden, inputs);
   out.reshape(hidden.size(), logit_row_width(ids));
   const Product product{output_.rows(ids), inputs.data(),      hidden.size(), out[0],

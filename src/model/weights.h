@@ -89,29 +89,41 @@ class ExpertWeights {
   size_t stride_ = 0;
 };
 
+// The final norm, and a share of the output matrix.
+class OutputHead {
+ public:
+  static Result<OutputHead> load(const TensorSource& source, const HeadShare& output);
+
+  // What the output matrix reads of each compact hidden state.
+  void normalize(std::span<const ByteView> hidden, QuantizedRows& out) const;
+  // Fills row i of `out` from compact hidden state i, reading the output matrix once for all. Rows are padded
+  // to a multiple of kTile. `pool` may be null. Only with the whole matrix.
+  void logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool = nullptr) const;
+
+  uint32_t vocabulary() const { return config_.vocabulary; }
+  uint32_t width() const { return config_.hidden; }
+  const Kernels& kernel() const { return kernels(config_.arithmetic); }
+
+ protected:
+  ModelConfig config_;
+
+ private:
+  Pages memory_;
+  PackedVector gains_;
+  HeadShare output_;
+};
+
 // What a hub needs: the embedding, the final norm and, unless the workers hold it, the output matrix.
-class HeadWeights {
+class HeadWeights : public OutputHead {
  public:
   static Result<HeadWeights> load(const TensorSource& source, bool is_split = false);
   static size_t bytes_for(const ModelConfig& config, bool is_split = false);
 
   // Writes hidden_bytes(). `token` must be in the vocabulary.
   void embed(Token token, uint8_t* hidden) const;
-  // What the output matrix reads of each compact hidden state.
-  void normalize(std::span<const ByteView> hidden, QuantizedRows& out) const;
-  // Fills row i of `out` from compact hidden state i, reading the output matrix once for all. Rows are padded
-  // to a multiple of kTile. `pool` may be null. Only if it is not split.
-  void logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool = nullptr) const;
-
-  uint32_t vocabulary() const { return config_.vocabulary; }
-  const Kernels& kernel() const { return kernels(config_.arithmetic); }
 
  private:
-  ModelConfig config_;
-  Pages memory_;
-  const uint8_t* embedded_ = nullptr;  // each token's compact hidden state, and then its byte_parity()
-  PackedVector gains_;
-  HeadShare output_;
+  Pages embedded_;  // each token's compact hidden state, and then its byte_parity()
 };
 
 }  // namespace moehub

@@ -25,6 +25,7 @@ class BackgroundLoader final : public PartLoader, private TensorSource {
  private:
   const ModelConfig& config() const override { return source_->config(); }
   Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const override;
+  QuickRead quick_read(const TensorSpec& tensor) const override { return source_->quick_read(tensor); }
   Result<LoadedPart> load(PartId part) const;
 
   const std::shared_ptr<const TensorSource> source_;

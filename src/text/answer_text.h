@@ -36,6 +36,7 @@ class AnswerText {
   std::string flush();
   // The same without an unfinished character: what might have been the start of a stop string.
   const std::string& held() const { return held_; }
+  bool ignores_eos() const { return ignore_eos_; }
 
  private:
   // Knuth-Morris-Pratt, so that a token costs the same however long the stop string is.
