@@ -30,6 +30,12 @@ struct Choice {
   bool operator==(const Choice&) const = default;
 };
 
+// A router by sigmoids may first choose among equal groups of consecutive experts.
+struct ExpertGroups {
+  uint32_t count = 1;
+  uint32_t chosen = 1;
+};
+
 constexpr uint32_t block_count(uint32_t values) { return (values + kBlockSize - 1) / kBlockSize; }
 constexpr int ceil_log2(uint32_t value) { return std::bit_width(value - 1); }
 

@@ -73,6 +73,7 @@ struct Router {
   uint32_t experts = 0;                  // any number; rows of logits are padded to a multiple of kTile
   uint32_t wanted = 0;                   // choices a row
   const int32_t* preferences = nullptr;  // one an expert, if it routes by sigmoids
+  ExpertGroups groups;
 };
 
 // One row's visit to one expert.

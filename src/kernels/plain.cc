@@ -79,6 +79,24 @@ int32_t sigmoid_of(int32_t logit) {
   return std::max<int64_t>(((logit < 0 ? small : one) << 24) / (one + small), 1);
 }
 
+// A group is as strong as its two largest ranks together. Ties go to the lower group.
+void drop_weak_groups(ExpertGroups groups, Values& ranks) {
+  const size_t size = ranks.size() / groups.count;
+  std::vector<std::pair<int32_t, size_t>> weakness_and_start;
+  for (size_t start = 0; start < ranks.size(); start += size) {
+    int32_t best = INT32_MIN;
+    int32_t second = INT32_MIN;
+    for (const int32_t rank : std::span(ranks).subspan(start, size)) {
+      second = std::max(second, std::min(best, rank));
+      best = std::max(best, rank);
+    }
+    weakness_and_start.emplace_back(-best - second, start);
+  }
+  std::ranges::sort(weakness_and_start);
+  for (const auto& [weakness, start] : std::span(weakness_and_start).subspan(groups.chosen))
+    std::fill_n(&ranks[start], size, INT32_MIN);
+}
+
 // Gives out ids from the largest logit to the smallest, ties to the lower id.
 class Ranking {
  public:
@@ -280,10 +298,12 @@ MOEHUB_CLONED Values Steps::swiglu(ValueView gate_up) const {
   return out;
 }
 
-MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count, ValueView preferences) {
+MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count, ValueView preferences,
+                                        ExpertGroups groups) {
   std::vector<Choice> choices(count);
   Values left(logits.begin(), logits.end());
   for (size_t i = 0; i < preferences.size(); ++i) left[i] = sigmoid_of(logits[i]) + preferences[i];
+  if (groups.chosen < groups.count) drop_weak_groups(groups, left);
   for (Choice& choice : choices) {
     int32_t best = INT32_MIN;
     for (const int32_t logit : left) best = std::max(best, logit);

@@ -95,7 +95,8 @@ void mix(std::span<Number> block) {
 }
 
 // By sigmoids if there are `preferences`, and otherwise by a softmax.
-std::vector<Choice> route(ValueView logits, uint32_t count, ValueView preferences = {});
+std::vector<Choice> route(ValueView logits, uint32_t count, ValueView preferences = {},
+                          ExpertGroups groups = {});
 void add_weighted(ValueView values, int32_t weight, Values& total);
 Token sample(ValueView logits, const Sampling& sampling, uint32_t position, uint32_t min_p = 0);
 

@@ -14,7 +14,9 @@ Parity parity_of_numbers(const ModelConfig& config) {
               config.dithers_long_attention, config.shared_width, config.dense_layers, config.dense_width,
               parity_of(config.rope_turns), config.key_bits, config.sigmoid_router, config.gating.gate_limit,
               config.gating.up_limit, config.gating.up_offset, config.expert_bits,
-              parity_of(config.expert_codes), config.expert_outliers);
+              parity_of(config.expert_codes), config.expert_outliers, config.expert_groups.count,
+              config.expert_groups.chosen, config.latent.query, config.latent.cached, config.latent.plain_key,
+              config.latent.value, config.index.heads, config.index.count, parity_of(config.index.layers));
 }
 
 }  // namespace

@@ -22,6 +22,21 @@ constexpr std::array<int8_t, 16> kMxfp4Codes{0, 1, 2, 3, 4, 6, 8, 12, 0, -1, -2,
 // For experts whose inputs are not mixed. journal/arithmetic-4.md has what fewer or more would give.
 constexpr uint32_t outliers_for(uint32_t hidden) { return (hidden + 127) / 128; }
 
+// Of docs/latent-attention.md. All are 0 in a model with ordinary attention.
+struct LatentSizes {
+  uint32_t query = 0;      // of the latent from which a row's queries are made
+  uint32_t cached = 0;     // of the latent that stands for all keys and values of a position
+  uint32_t plain_key = 0;  // the part of a head's key that RoPE does not turn
+  uint32_t value = 0;
+};
+
+// Latent attention may read only the positions that an index selects.
+struct Index {
+  uint32_t heads = 0;
+  uint32_t count = 0;            // of the selected positions, or 0 without an index
+  std::vector<uint32_t> layers;  // ascending. Any other layer takes the latest selection
+};
+
 // The numbers in a model folder's config.json.
 struct ModelConfig {
   std::string name;
@@ -61,6 +76,9 @@ struct ModelConfig {
   uint32_t expert_bits = 8;
   std::vector<int8_t> expert_codes;
   uint32_t expert_outliers = 0;
+  ExpertGroups expert_groups;
+  LatentSizes latent;  // with these, head_size is that of the part which RoPE turns
+  Index index;
 
   std::optional<Parity> sealed_parity;
 
@@ -69,13 +87,21 @@ struct ModelConfig {
   void check() const;
 
   bool is_whole_row() const { return arithmetic == Arithmetic::kWholeRow; }
+  bool is_latent() const { return latent.cached > 0; }
+  bool has_index(uint32_t layer) const { return std::ranges::binary_search(index.layers, layer); }
+  // Only hidden states pass between spans, and a selection does not.
+  bool may_begin_span(uint32_t layer) const { return index.count == 0 || has_index(layer); }
   bool is_dense(uint32_t layer) const { return layer < dense_layers; }
   // Of the expert that every row of the layer goes through, or 0.
   uint32_t shared_width_in(uint32_t layer) const {
     if (!is_whole_row()) return shared_expert ? expert_width : 0;
     return is_dense(layer) ? dense_width : shared_width;
   }
-  Rope rope() const { return is_whole_row() ? Rope(rope_turns) : Rope(arithmetic, head_size, rope_base); }
+  // From the element `first` of a head, as far as one Rotation reaches.
+  Rope rope(uint32_t first = 0) const {
+    if (!is_whole_row()) return {arithmetic, head_size, rope_base};
+    return Rope(std::span(rope_turns).subspan(first / 2, std::min(head_size - first, kHeadSizeLimit) / 2));
+  }
   // As config.json and manifest.json give it.
   uint32_t arithmetic_version() const {
     return dithers_long_attention ? kDitheredVersion : static_cast<uint32_t>(arithmetic);

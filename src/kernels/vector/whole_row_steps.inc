@@ -161,7 +161,8 @@ void route(RowsView logits, const Router& router, Choice* choices) {
   if (router.preferences == nullptr) return wide_arithmetic::route(logits, router, choices);
   // A division an expert is a thousandth of such a model's layer.
   for (size_t row = 0; row < logits.count; ++row, choices += router.wanted) {
-    std::ranges::copy(plain::route({logits[row], router.experts}, router.wanted, {router.preferences, router.experts}),
+    std::ranges::copy(plain::route({logits[row], router.experts}, router.wanted,
+                                   {router.preferences, router.experts}, router.groups),
                       choices);
   }
 }
