@@ -107,11 +107,11 @@ std::string gateway_secret_of(std::string_view cluster_secret) {
   return fmt::format("{:02x}", fmt::join(derive(cluster_secret, kGatewaySecretLabel), ""));
 }
 
-TlsContext::TlsContext(std::string_view secret, bool gateway)
+TlsContext::TlsContext(std::string_view secret, bool gateway, const CipherLibrary& library)
     : gateway_(gateway),
       key_(derive(secret, kKeyLabel)),
       gateways_key_(derive(gateway_secret_of(secret), kKeyLabel)),
-      context_(SSL_CTX_new(TLS_method())),
+      context_(SSL_CTX_new_ex(library.context, library.properties, TLS_method())),
       memory_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "link")) {
   MOEHUB_CHECK(context_ && memory_);
   MOEHUB_CHECK(SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION));

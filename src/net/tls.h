@@ -10,6 +10,7 @@
 #include <openssl/bio.h>
 
 #include "base/result.h"
+#include "net/cipher_library.h"
 #include "net/frames.h"
 
 namespace moehub {
@@ -21,7 +22,8 @@ std::string gateway_secret_of(std::string_view cluster_secret);
 class TlsContext {
  public:
   // A gateway has only its own secret, and only dials.
-  explicit TlsContext(std::string_view secret, bool gateway = false);
+  explicit TlsContext(std::string_view secret, bool gateway = false,
+                      const CipherLibrary& library = quickest_cipher_library());
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext();
