@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "base/zones.h"
 #include "protocol/gateway.h"
 
 namespace moehub {
@@ -140,6 +141,8 @@ void Peers::write(Writing& writing) const {
 }
 
 void Peers::write_all() {
+  if (writings_.empty()) return;
+  const TimedZone zone(Zone::kSending);
   size_t bytes = 0;
   for (const Writing& writing : writings_)
     bytes += writing.peer->queue.size() + writing.peer->link->unsent_bytes();
@@ -229,6 +232,8 @@ void Peers::read(Reading& reading) const {
 }
 
 void Peers::read_all(Micros previous_look) {
+  if (readings_.empty()) return;
+  const TimedZone zone(Zone::kReceiving);
   size_t likely_bytes = 0;
   for (const Reading& reading : readings_) likely_bytes += reading.peer->large_read;
   for_each_link(readings_.size(), likely_bytes, [this](size_t index) { read(readings_[index]); });
