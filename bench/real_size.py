@@ -18,7 +18,9 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -277,7 +279,26 @@ class Bench:
             load = f"--users {self.shape.users} --ramp 0.3 --warmup {arguments.warmup}"
             load += f" --seconds {arguments.seconds} --seed {arguments.seed} --check {arguments.check}"
             load += f" {FAULTS.get(arguments.fault, '')}"
-            return run_load(self.moehub, folder, rest, requests, load)
+            with self.tracing(program, folder):
+                return run_load(self.moehub, folder, rest, requests, load)
+
+    @contextlib.contextmanager
+    def tracing(self, program: Program, folder: Path) -> Iterator[None]:
+        """Records two seconds from the middle of the run, if asked to."""
+        trace = [program.path, "trace", "--dir", folder, "--out", self.arguments.trace]
+        timer = threading.Timer(
+            self.arguments.warmup + self.arguments.seconds / 2 - 0.5,
+            subprocess.run,
+            [[*on_cores(self.cores[self.busy :]), *trace]],
+        )
+        if self.arguments.trace and program == self.arguments.programs[0]:
+            timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            if timer.is_alive():
+                timer.join()
 
     def run(self, program: Program, turn: int) -> Any:
         """Prints a run's figures, and ends the script unless every stream was served rightly."""
@@ -333,6 +354,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--expert-bits", choices=["4", "8"], default="4")
     add("--layers", type=int, help="[the model's]")
     add("--fault", choices=FAULTS, help="what happens to one worker")
+    add("--trace", metavar="FILE", help="run the first program's `moehub trace`, and keep its events here")
     add("--planned-layout", action="store_true", help="let the planner choose [mixed, in one stage]")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `moehub up`")
     add("--users", type=int, help="[400, or 54 for slice]")

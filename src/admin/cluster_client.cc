@@ -345,6 +345,24 @@ ClusterClient ClusterClient::preferring(const std::string& node) const {
   return answer && answer->at("coordinator") == node ? own : *this;
 }
 
+Result<ClusterClient> ClusterClient::one_coordinator(std::optional<GroupId> group) const {
+  return best_status().and_then([&](const auto& best) -> Result<ClusterClient> {
+    ClusterClient client = *this;
+    client.urls_ = {best.second};
+    if (!group || best.first.at("group") == *group) return client;
+    for (const json& other : best.first.at("groups")) {
+      if (other.at("group") == *group) return for_group(other).one_coordinator(std::nullopt);
+    }
+    return fail(fmt::format("there is no group {}", *group));
+  });
+}
+
+Result<json> ClusterClient::zones(const std::string& worker, Micros since) const {
+  const std::string path = fmt::format("/admin/nodes/{}/zones?since_us={}", escaped(worker), since);
+  return fetch(urls_.front(), path, ClientMethod::kGet, kCommandTimeout)
+      .map_error(std::bind_front(in_the_servers_words, urls_.front()));
+}
+
 // It goes to one coordinator only, which has just answered: a second copy could be carried out much later.
 Result<std::string> ClusterClient::command(const std::string& node, const std::string& action) const {
   const std::string path = fmt::format("/admin/nodes/{}/{}", escaped(node), action);

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,10 @@ class ClusterClient {
   Result<ClusterClient> for_node(const std::string& node) const;
   // A client for that coordinator alone if it answers, and otherwise this one.
   ClusterClient preferring(const std::string& node) const;
+  // A client for one coordinator that answers, of that group or else of any.
+  Result<ClusterClient> one_coordinator(std::optional<GroupId> group) const;
+  // GET /admin/nodes/WORKER/zones, from the first address.
+  Result<nlohmann::json> zones(const std::string& worker, Micros since) const;
   // POST /admin/nodes/NODE/ACTION. Returns the coordinator's message, or its refusal.
   Result<std::string> command(const std::string& node, const std::string& action) const;
   // POST /admin/keys/NAME/erase, likewise.

@@ -1,5 +1,7 @@
 // The actions that describe this node and its cluster, or administer them.
 
+#include <charconv>
+
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
@@ -116,6 +118,28 @@ ApiResult<> ApiServer::get_metrics(Call& call) {
         [answer, usage = reading.value_or(UsageReading{})](const auto& status) { answer(status, usage); });
   };
   front_->options.coordinator.empty() ? with_usage({}) : usage_.ask(/*hurried=*/true, with_usage);
+  return {};
+}
+
+ApiResult<> ApiServer::get_zones(Call& call) {
+  if (front_->options.coordinator.empty())
+    return refuse(404, "not_found", "only coordinators reach workers; `moehub trace` asks them");
+  Micros since = kNever;
+  const std::optional<std::string_view> text = call.request.parameter("since_us");
+  if (text && std::from_chars(text->begin(), text->end(), since) != std::from_chars_result{text->end()})
+    return refuse(400, "invalid_request", "since_us must be a whole number");
+  const auto answer = [this, exchange = call.exchange,
+                       caller = call.caller](std::optional<ZoneReport> report) {
+    if (!report) return front_->send_error(*exchange, {503, "unavailable", "no worker of that name answers"});
+    const size_t bytes = report->events.size() * sizeof(ZoneEvent);
+    const auto render = [report = std::move(*report)]() -> ApiResult<std::string> {
+      return zones_json(report);
+    };
+    offload(exchange, caller->owner(), bytes, render, [this, exchange, caller](std::string body) {
+      readers_.respond({.exchange = exchange, .caller = caller}, {.body = std::move(body)});
+    });
+  };
+  zones_.ask(node_id_of(call.name), since, answer);
   return {};
 }
 

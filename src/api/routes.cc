@@ -92,6 +92,7 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"POST", "/admin/keys/*/erase", Access::kAdmin, &ApiServer::erase_streams_of_key},
     {"POST", "/admin/groups/*/forget", Access::kAdmin, &ApiServer::administer<AdminAction::kForgetGroup>,
      Outage::kWorks},
+    {"GET", "/admin/nodes/*/zones", Access::kAdmin, &ApiServer::get_zones},
     {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>,
      Outage::kWorks},
     {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>,

@@ -45,12 +45,13 @@ void ApiServer::within_limits(const Reading& reading, std::vector<StreamId> stre
 
 Micros ApiServer::poll() {
   const Micros held_due = release_held_calls();
-  return std::min(held_due, readers_.poll());
+  return std::min({held_due, zones_.poll(), readers_.poll()});
 }
 
 void ApiServer::on_message(const Envelope& envelope) {
   readers_.on_message(envelope);
   usage_.on_message(envelope);
+  zones_.on_message(envelope);
   envelope.handle<Health>([this](const Health& health) {
     problem_ = health.reason.empty() ? "this node cannot serve" : health.reason;
     if (health.serving && !health.lags) problem_.clear();

@@ -7,6 +7,7 @@
 
 #include "api/readers.h"
 #include "api/usage_queries.h"
+#include "api/zone_queries.h"
 #include "protocol/closure.h"
 #include "protocol/status.h"
 
@@ -111,6 +112,7 @@ class ApiServer final : public Actor, public HttpHandler {
   ApiResult<> get_health(Call& call);
   ApiResult<> get_status(Call& call);
   ApiResult<> get_metrics(Call& call);
+  ApiResult<> get_zones(Call& call);
   ApiResult<> get_usage(Call& call);
   ApiResult<> keep_removed_usage(Call& call);
   ApiResult<> set_closure(Call& call);
@@ -130,6 +132,7 @@ class ApiServer final : public Actor, public HttpHandler {
   const Surroundings surroundings_;
   Readers readers_;
   UsageQueries usage_{*front_->keyring, transport_};
+  ZoneQueries zones_{clock_, transport_};
   std::string problem_ = "this node is starting";
   bool shut_down_ = false;
 

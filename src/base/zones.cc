@@ -10,7 +10,6 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kKeptEvents = 1 << 15;
 constexpr int64_t kNanosInMicro = 1000;
 // Most reads and writes are shorter, and would crowd out the layers' zones.
 constexpr int64_t kShortestKeptNs = 20'000;
@@ -30,7 +29,7 @@ struct Book {
   int64_t settled_ns = 0;
   std::array<uint32_t, kZoneCount> open{};
   std::array<int64_t, kZoneCount> total_ns{};
-  boost::circular_buffer<ZoneEvent> events{kKeptEvents};
+  boost::circular_buffer<ZoneEvent> events{kKeptZoneEvents};
 };
 
 // Never destroyed, since threads may outlive main().

@@ -67,6 +67,7 @@ struct ZoneEvent {
 
 // By zone, since the start. They add up to the time that has passed.
 std::array<Micros, kZoneCount> zone_totals();
+constexpr size_t kKeptZoneEvents = 1 << 15;
 // In the order of their ends. Only the latest are kept, and no very short ones.
 std::vector<ZoneEvent> zones_ended_since(Micros time);
 

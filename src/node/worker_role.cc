@@ -3,13 +3,13 @@
 
 #include "api/monitor.h"
 #include "base/wiping.h"
-#include "base/zones.h"
 #include "node/background_loader.h"
 #include "node/checkpoint_folder.h"
 #include "node/exit_deadline.h"
 #include "node/roles.h"
 #include "node/thread_executor.h"
 #include "node/witness_file.h"
+#include "protocol/zones.h"
 
 namespace moehub {
 namespace {
@@ -89,7 +89,17 @@ class WorkerRole final : public NodeRole, private Actor {
   bool drained() override { return worker_.agent().drained(); }
 
  private:
-  void on_message(const Envelope& /*envelope*/) override {}
+  // Zones belong to the process, so no actor answers for them.
+  void on_message(const Envelope& envelope) override {
+    envelope.handle<ZoneQuery>([&](const ZoneQuery& query) {
+      const auto totals = zone_totals();
+      lane_.send(envelope.from, ZoneReport{query.query,
+                                           clock_.now(),
+                                           clock_.wall(),
+                                           {totals.begin(), totals.end()},
+                                           zones_ended_since(query.since)});
+    });
+  }
   Micros poll() override { return kNever; }
   void drop_buffers() override {
     compute_->pool().wipe_threads();
