@@ -81,6 +81,7 @@ struct ModelConfig {
   Index index;
 
   std::optional<Parity> sealed_parity;
+  bool counts_as_large = false;  // for the simulator, whose experts must be cheap; not in config.json
 
   // From now on, check() reports a change to a number that the arithmetic uses, here or in any copy.
   void seal();
@@ -122,6 +123,8 @@ struct ModelConfig {
 };
 
 // Reading them sets the pace.
-inline bool has_large_experts(const ModelConfig& model) { return model.expert_weights() > 1024 * 1024; }
+inline bool has_large_experts(const ModelConfig& model) {
+  return model.counts_as_large || model.expert_weights() > 1024 * 1024;
+}
 
 }  // namespace moehub
