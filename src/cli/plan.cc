@@ -1,4 +1,5 @@
 #include <array>
+#include <cstdlib>
 #include <filesystem>
 #include <memory>
 
@@ -108,8 +109,9 @@ Result<> show_plan(const PlanArguments& arguments) {
 
 CommandAction declare(CLI::App& app) {
   const auto arguments = std::make_shared<PlanArguments>();
-  auto* config =
-      app.add_option("--config", arguments->config, "A cluster file; else the cluster that `up` makes");
+  auto* config = app.add_option("--config", arguments->config,
+                                "A cluster file [$MOEHUB_CONFIG, unless a model or --workers is given; else "
+                                "the cluster that `up` makes]");
   auto* preset = app.add_option("--preset", arguments->preset, "A synthetic model [fernhollow]");
   app.add_option("--expert-bits", arguments->expert_bits, "Of the preset's experts [8]")
       ->check(CLI::IsMember({4, 8}))
@@ -119,19 +121,24 @@ CommandAction declare(CLI::App& app) {
       app.add_option("--checkpoint", arguments->checkpoint, "A Hugging Face folder with just its config.json")
           ->excludes(preset)
           ->excludes(model);
-  app.add_option("--workers", arguments->workers, "In one group [15]")
-      ->check(CLI::Range(1, 4096))
-      ->excludes(config);
-  app.add_option("--group", arguments->group, "Plan this group's model and cut [the first with workers]")
-      ->needs(config);
+  auto* workers = app.add_option("--workers", arguments->workers, "In one group [15]")
+                      ->check(CLI::Range(1, 4096))
+                      ->excludes(config);
+  app.add_option("--group", arguments->group, "Plan this group's model and cut [the first with workers]");
   add_override_options(app, arguments->overrides);
   app.add_flag("--write", arguments->write, "Save the changes in the cluster file")
-      ->needs(config)
       ->excludes(model)
       ->excludes(checkpoint)
       ->excludes(preset);
   app.add_flag("--json", arguments->json, "For scripts");
-  return [=] { return show_plan(*arguments); };
+  return [=]() -> Result<> {
+    const char* usual = std::getenv("MOEHUB_CONFIG");
+    const bool describes_another = *workers || *preset || *model || *checkpoint;
+    if (usual != nullptr && !*config && !describes_another) arguments->config = usual;
+    if (arguments->config.empty() && (arguments->write || arguments->group))
+      return fail("--write and --group need a cluster file: give --config");
+    return show_plan(*arguments);
+  };
 }
 
 const Command kPlan("plan", "Show where the model would go and how fast it should run", declare);
