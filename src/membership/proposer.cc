@@ -260,6 +260,7 @@ void Proposer::improve(std::vector<WorkerSeat>& seats, bool settled) {
   const Moves when_settled = is_last_resort_ ? Moves::kLastResort : Moves::kOneEach;
   place_required_copies(needs, seats, all_empty ? Moves::kAny : settled ? when_settled : Moves::kNone);
   place_extra_copies(needs, seats);
+  if (settled && seats == before && rejoin_teams(needs, seats)) MOEHUB_PROBE("membership.team_rejoined");
   if (!settled || seats != before) {
     next_rebalance_ = now + settings.rebalance_interval;
   } else if (now >= next_rebalance_) {

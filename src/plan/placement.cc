@@ -86,15 +86,21 @@ class Board {
     return parts.empty() || !leads_a_team(parts.front());
   }
 
-  // Each worker without a team joins the one that has the most load for its speed.
+  // The spans whose teams `seat` could join, those with the most load for their speed first.
+  std::vector<PartId> teams_open_to(size_t seat) const {
+    std::vector<PartId> spans;
+    for (PartId span = 0; span < needs_.size() && leads_a_team(span); ++span) {
+      if (belongs(seat, span) && may_hold(seat, span)) spans.push_back(span);
+    }
+    std::ranges::stable_sort(spans, std::greater(), [this](PartId span) { return pressure(span); });
+    return spans;
+  }
+
   void form_teams() {
     for (size_t seat = 0; seat < seats_.size(); ++seat) {
-      std::optional<PartId> best;
-      for (PartId span = 0; span < needs_.size() && leads_a_team(span); ++span) {
-        if (belongs(seat, span) && fits(seat, span) && (!best || pressure(span) > pressure(*best)))
-          best = span;
-      }
-      if (best) add(seat, *best);
+      const std::vector<PartId> spans = teams_open_to(seat);
+      const auto best = std::ranges::find_if(spans, [&](PartId span) { return fits(seat, span); });
+      if (best != spans.end()) add(seat, *best);
     }
   }
 
@@ -228,17 +234,19 @@ class Board {
   size_t domain_count_ = 0;
 };
 
-enum class Cost : uint8_t { kExtraCopies, kHandingOn, kSecondCopies };
+enum class Cost : uint8_t { kExtraCopies, kHandingOn, kARunner, kSecondCopies };
 
-// Makes room at the cost of extra copies, or failing that by handing parts on to workers that have room.
+// Makes room at the cost of extra copies, or failing that by handing parts on to workers that have room, or
+// by taking a worker out of its team.
 // A worker loads only after it has dropped, so one that gives up parts (`moved`) is never handed any.
 bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved) {
-  for (const Cost cost : {Cost::kExtraCopies, Cost::kHandingOn, Cost::kSecondCopies}) {
+  for (const Cost cost : {Cost::kExtraCopies, Cost::kHandingOn, Cost::kARunner, Cost::kSecondCopies}) {
     if (cost == Cost::kSecondCopies && (moves != Moves::kLastResort || board.copies(part) > 0)) break;
     for (size_t seat = 0; seat < moved.size(); ++seat) {
       if (moved[seat] || !board.adds_a_domain(seat, part)) continue;
       std::vector<size_t> involved{seat};
       const auto give_up = [&](PartId other, std::optional<size_t>& new_seat) {
+        if (board.leads_a_team(other) && cost < Cost::kARunner) return false;
         if (board.is_extra(seat, other)) return true;
         if (cost == Cost::kSecondCopies) return board.copies_without(seat, other) > 0;
         if (cost == Cost::kExtraCopies) return false;
@@ -287,25 +295,34 @@ std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, st
   return missing;
 }
 
-// For a part that make_room() cannot place. Copies one seat's parts to others in place of their extra copies,
-// so that this seat can give them up once those are loaded.
+// Copies the seat's parts to others in place of their extra copies, so that it can give them up for `part`
+// once those are loaded. Changes nothing unless that makes room.
+bool clear_seat(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats, size_t seat,
+                PartId part) {
+  std::vector<WorkerSeat> tried = seats;
+  Board board(needs, tried);
+  const auto copy_elsewhere = [&](PartId other, std::optional<size_t>&) {
+    for (size_t to = 0; to < seats.size() && !board.is_extra(seat, other); ++to) {
+      const auto is_spare = [&](PartId third, std::optional<size_t>&) {
+        const bool trades_runners = board.leads_a_team(part) && board.leads_a_team(third);
+        return !holds(seats[seat].parts, third) && board.is_extra(to, third) && !trades_runners;
+      };
+      if (to != seat && board.adds_a_domain(to, other)) board.swap_in(to, other, is_spare);
+    }
+    return board.is_extra(seat, other);
+  };
+  if (!board.swap_in(seat, part, copy_elsewhere)) return false;
+  tried[seat] = seats[seat];
+  seats = std::move(tried);
+  return true;
+}
+
+// For a part that make_room() cannot place.
 void prepare_room(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats, PartId part) {
+  std::vector<WorkerSeat> present = seats;
+  const Board board(needs, present);
   for (size_t seat = 0; seat < std::min(seats.size(), kMostSeatsToClear); ++seat) {
-    std::vector<WorkerSeat> tried = seats;
-    Board board(needs, tried);
-    const auto copy_elsewhere = [&](PartId other, std::optional<size_t>&) {
-      for (size_t to = 0; to < seats.size() && !board.is_extra(seat, other); ++to) {
-        const auto is_spare = [&](PartId third, std::optional<size_t>&) {
-          return !holds(seats[seat].parts, third) && board.is_extra(to, third);
-        };
-        if (to != seat && board.adds_a_domain(to, other)) board.swap_in(to, other, is_spare);
-      }
-      return board.is_extra(seat, other);
-    };
-    if (!board.adds_a_domain(seat, part) || !board.swap_in(seat, part, copy_elsewhere)) continue;
-    tried[seat] = seats[seat];
-    seats = std::move(tried);
-    return;
+    if (board.adds_a_domain(seat, part) && clear_seat(needs, seats, seat, part)) return;
   }
 }
 
@@ -391,6 +408,25 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSe
       line_up(part);
     }
   }
+}
+
+bool rejoin_teams(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
+  std::vector<std::pair<size_t, PartId>> too_full;
+  bool has_joined = false;
+  Board board(needs, seats);
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    const std::vector<PartId> spans = board.teams_open_to(seat);
+    if (spans.empty()) continue;
+    const auto is_extra = [&](PartId other, std::optional<size_t>&) { return board.is_extra(seat, other); };
+    if (board.swap_in(seat, spans.front(), is_extra)) {
+      has_joined = true;
+    } else if (too_full.size() < kMostSeatsToClear) {
+      too_full.emplace_back(seat, spans.front());
+    }
+  }
+  return has_joined || std::ranges::any_of(too_full, [&](const auto& it) {
+           return clear_seat(needs, seats, it.first, it.second);
+         });
 }
 
 void retry_barred_parts(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {

@@ -61,6 +61,10 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
 // part gets a third before any gets a fourth: with three, streams still have a standby after one loss.
 void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);
 
+// While others are away, a worker may give up its team's span for shards that lack copies. This has it take a
+// span again in place of extra copies, or first has others copy its shards. False if nothing moved.
+bool rejoin_teams(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);
+
 // Gives each seat's barred parts whatever room nothing else has taken, the scarcest first, so that it goes on
 // trying them.
 void retry_barred_parts(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);

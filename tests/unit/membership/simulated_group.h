@@ -60,8 +60,12 @@ class FakeHost final : public PartHost {
 // Every node of a cluster file, with real membership actors and no engine.
 class SimulatedGroup {
  public:
-  explicit SimulatedGroup(ClusterConfig cluster, uint64_t seed = 1)
-      : config(std::move(cluster)), layout(settle_layout(config, model).value()), network(seed) {}
+  explicit SimulatedGroup(ClusterConfig cluster, uint64_t seed = 1,
+                          ModelConfig served = find_preset("fernhollow").value())
+      : model(std::move(served)),
+        config(std::move(cluster)),
+        layout(settle_layout(config, model).value()),
+        network(seed) {}
 
   void start(const std::string& name) {
     const NodeConfig& node = *config.find(name);
@@ -146,7 +150,7 @@ class SimulatedGroup {
     return ask<AdminReply>(at, AdminCommand{0, action, node});
   }
 
-  const ModelConfig model = find_preset("fernhollow").value();
+  const ModelConfig model;
   ClusterConfig config;
   const Layout layout;
   SimNetwork network;
