@@ -23,6 +23,13 @@ std::string as_not_serving(const std::string& text, const std::string& reason) {
   return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
+bool lists_worker(const std::string& status, const std::string& name) {
+  const nlohmann::json nodes = nlohmann::json::parse(status).at("nodes");
+  return std::any_of(nodes.begin(), nodes.end(), [&](const nlohmann::json& node) {
+    return node.at("name") == name && node.at("role") == "worker";
+  });
+}
+
 constexpr Micros kLongestWaitOfADeclaration = 5 * kSecond;
 
 nlohmann::json model_object(const Catalogue::Name& name, const Front& front) {
@@ -127,10 +134,10 @@ ApiResult<> ApiServer::get_zones(Call& call) {
   Micros since = kNever;
   const std::optional<std::string_view> text = call.request.parameter("since_us");
   if (text && std::from_chars(text->begin(), text->end(), since) != std::from_chars_result{text->end()})
-    return refuse(400, "invalid_request", "since_us must be a whole number");
+    return refuse(400, "invalid_value", "since_us must be a whole number");
   const auto answer = [this, exchange = call.exchange,
                        caller = call.caller](std::optional<ZoneReport> report) {
-    if (!report) return front_->send_error(*exchange, {503, "unavailable", "no worker of that name answers"});
+    if (!report) return front_->send_error(*exchange, {503, "unavailable", "the worker does not answer"});
     const size_t bytes = report->events.size() * sizeof(ZoneEvent);
     const auto render = [report = std::move(*report)]() -> ApiResult<std::string> {
       return zones_json(report);
@@ -139,7 +146,10 @@ ApiResult<> ApiServer::get_zones(Call& call) {
       readers_.respond({.exchange = exchange, .caller = caller}, {.body = std::move(body)});
     });
   };
-  zones_.ask(node_id_of(call.name), since, answer);
+  query_status([this, exchange = call.exchange, name = call.name, since, answer](const std::string& status) {
+    if (lists_worker(status, name)) return zones_.ask(node_id_of(name), since, answer);
+    front_->send_error(*exchange, {404, "node_not_found", "this group has no worker of that name"});
+  });
   return {};
 }
 

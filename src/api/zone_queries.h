@@ -12,7 +12,7 @@ namespace moehub {
 // An API lane's side of protocol/zones.h. The reports are large, so they keep clear of the control lane.
 class ZoneQueries {
  public:
-  // Given nothing if the node does not answer, as a coordinator or an older worker does not.
+  // Given nothing if the worker does not answer, as one of an older release does not.
   using Done = std::function<void(std::optional<ZoneReport>)>;
 
   ZoneQueries(const Clock& clock, Transport& transport) : clock_(clock), transport_(transport) {}

@@ -26,7 +26,7 @@ def test_only_an_admin_gets_zones_and_only_of_a_worker(start_cluster):
     node = cluster.coordinators[0]
     assert zones_of(node, "w0", key=None).status == 401
     assert zones_of(node, "w0", "?since_us=soon").status == 400
-    assert [zones_of(node, name).status for name in ("w0", "c1", "nobody")] == [200, 503, 503]
+    assert [zones_of(node, name).status for name in ("w0", "c1", "nobody")] == [200, 404, 404]
 
 
 def test_a_frozen_worker_is_left_out(cluster, tmp_path):
