@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kStragglersShown = 3;
 
 // One worker's part in one layer of one round. It may have taken several jobs.
-struct Turn {
+struct Stint {
   size_t worker = 0;
   Micros began = 0;
   Micros ended = 0;
@@ -26,7 +26,7 @@ struct Turn {
 };
 
 using LayerOfBatch = std::pair<uint8_t, uint8_t>;
-using Turns = std::vector<Turn>;
+using Stints = std::vector<Stint>;
 
 // A busy worker's oldest events are gone, and it would seem to be absent from those layers.
 Micros first_time_known_of_all(std::span<const WorkerTrace> workers) {
@@ -38,14 +38,14 @@ Micros first_time_known_of_all(std::span<const WorkerTrace> workers) {
 }
 
 // Each list is by worker, and then by time.
-std::map<LayerOfBatch, Turns> turns_in(std::span<const WorkerTrace> workers, Zone zone) {
+std::map<LayerOfBatch, Stints> stints_in(std::span<const WorkerTrace> workers, Zone zone) {
   const Micros first = first_time_known_of_all(workers);
-  std::map<LayerOfBatch, Turns> turns;
+  std::map<LayerOfBatch, Stints> stints;
   for (size_t worker = 0; worker < workers.size(); ++worker) {
     std::map<uint8_t, uint8_t> latest_layer;  // by micro-batch
     for (const ZoneEvent& event : workers[worker].events) {
       if (event.zone != zone || event.began < first) continue;
-      Turns& same = turns[{event.layer, event.micro_batch}];
+      Stints& same = stints[{event.layer, event.micro_batch}];
       const auto [latest, is_first] = latest_layer.try_emplace(event.micro_batch, event.layer);
       if (is_first || std::exchange(latest->second, event.layer) != event.layer)
         same.push_back({.worker = worker, .began = event.began});
@@ -54,12 +54,12 @@ std::map<LayerOfBatch, Turns> turns_in(std::span<const WorkerTrace> workers, Zon
       same.back().rows += event.rows;
     }
   }
-  return turns;
+  return stints;
 }
 
-Micros usual_round(const std::map<LayerOfBatch, Turns>& turns) {
+Micros usual_round(const std::map<LayerOfBatch, Stints>& stints) {
   std::vector<Micros> rounds;
-  for (const auto& [layer, same] : turns) {
+  for (const auto& [layer, same] : stints) {
     for (size_t i = 1; i < same.size(); ++i) {
       if (same[i].worker == same[i - 1].worker) rounds.push_back(same[i].began - same[i - 1].began);
     }
@@ -67,20 +67,20 @@ Micros usual_round(const std::map<LayerOfBatch, Turns>& turns) {
   return quantile(std::move(rounds), 0.5);
 }
 
-std::vector<Turns> split_by_round(Turns turns, Micros round_us) {
-  std::ranges::sort(turns, {}, &Turn::began);
-  std::vector<Turns> rounds;
-  for (const Turn& turn : turns) {
-    if (rounds.empty() || turn.began > rounds.back().front().began + round_us / 2) rounds.emplace_back();
-    rounds.back().push_back(turn);
+std::vector<Stints> split_by_round(Stints stints, Micros round_us) {
+  std::ranges::sort(stints, {}, &Stint::began);
+  std::vector<Stints> rounds;
+  for (const Stint& stint : stints) {
+    if (rounds.empty() || stint.began > rounds.back().front().began + round_us / 2) rounds.emplace_back();
+    rounds.back().push_back(stint);
   }
   return rounds;
 }
 
-int64_t median_of(const Turns& turns, int64_t Turn::* field) {
+int64_t median_of(const Stints& stints, int64_t Stint::* field) {
   std::vector<int64_t> values;
-  values.reserve(turns.size());
-  for (const Turn& turn : turns) values.push_back(turn.*field);
+  values.reserve(stints.size());
+  for (const Stint& stint : stints) values.push_back(stint.*field);
   return quantile(std::move(values), 0.5);
 }
 
@@ -89,7 +89,7 @@ std::string milliseconds(double us) {
 }
 std::string percent(double share) { return fmt::format("{:.1f}%", 100 * share); }
 
-std::string likeliest_cause(const Straggler& it, const Phase& phase) {
+std::string likeliest_cause(const LastWorker& it, const Phase& phase) {
   if (it.began_later_us > it.worked_longer_us) return "it began late";
   const double for_more_rows_us = (it.rows_ratio - 1) * phase.median_work_us;
   return for_more_rows_us > it.worked_longer_us / 2 ? "it had more rows" : "it was slower";
@@ -97,7 +97,7 @@ std::string likeliest_cause(const Straggler& it, const Phase& phase) {
 
 std::string describe_phase(Zone zone, const Phase& phase) {
   std::vector<TableRow> rows{{"Last", "Of layers", "Began later, ms", "Worked longer, ms", "Rows", "Why"}};
-  for (const Straggler& it :
+  for (const LastWorker& it :
        std::span(phase.stragglers).first(std::min(phase.stragglers.size(), kStragglersShown))) {
     rows.push_back({it.name, percent(it.share_of_layers), milliseconds(it.began_later_us),
                     milliseconds(it.worked_longer_us), fmt::format("{:.2f}x", it.rows_ratio),
@@ -132,22 +132,22 @@ std::string describe_shares(std::span<const WorkerTrace> workers, Micros round_u
 }  // namespace
 
 std::optional<Phase> find_phase(std::span<const WorkerTrace> workers, Zone zone) {
-  const std::map<LayerOfBatch, Turns> turns = turns_in(workers, zone);
-  Phase phase{.round_us = usual_round(turns)};
+  const std::map<LayerOfBatch, Stints> stints = stints_in(workers, zone);
+  Phase phase{.round_us = usual_round(stints)};
   if (phase.round_us == 0) return std::nullopt;
-  std::map<size_t, Straggler> sums;
-  for (const auto& [layer, same] : turns) {
-    for (const Turns& round : split_by_round(same, phase.round_us)) {
+  std::map<size_t, LastWorker> sums;
+  for (const auto& [layer, same] : stints) {
+    for (const Stints& round : split_by_round(same, phase.round_us)) {
       if (round.size() < 2) continue;
-      const Turn last = std::ranges::max(round, {}, &Turn::ended);
+      const Stint last = std::ranges::max(round, {}, &Stint::ended);
       ++phase.layers;
-      phase.median_work_us += median_of(round, &Turn::work_us);
-      phase.tail_us += last.ended - median_of(round, &Turn::ended);
-      Straggler& sum = sums[last.worker];
+      phase.median_work_us += median_of(round, &Stint::work_us);
+      phase.tail_us += last.ended - median_of(round, &Stint::ended);
+      LastWorker& sum = sums[last.worker];
       sum.share_of_layers += 1;
-      sum.began_later_us += last.began - median_of(round, &Turn::began);
-      sum.worked_longer_us += last.work_us - median_of(round, &Turn::work_us);
-      sum.rows_ratio += static_cast<double>(last.rows) / std::max<int64_t>(median_of(round, &Turn::rows), 1);
+      sum.began_later_us += last.began - median_of(round, &Stint::began);
+      sum.worked_longer_us += last.work_us - median_of(round, &Stint::work_us);
+      sum.rows_ratio += static_cast<double>(last.rows) / std::max<int64_t>(median_of(round, &Stint::rows), 1);
     }
   }
   if (phase.layers == 0) return std::nullopt;
@@ -158,7 +158,7 @@ std::optional<Phase> find_phase(std::span<const WorkerTrace> workers, Zone zone)
     phase.stragglers.push_back({workers[worker].name, times / phase.layers, sum.began_later_us / times,
                                 sum.worked_longer_us / times, sum.rows_ratio / times});
   }
-  std::ranges::stable_sort(phase.stragglers, std::greater(), &Straggler::share_of_layers);
+  std::ranges::stable_sort(phase.stragglers, std::greater(), &LastWorker::share_of_layers);
   return phase;
 }
 

@@ -20,7 +20,7 @@ struct WorkerTrace {
 
 // A worker that ended a zone after all the others. Each figure is a mean over the layers in which it did, and
 // is measured against the median worker.
-struct Straggler {
+struct LastWorker {
   std::string name;
   double share_of_layers = 0;
   double began_later_us = 0;
@@ -33,8 +33,8 @@ struct Phase {
   size_t layers = 0;
   Micros round_us = 0;  // until the same layer comes again
   double median_work_us = 0;
-  double tail_us = 0;                 // from the median worker's end to the last one's
-  std::vector<Straggler> stragglers;  // the most frequent first
+  double tail_us = 0;                  // from the median worker's end to the last one's
+  std::vector<LastWorker> stragglers;  // the most frequent first
 };
 
 // Empty unless some layer was seen twice, and on several workers.
