@@ -29,7 +29,7 @@ Dispatcher::Dispatcher(const EngineContext& context)
 void Dispatcher::dispatch(LayerExchange& exchange) {
   const TimedZone zone(Zone::kPacking);
   const Micros now = exchange.began = context_.clock.now();
-  if (in_step_) exchange.tick = lockstep_.take_tick(exchange, now);
+  if (in_step_) exchange.tick = lockstep_.take_tick(exchange);
   visits_.clear();
   for (uint32_t row = 0; row < exchange.batch->rows(); ++row) {
     for (const Choice& choice : exchange.batch->choices(row)) visits_.push_back({row, choice});

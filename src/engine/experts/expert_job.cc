@@ -1,6 +1,7 @@
 #include "engine/experts/expert_job.h"
 
 #include "base/zones.h"
+#include "engine/experts/ticks.h"
 
 namespace moehub {
 
@@ -18,7 +19,7 @@ bool ExpertJob::can_serve(const ExpertCall& call) const {
 
 bool ExpertJob::run_slice() {
   if (calls.empty()) return true;
-  TimedZone zone(Zone::kExperts, {calls.front().call.layer});
+  TimedZone zone(Zone::kExperts, {calls.front().call.layer, 0, micro_batch_of(calls.front().call.tick)});
   began_ = context_.clock.now();
   batch_.clear();
   rows_of_.assign(context_.config.experts, 0);

@@ -9,6 +9,7 @@ namespace moehub {
 struct LayerExchange {
   Batch* batch = nullptr;
   uint32_t streams = 0;  // that are decoding
+  uint32_t micro_batch = 0;
   uint32_t layer = 0;
 
   // The dispatcher sets these.

@@ -1,7 +1,6 @@
 #include "engine/experts/lockstep.h"
 
 #include "base/probe.h"
-#include "plan/stage_costs.h"
 
 namespace moehub {
 namespace {
@@ -21,67 +20,64 @@ Lockstep::Lockstep(const EngineContext& context, ExpertHolders& holders)
   for (PartId span = 0; span < context.layout.spans.size(); ++span) spans_.push_back({.told = {span}});
 }
 
-Tick Lockstep::take_tick(const LayerExchange& pass, Micros now) {
-  const PartId span = context_.layout.span_of(pass.layer);
-  const Span& layers = context_.layout.spans[span];
-  SpanState& state = spans_[span];
-  const bool is_alone = goes_alone(pass, span, now);
-  std::erase_if(state.promises, [&](const Promise& promise) {
-    return promise.pass == &pass || (promise.is_for_next_round && pass.layer == layers.first_layer);
-  });
-  if (is_alone) return kNoTick;
-  const Tick tick = tick_of(layers, pass.layer, state.front, pass.streams > 0);
-  state.promises.push_back(
-      {&pass, tick + 1, pass.streams, pass.layer + 1 == layers.first_layer + layers.layer_count});
-  return tick;
+bool Lockstep::can_go_alone(PartId span) {
+  return holders_.are_all_here(span) && !holders_.servers[context_.transport.self()].silent;
 }
 
 // A runner that reads alone keeps its own server from the others' calls, so a team shares all or nothing.
-bool Lockstep::goes_alone(const LayerExchange& pass, PartId span, Micros now) {
-  if (!holders_.are_all_here(span) || holders_.servers[context_.transport.self()].silent) return false;
-  if (pass.layer != context_.layout.spans[span].first_layer) return pass.tick == kNoTick;
-  SpanState& state = spans_[span];
-  state.needs_team = !is_quicker_alone(span, pass.batch->rows());
-  return !state.needs_team && now >= state.others_need_team_until;
-}
-
-// A pass of few rows saves less by sharing its work than the exchange costs.
-bool Lockstep::is_quicker_alone(PartId span, uint32_t rows) {
-  const uint32_t team = holders_.team(span).size();
-  const double rows_passed_on = rows * context_.config.experts_per_token * (1 - 1.0 / team);
-  const double saved_ns = costs_.ns(reads_saved_by_sharing(context_.config, rows, team), rows_passed_on);
-  if (saved_ns / 1000 >= exchange_us(wire_us_, 0, team)) return false;
+bool Lockstep::goes_alone(PartId span, bool is_quicker, Micros now) {
+  if (!can_go_alone(span)) return false;
+  spans_[span].needs_team = !is_quicker;
+  if (!is_quicker || now < spans_[span].others_need_team_until) return false;
   MOEHUB_PROBE("engine.experts_read_alone");
   // It fades, so that a bad moment on the network is not believed for ever.
   wire_us_ -= wire_us_ / kWireMemoryPasses;
   return true;
 }
 
+void Lockstep::begin(LayerExchange& pass, PartId span, bool is_alone, Micros now) {
+  // It cannot come to another span before this pass ends, which may be waiting for that span's runners.
+  for (SpanState& state : spans_) std::erase_if(state.promises, std::mem_fn(&Promise::is_for_next_round));
+  const uint32_t layer = context_.layout.spans[span].first_layer;
+  pass.tick = is_alone ? kNoTick : promise(pass, span, layer, now + kWaitForNextLayer * patience());
+}
+
+Tick Lockstep::promise(const LayerExchange& pass, PartId span, uint32_t layer, Micros lapses_at) {
+  withdraw(pass, span);
+  const Span& layers = context_.layout.spans[span];
+  const bool is_for_next_round = layer == layers.first_layer + layers.layer_count;
+  // The next round's plan may put its rows in either micro-batch.
+  const Tick tick =
+      tick_of(layers, layer, is_for_next_round ? 0 : pass.micro_batch, spans_[span].front, pass.streams > 0);
+  spans_[span].promises.push_back({&pass, tick, pass.streams, is_for_next_round, lapses_at});
+  return tick;
+}
+
+Tick Lockstep::take_tick(const LayerExchange& pass) {
+  const PartId span = context_.layout.span_of(pass.layer);
+  if (pass.tick == kNoTick && can_go_alone(span)) return kNoTick;
+  const Tick tick = promise(pass, span, pass.layer, kNever);
+  Promise& next = spans_[span].promises.back();
+  next.is_for_next_round = layers_until(tick) % context_.layout.spans[span].layer_count == 0;
+  next.tick += kMostMicroBatches - (next.is_for_next_round ? pass.micro_batch : 0);
+  return tick;
+}
+
 void Lockstep::combined(const LayerExchange& pass, Micros now) {
   patience_.add_layer(now - pass.began);
-  const PartId span = context_.layout.span_of(pass.layer);
-  for (Promise& promise : spans_[span].promises) {
-    if (promise.pass != &pass) continue;
-    promise.lapses_at = now + kWaitForNextLayer * patience();
-    // It may have just learned that its round is over, and must not hold up a crew that it waits for.
-    promise.tick = tick_of(context_.layout.spans[span], pass.layer + 1, spans_[span].front, pass.streams > 0);
-  }
+  // It may have just learned that its round is over, and must not hold up a crew that it waits for.
+  if (pass.tick != kNoTick)
+    promise(pass, context_.layout.span_of(pass.layer), pass.layer + 1, now + kWaitForNextLayer * patience());
 }
 
 void Lockstep::withdraw(const LayerExchange& pass, PartId span) {
   std::erase_if(spans_[span].promises, [&](const Promise& promise) { return promise.pass == &pass; });
 }
 
-void Lockstep::keep_place(PartId span, Micros until) {
+void Lockstep::keep_place(const LayerExchange& pass, PartId span, Micros until) {
   for (Promise& promise : spans_[span].promises) {
-    if (promise.is_for_next_round) promise.lapses_at = until;
+    if (promise.pass == &pass) promise.lapses_at = until;
   }
-}
-
-// It cannot come to another span before this pass ends, which may be waiting for that span's runners.
-void Lockstep::note_pass_begun(PartId span, Micros now) {
-  for (PartId each = 0; each < spans_.size(); ++each)
-    keep_place(each, each == span ? now + kWaitForNextLayer * patience() : now);
 }
 
 void Lockstep::on_report(const LayerExchange& pass, const TickReport& report, std::optional<Micros> wire_us) {

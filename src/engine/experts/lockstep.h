@@ -15,15 +15,18 @@ class Lockstep {
  public:
   Lockstep(const EngineContext& context, ExpertHolders& holders);
 
-  // kNoTick for a pass that is quicker reading its experts alone. Follow its calls with poll().
-  Tick take_tick(const LayerExchange& pass, Micros now);
+  // Whether the runner may read the span's experts itself in this round, given whether that would be quicker.
+  bool goes_alone(PartId span, bool is_quicker, Micros now);
+  // Servers hold the pass's first tick from now on. One that goes alone has no ticks.
+  void begin(LayerExchange& pass, PartId span, bool is_alone, Micros now);
+  // Follow its calls with poll().
+  Tick take_tick(const LayerExchange& pass);
   // All of its calls have been answered.
   void combined(const LayerExchange& pass, Micros now);
   // It has no rows left, and ends before its last layer.
   void withdraw(const LayerExchange& pass, PartId span);
-  // Between two passes: servers hold the span's next round for this runner, but no longer than `until`.
-  void keep_place(PartId span, Micros until);
-  void note_pass_begun(PartId span, Micros now);
+  // The pass has ended. Servers hold the next round for this runner, but no longer than `until`.
+  void keep_place(const LayerExchange& pass, PartId span, Micros until);
   void set_has_prompt(bool has_prompt) { has_prompt_ = has_prompt; }
   RoundLoad others_load(PartId span, Micros now) const;
 
@@ -37,6 +40,7 @@ class Lockstep {
   Micros wire_us() const { return static_cast<Micros>(wire_us_); }
   // The same, or what probes of the span's team say, if that is more.
   Micros round_trip_us(PartId span) const;
+  ExpertCosts expert_costs() const { return costs_; }
   Micros patience() const { return patience_.us(); }
 
  private:
@@ -61,8 +65,9 @@ class Lockstep {
     std::map<Address, Heard> others;
   };
 
-  bool goes_alone(const LayerExchange& pass, PartId span, Micros now);
-  bool is_quicker_alone(PartId span, uint32_t rows);
+  bool can_go_alone(PartId span);
+  // Replaces the pass's promise by one for `layer`, which may be just past the span.
+  Tick promise(const LayerExchange& pass, PartId span, uint32_t layer, Micros lapses_at);
 
   EngineContext context_;
   ExpertHolders& holders_;

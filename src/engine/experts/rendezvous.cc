@@ -5,12 +5,14 @@
 namespace moehub {
 
 Address Rendezvous::steward(Tick tick) const {
-  return runners_.empty() ? Address{} : std::next(runners_.begin(), tick % runners_.size())->first;
+  return runners_.empty() ? Address{}
+                          : std::next(runners_.begin(), layers_until(tick) % runners_.size())->first;
 }
 
 // A server that has just started learns how far the others are.
 void Rendezvous::on_call(Tick tick) {
-  if (tick > span_.layer_count) front_ = std::max(front_, tick - span_.layer_count);
+  const Tick round = span_.layer_count * kMostMicroBatches;
+  if (tick > round) front_ = std::max(front_, tick - round);
 }
 
 void Rendezvous::on_promise(Address runner, Tick tick, Micros now) {
@@ -25,7 +27,8 @@ Micros Rendezvous::hold(Tick tick, Micros now) {
   const Micros goes_on_at = holding_since_ + kLongestHold * patience_.us();
   for (auto entry = runners_.begin(); entry != runners_.end();) {
     auto& [address, runner] = *entry;
-    const bool awaited = runner.next <= tick && runner.next > last_tick_left_behind(span_, front_, true);
+    const bool awaited =
+        runner.next <= tick && layers_until(runner.next) > last_layer_left_behind(span_, front_, true);
     const Micros due = awaited ? std::min(gives_up_at(address, runner, now), goes_on_at) : kNever;
     if (now >= due) {
       MOEHUB_PROBE("engine.runner_left_behind");
@@ -37,7 +40,8 @@ Micros Rendezvous::hold(Tick tick, Micros now) {
   }
   if (next != kNever) return next;
   // A server that owns little is not called in every tick.
-  if (tick > front_) patience_.add_layer((now - std::exchange(front_began_, now)) / (tick - front_));
+  if (const int64_t layers = layers_until(tick) - layers_until(front_); layers > 0)
+    patience_.add_layer((now - std::exchange(front_began_, now)) / layers);
   front_ = std::max(front_, tick);
   holding_since_ = kNever;
   return now;

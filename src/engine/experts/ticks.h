@@ -16,21 +16,33 @@
 
 namespace moehub {
 
+// Each layer of a round has this many ticks, of which a team may use only the first. Servers take a layer's
+// micro-batches in turn, so one computes while the other travels, and neither can get ahead. A stream may
+// therefore be in either one in any round.
+constexpr uint32_t kMostMicroBatches = 2;
+
+// The layers of all rounds so far, with the tick's own.
+inline uint64_t layers_until(Tick tick) { return tick / kMostMicroBatches; }
+inline uint32_t micro_batch_of(Tick tick) { return tick % kMostMicroBatches; }
+
 // A pass that is further behind than this goes on when the others next come by. Catching up a layer delays
-// every stream by about half a layer, and waiting doubles a gap of one runner's, or delays one first token.
+// every stream by a round trip or more. That is better than doubling one stream's gap, but no first token is
+// worth it, so a prompt gets only the slack that a punctual pass needs.
 inline uint32_t layers_to_catch_up(const Span& span, bool decodes) {
-  return std::min(span.layer_count - 1, 2 + span.layer_count / (decodes ? 5 : 12));
+  return std::min<uint32_t>(span.layer_count - 1, 2 + (decodes ? span.layer_count / 5 : 0));
 }
 
-inline Tick last_tick_left_behind(const Span& span, Tick front, bool decodes) {
-  return front - std::min<Tick>(front, layers_to_catch_up(span, decodes));
+// In the count of layers_until().
+inline uint64_t last_layer_left_behind(const Span& span, Tick front, bool decodes) {
+  return layers_until(front) - std::min<uint64_t>(layers_until(front), layers_to_catch_up(span, decodes));
 }
 
-// The first tick of `layer` that has not been left behind.
-inline Tick tick_of(const Span& span, uint32_t layer, Tick front, bool decodes) {
-  const Tick first = last_tick_left_behind(span, front, decodes) + 1;
-  const Tick wanted = layer - span.first_layer + 1;
-  return first + (wanted + span.layer_count - first % span.layer_count) % span.layer_count;
+// The micro-batch's first tick of `layer` that has not been left behind.
+inline Tick tick_of(const Span& span, uint32_t layer, uint32_t micro_batch, Tick front, bool decodes) {
+  const uint64_t first = last_layer_left_behind(span, front, decodes) + 1;
+  const uint64_t wanted = layer - span.first_layer + 1;
+  const uint64_t ahead = (wanted + span.layer_count - first % span.layer_count) % span.layer_count;
+  return (first + ahead) * kMostMicroBatches + micro_batch;
 }
 
 // The least Patience. It is about half of what a hedge costs: one core's time to read a sixteenth of a

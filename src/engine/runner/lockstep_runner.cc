@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "engine/runner/gathering.h"
 #include "engine/runner/prompt_sharing.h"
 #include "engine/runner/span_runner.h"
@@ -7,12 +8,14 @@ namespace moehub {
 namespace {
 
 // Each reads the dense weights again.
-constexpr size_t kMostPassesInARound = 4;
+constexpr size_t kMostPassesInARound = 5;
 
 class LockstepRunner final : public SpanRunner {
  public:
   LockstepRunner(const EngineContext& context, Holdings& holdings)
-      : SpanRunner(context, holdings), sharing_(context, caches_, queue_, dispatcher_), gathering_(context) {}
+      : SpanRunner(context, holdings),
+        sharing_(context, caches_, queue_, dispatcher_, [this] { return facts(0, context_.clock.now()); }),
+        gathering_(context) {}
 
   void on_message(const Envelope& envelope) override {
     SpanRunner::on_message(envelope);
@@ -34,7 +37,7 @@ class LockstepRunner final : public SpanRunner {
   Micros start_passes(Micros now) override {
     dispatcher_.lockstep().set_has_prompt(has_prompt_for_next_round());
     const Micros shared_at = tuning_.has_crews ? share_prompts(now) : kNever;
-    return std::min(shared_at, start_pass(now));
+    return std::min(shared_at, start_round(now));
   }
 
   // In a single stage, steps that come just too late can catch up with the round, and streams that are back
@@ -50,20 +53,30 @@ class LockstepRunner final : public SpanRunner {
             passes_.front().layers_done() + 1 < layers_to_catch_up(context_.layout.spans[0], decoding));
   }
 
-  Slicing slicing(PartId span, Micros now) {
-    note_load();
-    RoundLoad team = dispatcher_.lockstep().others_load(span, now);
+  WaitingPiece first_piece() const {
+    if (queue_.ready_steps(false).empty()) return {};
+    const QueuedStep& piece = queue_.ready_steps(false).front();
+    return {piece.position, piece.rows(), piece.rows_of_prompt_after(), queue_.ready_rows(false),
+            queue_.prompt_share()};
+  }
+
+  RoundFacts facts(PartId span, Micros now) {
+    const Lockstep& lockstep = dispatcher_.lockstep();
+    const std::vector<Address>& runners = dispatcher_.holders().runners(span);
     const bool are_away = load_.decoding.passes > 0 || gathering_.awaits_streams(now);
-    const auto streams = std::max<uint32_t>(queue_.ready_steps(true).size(), are_away ? streams_ : 0);
-    team.streams += streams;
-    ++team.prompts;
-    return {context_.config,
-            load_,
-            queue_.prompt_share(),
-            team,
-            context_.settings.planned_streams,
-            dispatcher_.lockstep().round_trip_us(span),
-            streams};
+    RoundFacts facts{.model = context_.config,
+                     .streams = std::max<uint32_t>(queue_.ready_steps(true).size(), are_away ? streams_ : 0),
+                     .piece = first_piece(),
+                     .team = lockstep.others_load(span, now),
+                     .planned_streams = context_.settings.planned_streams,
+                     .runners = std::max<uint32_t>(runners.size(), 1),
+                     .place = static_cast<uint32_t>(std::ranges::count_if(
+                         runners, [&](Address it) { return it < context_.transport.self(); })),
+                     .servers = std::max<uint32_t>(dispatcher_.holders().team(span).size(), 1),
+                     .costs = {lockstep.round_trip_us(span), load_.layer_row_us, lockstep.expert_costs()}};
+    facts.team.streams += facts.streams;
+    facts.team.prompts += facts.piece.rows > 0;
+    return facts;
   }
 
   Micros share_prompts(Micros now) {
@@ -73,11 +86,11 @@ class LockstepRunner final : public SpanRunner {
                           .can_begin = holds_span && may_begin(false),
                           .is_leaving = holdings_.draining,
                           .between_rounds_us = gathering_.usual_return_us()},
-                         slicing(0, now), now);
+                         now);
   }
 
-  // Usually one pass at a time, with prompts riding along. Returns when to look again.
-  Micros start_pass(Micros now) {
+  // Or joins the one that has just begun. Returns when to look again.
+  Micros start_round(Micros now) {
     const bool decodes = queue_.ready_rows(true) > 0 && may_begin(true);
     const bool takes_pieces = queue_.ready_rows(false) > 0 && may_begin(false);
     if (!decodes && !sharing_.waiting_slice() && (!takes_pieces || sharing_.awaits_aides(now))) return kNever;
@@ -86,21 +99,32 @@ class LockstepRunner final : public SpanRunner {
         std::max(gathering_.begin_at(line, !passes_.empty()), sharing_.plan_awaited_until());
     if (now < begin_at) return begin_at;
     const PartId span = sharing_.waiting_slice() ? 0 : choose_span(decodes, takes_pieces);
-    if (takes_pieces) sharing_.plan(slicing(span, now), now);
+    if (takes_pieces) sharing_.plan(now);
+    const bool shares = sharing_.waiting_slice() != nullptr;
+    const RoundPlan plan = plan_round(facts(span, now));
+    const bool is_alone = dispatcher_.lockstep().goes_alone(span, plan.is_quicker_alone && !shares, now);
+    const uint32_t stream_rows = gathering_.rows_to_take(line);
+    const uint32_t piece_rows = takes_pieces && !shares ? plan.slice_rows : 0;
+    const bool streams_go_second = !is_alone && plan.micro_batch_of_streams == 1;
+    start_pass(span, 0, streams_go_second ? 0 : stream_rows, piece_rows, is_alone, now);
+    if (streams_go_second) start_pass(span, 1, stream_rows, 0, is_alone, now);
+    return 0;
+  }
+
+  void start_pass(PartId span, uint32_t micro_batch, uint32_t stream_rows, uint32_t piece_rows, bool is_alone,
+                  Micros now) {
     const PassChoice choice{
-        .decoding_rows = gathering_.rows_to_take(line),
-        .piece_rows = takes_pieces && !sharing_.waiting_slice() ? slicing(span, now).rows(1) : 0,
-        .on_lane = true,
-        .takes_team = true};
+        .decoding_rows = stream_rows, .piece_rows = piece_rows, .on_lane = true, .takes_team = true};
     SpanPass& pass = take_steps(choice, span, now);
     pass.slice = sharing_.take_slice(pass.steps);
-    if (pass.steps.empty() && !pass.slice) return 0;
+    if (pass.steps.empty() && !pass.slice) return;
+    if (micro_batch > 0) MOEHUB_PROBE("engine.second_micro_batch");
     launch(choice, now);
+    pass.exchange().micro_batch = micro_batch;
+    dispatcher_.lockstep().begin(pass.exchange(), span, is_alone, now);
     if (tuning_.has_crews) work_.note_begun(passes_);
     gathering_.note_begun(pass.steps, now);
     if (pass.decodes()) streams_ = std::max(pass.streams(), load_.decoding.passes > 1 ? streams_ : 0);
-    dispatcher_.lockstep().note_pass_begun(pass.span, now);
-    return 0;
   }
 
   bool has_prompt_for_next_round() const {
@@ -112,7 +136,7 @@ class LockstepRunner final : public SpanRunner {
   void note_finished(SpanPass& pass, Micros now) override {
     if (tuning_.has_crews) work_.note_finished(pass, now);
     gathering_.note_finished(pass.steps, (now - pass.began()) / pass.layers_done(), now);
-    dispatcher_.lockstep().keep_place(pass.span, gathering_.place_kept_until());
+    dispatcher_.lockstep().keep_place(pass.exchange(), pass.span, gathering_.place_kept_until());
     if (pass.slice) sharing_.finish_slice(pass.steps, pass.has_part(), now);
   }
 

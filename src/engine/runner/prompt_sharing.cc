@@ -13,8 +13,8 @@ constexpr Micros kWaitForAPlan = 2 * kMillisecond;
 }  // namespace
 
 PromptSharing::PromptSharing(const EngineContext& context, CacheDesk& caches, StepQueue& queue,
-                             Dispatcher& dispatcher)
-    : context_(context), caches_(caches), queue_(queue), dispatcher_(dispatcher) {}
+                             Dispatcher& dispatcher, std::function<RoundFacts()> facts)
+    : context_(context), caches_(caches), queue_(queue), dispatcher_(dispatcher), facts_(std::move(facts)) {}
 
 SharedSlice* PromptSharing::slice() {
   if (led_) return &*led_;
@@ -51,7 +51,7 @@ void PromptSharing::on_link_down(Address peer) {
   aide_.on_link_down(peer);
 }
 
-Micros PromptSharing::poll(const Work& work, const Slicing& slicing, Micros now) {
+Micros PromptSharing::poll(const Work& work, Micros now) {
   work_ = work;
   if (waiting_slice() && (!work.can_begin || slice()->is_given_up())) drop_waiting_slice(now);
   const Micros patience = dispatcher_.lockstep().patience();
@@ -61,11 +61,11 @@ Micros PromptSharing::poll(const Work& work, const Slicing& slicing, Micros now)
   const Aid unless_refused = work.is_in_a_pass ? Aid::kNotYet : Aid::kReady;
   const Micros next = std::min(rows_due, aide_.poll(refuses() ? Aid::kRefused : unless_refused, now));
 
-  if (!work.computes_own_pieces && !led_) gather_crew(slicing, now);
+  if (!work.computes_own_pieces && !led_) gather_crew(now);
   gathering_since_ = work.is_in_a_pass ? kNever : std::min(gathering_since_, now);
-  gathered_at_ = work.is_in_a_pass ? kNever : gathering_since_ + time_to_gather(slicing);
+  gathered_at_ = work.is_in_a_pass ? kNever : gathering_since_ + time_to_gather();
   if (awaits_aides(now)) return std::min(next, gathered_at_);
-  plan(slicing, now);
+  plan(now);
   return next;
 }
 
@@ -84,19 +84,20 @@ const QueuedStep* PromptSharing::piece_to_share(Micros now) const {
   return can_be_shared ? &piece : nullptr;
 }
 
-void PromptSharing::gather_crew(const Slicing& slicing, Micros now) {
+void PromptSharing::gather_crew(Micros now) {
   const QueuedStep* piece = piece_to_share(now);
   if (!piece) return crew_.dismiss();
   if (crew_.has_asked_about(*piece)) return;
-  crew_.ask(*piece, dispatcher_.holders().sound_runners(0, now), slicing.runners_wanted() - 1);
+  crew_.ask(*piece, dispatcher_.holders().sound_runners(0, now), plan_round(facts_(), kLargestCrew).crew - 1);
   gathering_since_ = kNever;
 }
 
 // Aides that are being sent rows should not miss the slice, or they would lack those too. But a plan has to
 // be there before the streams are back.
-Micros PromptSharing::time_to_gather(const Slicing& slicing) const {
+Micros PromptSharing::time_to_gather() const {
+  if (!crew_.is_asking()) return 0;
   const Micros patience = dispatcher_.lockstep().patience();
-  return slicing.team.streams == 0 ? 4 * patience : std::max(patience, work_.between_rounds_us * 3 / 4);
+  return facts_().team.streams == 0 ? 4 * patience : std::max(patience, work_.between_rounds_us * 3 / 4);
 }
 
 bool PromptSharing::awaits_aides(Micros now) const {
@@ -111,13 +112,14 @@ Micros PromptSharing::plan_awaited_until() const {
   return awaits_aides(gathering_since_) ? gathering_since_ + wait : 0;
 }
 
-void PromptSharing::plan(const Slicing& slicing, Micros now) {
+void PromptSharing::plan(Micros now) {
   const QueuedStep* piece = piece_to_share(now);
   if (slice() || !work_.can_begin || !piece || !crew_.has_asked_about(*piece) || crew_.ready_aides() == 0)
     return;
+  const uint32_t rows = plan_round(facts_(), crew_.ready_aides() + 1).slice_rows;
   queue_.take(0, false, 1, led_step_, now);
   QueuedStep& step = led_step_.front();
-  queue_.shorten(step, std::min(step.rows(), slicing.rows(crew_.ready_aides() + 1)));
+  queue_.shorten(step, std::min(step.rows(), rows));
   led_.emplace(context_, crew_.deal(step), step.cache);
   stage_ = Stage::kPlanned;
   // They can join another crew during this round.

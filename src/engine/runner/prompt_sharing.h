@@ -1,11 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "engine/experts/dispatcher.h"
 #include "engine/runner/aide.h"
 #include "engine/runner/crew.h"
-#include "engine/runner/slicing.h"
+#include "engine/runner/round_plan.h"
 
 namespace moehub {
 
@@ -22,12 +23,13 @@ class PromptSharing {
     Micros between_rounds_us = 0;  // usually
   };
 
-  PromptSharing(const EngineContext& context, CacheDesk& caches, StepQueue& queue, Dispatcher& dispatcher);
+  PromptSharing(const EngineContext& context, CacheDesk& caches, StepQueue& queue, Dispatcher& dispatcher,
+                std::function<RoundFacts()> facts);
 
   void on_message(const Envelope& envelope);
   void on_link_down(Address peer);
   // Call it before starting a pass. Returns when to look again.
-  Micros poll(const Work& work, const Slicing& slicing, Micros now);
+  Micros poll(const Work& work, Micros now);
   void drop_buffers() { rows_ = {}; }
 
   // No pass should begin only for the first piece, since its aides are about to be ready.
@@ -35,7 +37,7 @@ class PromptSharing {
   // Streams that are back early wait a moment for a plan, which would otherwise need a pass of its own.
   Micros plan_awaited_until() const;
   // A pass begins now, so whoever is ready will do.
-  void plan(const Slicing& slicing, Micros now);
+  void plan(Micros now);
   // One that is planned and in no pass yet, or null.
   SharedSlice* waiting_slice() { return stage_ == Stage::kPlanned ? slice() : nullptr; }
   // Gives that slice to a pass. If this runner leads it, its step is appended.
@@ -51,14 +53,15 @@ class PromptSharing {
   bool refuses() const { return work_.is_leaving || queue_.has_pieces(); }
   void drop_waiting_slice(Micros now);
   const QueuedStep* piece_to_share(Micros now) const;
-  Micros time_to_gather(const Slicing& slicing) const;
-  void gather_crew(const Slicing& slicing, Micros now);
+  Micros time_to_gather() const;
+  void gather_crew(Micros now);
   void keep_led_rows(const QueuedStep& step, SealedRows rows, Micros now);
 
   EngineContext context_;
   CacheDesk& caches_;
   StepQueue& queue_;
   Dispatcher& dispatcher_;
+  std::function<RoundFacts()> facts_;
   Crew crew_{context_};
   Aide aide_{context_, caches_, queue_};
   std::optional<SharedSlice> led_;

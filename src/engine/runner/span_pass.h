@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/zones.h"
 #include "engine/context.h"
 #include "engine/experts/dispatcher.h"
 #include "engine/holdings.h"
@@ -43,6 +44,7 @@ class SpanPass final : public Job {
   // Once done: the slice's part has come through every layer.
   bool has_part() const { return has_part_; }
 
+  LayerExchange& exchange() { return exchange_; }
   Micros began() const { return began_; }
   Micros advanced_at() const { return advanced_at_; }
   // Once done: spent computing, by the thread that ran it.
@@ -63,18 +65,22 @@ class SpanPass final : public Job {
   // Some of such a layer's arithmetic.
   class LayerJob final : public Job {
    public:
-    LayerJob(SpanPass& pass, void (SpanPass::*work)()) : pass_(pass), work_(work) {
+    LayerJob(SpanPass& pass, Zone zone, void (SpanPass::*work)()) : pass_(pass), zone_(zone), work_(work) {
       takes_team = is_done = true;
     }
     bool run_slice() override;
 
    private:
     SpanPass& pass_;
+    Zone zone_;
     void (SpanPass::*work_)();
   };
 
   // All but that of a slice.
   std::span<const QueuedStep> whole_steps() const;
+  ZoneWork zone_work() const {
+    return {weights_->layers[layer_index_].layer(), rows_, exchange_.micro_batch};
+  }
   void fill_batch();
   void end();
   bool nobody_reads_next_layer() const;
@@ -107,10 +113,12 @@ class SpanPass final : public Job {
   bool has_part_ = false;
   bool part_goes_on_ = false;  // through this layer
   bool part_is_sound_ = false;
-  LayerJob part_projection_{*this, &SpanPass::project_part};
-  LayerJob attention_{*this, &SpanPass::attend};
-  LayerJob part_attention_{*this, &SpanPass::attend_part};
-  LayerJob shared_expert_{*this, &SpanPass::add_shared_expert};
+  LayerJob part_projection_{*this, Zone::kAttention, &SpanPass::project_part};
+  LayerJob attention_{*this, Zone::kAttention, &SpanPass::attend};
+  LayerJob part_attention_{*this, Zone::kAttention, &SpanPass::attend_part};
+  LayerJob shared_expert_{*this, Zone::kSharedExpert, &SpanPass::add_shared_expert};
+  std::optional<TimedZone> under_way_;
+  std::optional<TimedZone> awaiting_replies_;
   Micros began_ = 0;
   Micros advanced_at_ = 0;
   std::atomic<Micros> layer_ended_at_ = 0;  // also in its last use

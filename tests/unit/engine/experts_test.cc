@@ -123,40 +123,21 @@ TEST(PaceMeter, ARunnersPaceDoesNotDependOnTheSizeOfItsPasses) {
   }
 }
 
-TEST(Ticks, APassCatchesUpALittleAndOtherwiseWaitsForTheNextRound) {
+TEST(Ticks, StreamsCatchUpALittleAndOtherPassesWaitForTheNextRound) {
   const Span span{10, 6};
-  EXPECT_EQ(tick_of(span, 10, kNoTick, false), 1);
-  const Tick front = tick_of(span, 13, 600, false);
-  EXPECT_EQ(tick_of(span, 14, front, false), front + 1);
-  EXPECT_EQ(tick_of(span, 12, front, false), front - 1);
-  EXPECT_EQ(tick_of(span, 11, front, false), front + 4);
-  EXPECT_EQ(tick_of(span, 11, front, true), front - 2);
-  EXPECT_EQ(tick_of(span, 10, front, true), front + 3);
-  EXPECT_EQ(tick_of({4, 1}, 4, 77, true), 78);
-}
-
-// Where arithmetic is the limit, a read is measured to cost next to nothing.
-TEST(Lockstep, OnlyAPassWithLittleWorkOfEitherKindGoesAlone) {
-  const ModelConfig model = *find_preset("slice");
-  const Layout layout = make_layout({LayoutKind::kMixed, 1, 2}, model);
-  const Settings settings;
-  SimNetwork network;
-  SimLane& lane = network.lane(Address::of(1));
-  LinkDelays delays(lane, lane);
-  const EngineContext context{model, layout, settings, lane, lane, delays};
-  std::vector<PartId> parts(layout.part_count());
-  std::iota(parts.begin(), parts.end(), 0);
-  ExpertHolders holders(context, kSecond);
-  holders.on_roster({{{1, 1, parts}, {2, 2, parts}}});
-  SpanCache cache(model, 0, 1, 32);
-  for (const uint32_t rows : {1, 27}) {
-    Batch batch(model, nullptr);
-    batch.add_rows(&cache, 0, rows, Bytes(rows * hidden_bytes(model)).data());
-    const LayerExchange pass{&batch};
-    Lockstep lockstep(context, holders);
-    for (int call = 0; call < 100; ++call) lockstep.on_report(pass, {.costs = {30'000, 30'000}}, 500);
-    EXPECT_EQ(lockstep.take_tick(pass, 0) == kNoTick, rows == 1);
+  constexpr Tick kLayer = kMostMicroBatches;
+  EXPECT_EQ(tick_of(span, 10, 0, kNoTick, false), kLayer);
+  const Tick front = tick_of(span, 13, 0, 600, false);
+  for (uint32_t batch = 0; batch < kMostMicroBatches; ++batch) {
+    for (const Tick seen : {front, front + 1}) {
+      EXPECT_EQ(tick_of(span, 14, batch, seen, false), front + batch + kLayer);
+      EXPECT_EQ(tick_of(span, 12, batch, seen, false), front + batch - kLayer);
+      EXPECT_EQ(tick_of(span, 11, batch, seen, false), front + batch + 4 * kLayer);
+      EXPECT_EQ(tick_of(span, 11, batch, seen, true), front + batch - 2 * kLayer);
+      EXPECT_EQ(tick_of(span, 10, batch, seen, true), front + batch + 3 * kLayer);
+    }
   }
+  EXPECT_EQ(tick_of({4, 1}, 4, 0, 77 * kLayer, true), 78 * kLayer);
 }
 
 class RendezvousTest : public testing::Test {
@@ -189,9 +170,9 @@ TEST_F(RendezvousTest, WaitsForARunnerThatAnswersButNotForASilentOne) {
 }
 
 TEST_F(RendezvousTest, AServerThatIsSeldomCalledIsNoMorePatient) {
-  for (Tick tick = 10; tick <= 1000; tick += 10) rendezvous_.hold(tick, tick * kAsk);
-  rendezvous_.on_promise(late_, 1001, 1000 * kAsk);
-  EXPECT_EQ(rendezvous_.hold(1001, 1001 * kAsk), 1003 * kAsk);
+  for (Tick layer = 10; layer <= 1000; layer += 10) rendezvous_.hold(layer * kMostMicroBatches, layer * kAsk);
+  rendezvous_.on_promise(late_, 1001 * kMostMicroBatches, 1000 * kAsk);
+  EXPECT_EQ(rendezvous_.hold(1001 * kMostMicroBatches, 1001 * kAsk), 1003 * kAsk);
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ TEST(Rendezvous, StreamsGoOnBesideARunnerThatNeverKeepsItsPromise) {
     cluster.network.on_send = nullptr;
     StuckRunner stuck(cluster.network.lane(Address::of(99)));
     for (uint32_t worker = 0; worker < kWorkers; ++worker)
-      stuck.promise(Address::of(EngineCluster::kFirstWorker + worker), latest + 2);
+      stuck.promise(Address::of(EngineCluster::kFirstWorker + worker), latest + 2 * kMostMicroBatches);
     cluster.expect_reference_answers();
     EXPECT_GT(stuck.questions, 0);
   }

@@ -1,0 +1,146 @@
+#include "engine/runner/round_plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/stage_costs.h"
+#include "protocol/scheduling.h"
+
+namespace moehub {
+namespace {
+
+// At a short context. Every layer waits for these rows' attention, but fewer would delay the first token.
+constexpr double kRowsAlone = 72;
+// What one runner can add to a round while the others' shared experts hide its lateness.
+constexpr double kRowsOfAPart = 18;
+// A crew that is short of aides takes more each, rather than another round.
+constexpr double kStretch = 2;
+// All streams also wait for these rows' experts, so a crew takes no more of a short prompt.
+constexpr double kRowsOfACrew = 144;
+// Prompts that come together share this many rows for each stream, so that the gaps stay even.
+constexpr double kPromptRowsForAStream = 0.7;
+// But none gets fewer than this: slower prompts would meet still more others.
+constexpr double kRowsInACrowd = 44;
+constexpr double kLeastRows = 8;
+// Of a row's dense work, the part that comes before its calls. The rest is the shared expert.
+constexpr double kAttentionShare = 0.5;
+
+constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
+
+// Over an early row's. Late in a long prompt, attention is most of it.
+double row_cost(const RoundFacts& facts) {
+  // A runner's other work for a row, with its shared expert, over its projections.
+  constexpr double kOtherWork = 2.5;
+  return std::max(1.0, 0.75 + attention_at(facts.model, facts.piece.position) / kOtherWork);
+}
+
+bool is_long(const WaitingPiece& piece) { return piece.rows_after > kShortPromptRows; }
+
+double rows_of_a_crew(const RoundFacts& facts) {
+  return is_long(facts.piece) ? 2 * kRowsOfACrew : kRowsOfACrew;
+}
+
+// For all the team's prompts together.
+double prompt_rows_in_a_round(const RoundFacts& facts) {
+  const uint32_t room = std::max(facts.team.streams, facts.planned_streams);
+  return std::max(kPromptRowsForAStream * room + (room - facts.team.streams), kRowsOfACrew);
+}
+
+// Equal slices take no more rounds.
+uint32_t slice_of(const RoundFacts& facts, double usual_rows, double least_rows) {
+  const uint32_t piece = prompt_rows_in_a_pass(facts.model);
+  const double backlog = std::max(1.0, facts.piece.ready_rows / (2.0 * piece));
+  const double fair_rows = prompt_rows_in_a_round(facts) / std::max(facts.team.prompts, 1U);
+  const double rows = std::min(usual_rows * backlog, std::max(fair_rows, kRowsInACrowd * backlog));
+  const uint32_t most =
+      facts.team.streams == 0
+          ? piece
+          : std::min<double>(std::max(rows * facts.piece.share / kUsualPromptShare, least_rows), piece);
+  const uint32_t left = facts.piece.rows;
+  return left <= most ? most : divide_up(left, divide_up(left, most));
+}
+
+// Over slow links a round is mostly wire, and so many rows fit in the prompts' share of its time.
+uint32_t rows_beside_the_wire(const RoundFacts& facts) {
+  // For one row's experts and messages in a layer, which all runners wait for.
+  constexpr double kTeamRowUs = 10;
+  constexpr double kMostPiecesInARound = 6;
+  const uint32_t prompts = std::max(facts.team.prompts, 1U);
+  const double row_us = facts.costs.dense_row_us.value_or(0) * row_cost(facts) + kTeamRowUs * prompts;
+  const double share = facts.piece.share;
+  return std::min(facts.costs.round_trip_us * share / (100 - share) / row_us,
+                  kMostPiecesInARound * prompt_rows_in_a_pass(facts.model) / prompts);
+}
+
+uint32_t slice_rows(const RoundFacts& facts, uint32_t crew) {
+  const double usual = crew == 1 ? kRowsAlone : crew * kRowsOfAPart * kStretch;
+  const double rows = std::min(usual / row_cost(facts), rows_of_a_crew(facts));
+  // Where few runners have many streams each, more prompts come to each too.
+  const uint32_t slice = slice_of(facts, std::max(rows, facts.streams / row_cost(facts)),
+                                  std::max(kLeastRows, crew * kLeastRows / 2));
+  return std::max(slice, rows_beside_the_wire(facts));
+}
+
+uint32_t wanted_crew(const RoundFacts& facts) {
+  // A crew takes from only one piece in a round.
+  if (std::min(rows_beside_the_wire(facts), facts.piece.ready_rows) > facts.piece.rows) return 1;
+  const uint32_t rows = std::min(slice_of(facts, rows_of_a_crew(facts), kLeastRows), facts.piece.rows);
+  const uint32_t parts = std::ceil(rows / std::max(kRowsOfAPart / row_cost(facts), kLeastRows / 2));
+  const uint32_t crew = std::clamp(parts, 1U, kLargestCrew);
+  if (!facts.costs.dense_row_us) return crew;
+  // Each layer has to wait for the keys and values. A short prompt beside streams would otherwise go in
+  // thinner slices, and the others would wait only for those rows' attention.
+  const double spread_rows = rows * (1 - 1.0 / crew);
+  const double saved_rows =
+      is_long(facts.piece) || facts.team.streams == 0
+          ? spread_rows
+          : kAttentionShare * (spread_rows - rows + std::min(rows, slice_rows(facts, 1)));
+  const double saved_us = saved_rows * row_cost(facts) * *facts.costs.dense_row_us;
+  return saved_us > facts.costs.round_trip_us / 2.0 ? crew : 1;
+}
+
+bool is_quicker_alone(const RoundFacts& facts, uint32_t rows) {
+  const double rows_passed_on = rows * facts.model.experts_per_token * (1 - 1.0 / facts.servers);
+  const double saved_ns =
+      facts.costs.experts.ns(reads_saved_by_sharing(facts.model, rows, facts.servers), rows_passed_on);
+  return saved_ns / 1000 < exchange_us(facts.costs.round_trip_us, 0, facts.servers);
+}
+
+// A server's time for its part of a batch.
+double experts_us(const RoundFacts& facts, double rows) {
+  return facts.costs.experts.ns(experts_reached(facts.model, rows), rows * facts.model.experts_per_token) /
+         facts.servers / 1000;
+}
+
+// A single batch leaves the workers idle for a round trip, less their shared experts. Two fill that time, but
+// both read the experts.
+bool gains_by_two(const RoundFacts& facts, double rows) {
+  if (!facts.costs.dense_row_us) return false;
+  const double shared_us = (1 - kAttentionShare) * *facts.costs.dense_row_us * rows / facts.runners;
+  return facts.costs.round_trip_us - shared_us > 2 * experts_us(facts, rows / 2) - experts_us(facts, rows);
+}
+
+// Dividing the runners, rather than each one's streams, adds no messages and no reads of dense weights. The
+// first few join the prompts, until the micro-batches are even.
+uint32_t micro_batch_of_streams(const RoundFacts& facts) {
+  const double prompt_rows = std::min(facts.team.prompts * kRowsAlone, prompt_rows_in_a_round(facts));
+  if (!gains_by_two(facts, facts.team.streams + prompt_rows)) return 0;
+  if (facts.piece.rows > 0) return 1;
+  const double streams_before = (facts.place + 0.5) * facts.team.streams / facts.runners;
+  return 2 * streams_before + prompt_rows < facts.team.streams ? 0 : 1;
+}
+
+}  // namespace
+
+RoundPlan plan_round(const RoundFacts& facts, uint32_t largest_crew) {
+  RoundPlan plan{.micro_batch_of_streams = micro_batch_of_streams(facts)};
+  if (facts.piece.rows > 0) {
+    plan.crew = std::min(wanted_crew(facts), largest_crew);
+    plan.slice_rows = slice_rows(facts, plan.crew);
+  }
+  plan.is_quicker_alone =
+      is_quicker_alone(facts, facts.streams + std::min(plan.slice_rows, facts.piece.ready_rows));
+  return plan;
+}
+
+}  // namespace moehub
