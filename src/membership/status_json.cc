@@ -44,6 +44,13 @@ std::pair<const char*, std::string> state_of(const Member& member) {
   return {"up", all == 0 ? "has room for no part" : ""};
 }
 
+// While layers are missing, any worker may be the one that brings them back. It can still be drained.
+bool is_safe_to_stop(const Member& member, const GroupView& view) {
+  const bool may_restore_service =
+      member.is_worker() && member.live && !member.report.draining && !view.missing_parts().empty();
+  return !may_restore_service && view.why_needed(member).empty();
+}
+
 Json node_json(const Member& member, const GroupView& view, const Ledger& ledger) {
   const Holder holder = view.holder(member.id) ? *view.holder(member.id) : Holder{};
   std::vector<PartId> served = holder.parts;
@@ -87,7 +94,7 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"disk_damaged_at", report.coordinator.damaged_wall / kSecond},
           {"flipped_bits", member.heard ? Json(last_told.flipped_bits) : Json()},
           {"flipped_bit_at", member.heard ? Json(last_told.flipped_wall / kSecond) : Json()},
-          {"safe_to_stop", view.why_needed(member).empty()}};
+          {"safe_to_stop", is_safe_to_stop(member, view)}};
 }
 
 Json parts_json(const GroupView& view) {

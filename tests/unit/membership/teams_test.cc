@@ -84,5 +84,16 @@ TEST(Teams, EveryWorkerRunsAgainAfterRandomAbsences) {
   }
 }
 
+TEST(Teams, NoWorkerIsSafeToStopWhileLayersAreMissing) {
+  SimulatedGroup group(team_of(15, kMemoryOfEightLayers), 1, full_model(8));
+  start_what_is_down(group);
+  for (const NodeConfig* worker : group.config.workers(0)) group.host(worker->name).load_time = 60 * kSecond;
+  group.network.run_for(2 * kSecond);
+  EXPECT_EQ(group.status()["safe_to_stop"], nlohmann::json({"c0", "c1", "c2"}));
+  EXPECT_EQ(group.command(AdminAction::kDrain, "w0").outcome, AdminOutcome::kDone);
+  group.network.run_for(kSecond);
+  EXPECT_EQ(group.status_of("w0")["safe_to_stop"], true);
+}
+
 }  // namespace
 }  // namespace moehub
