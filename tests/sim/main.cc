@@ -60,9 +60,10 @@ T& shared_zeroed() {
 
 void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& what) {
   ++progress.failures;
-  fmt::print("FAILED moehub_sim {}{}{}{}{}--replay {}: {}\n",
+  fmt::print("FAILED moehub_sim {}{}{}{}{}{}--replay {}: {}\n",
              options.sim.changing_groups ? "--changing-groups " : "",
              options.sim.scenario.is_healthy ? "--healthy " : "",
+             options.sim.scenario.has_large_experts ? "--large-experts " : "",
              options.sim.long_faults ? "--long-faults " : "",
              options.sim.scenario.groups > 0 ? fmt::format("--groups {} ", options.sim.scenario.groups) : "",
              options.sim.scenario.has_room_to_spare ? "--pauses " : "", seed, what);
@@ -147,6 +148,8 @@ int run(int argc, char** argv) {
   app.add_option("--replay", replayed, "Run this one seed, and print what happens");
   app.add_flag("--long-faults", options.sim.long_faults,
                "Also suspend machines, jump monotonic clocks and use a key twice");
+  app.add_flag("--large-experts", options.sim.scenario.has_large_experts,
+               "Schedule every seed as for large experts; default one in six");
   app.add_flag("--changing-groups", options.sim.changing_groups,
                "Instead add, switch and remove groups, with a cluster file for each node");
   app.add_flag("--healthy", options.sim.scenario.is_healthy,

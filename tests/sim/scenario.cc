@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/probe.h"
 #include "model/head_share.h"
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
@@ -72,10 +73,19 @@ void split_head(Scenario& scenario, const ModelConfig& model) {
     node.memory += scenario.layout.splits_head ? HeadShare::bytes_for(model, {0, model.vocabulary}) : 0;
 }
 
+void count_regime(const Layout& layout) {
+  if (layout.kind == LayoutKind::kSpans) MOEHUB_PROBE("sim.large_experts_in_spans");
+  if (layout.kind == LayoutKind::kPerLayer) MOEHUB_PROBE("sim.large_experts_per_layer");
+  if (layout.kind != LayoutKind::kMixed) return;
+  if (layout.spans.size() == 1) MOEHUB_PROBE("sim.large_experts_in_one_stage");
+  if (layout.spans.size() > 1) MOEHUB_PROBE("sim.large_experts_in_stages");
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions options) {
   Scenario scenario;
+  scenario.has_large_experts = moehub::has_large_experts(model);
   scenario.delay.least = dice.duration(20, 15 * kMillisecond);
   scenario.delay.jitter = scenario.delay.least * dice.pick({0, 1, 1, 4});
   scenario.link_timeout = dice.duration(300 * kMillisecond, 5 * kSecond);
@@ -105,6 +115,9 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
       dice.pick({LayoutKind::kSpans, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed});
   config.cut.spans = dice.between(1, model.layers);
   config.cut.shards_per_layer = dice.between(1, 2);
+  // The real job's layout, with its ring of shards.
+  if (scenario.has_large_experts && dice.one_in(2))
+    config.cut = {LayoutKind::kMixed, 1, static_cast<uint32_t>(dice.between(1, model.experts))};
 
   Settings& settings = config.settings;
   settings.hub_lanes = dice.between(1, 2);
@@ -133,9 +146,10 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
   scenario.small_workers = !scenario.tight_memory && dice.one_in(2) && cap_experts(config, model);
   scenario.layout = settle_layout(config, model).value();
   // As for large experts, whose placement takes other room than the planner has checked.
-  scenario.layout.in_step =
+  scenario.layout.in_step |=
       !scenario.layout.shards.empty() && !scenario.tight_memory && !scenario.small_workers && dice.one_in(2);
   if (model.vocabulary > IdRange::kUnit) split_head(scenario, model);
+  if (scenario.has_large_experts) count_regime(scenario.layout);
   return scenario;
 }
 
@@ -152,9 +166,11 @@ Micros Scenario::answer_time() const {
 
 std::string Scenario::describe() const {
   return fmt::format(
-      "{} groups, {} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}{}{}",
+      "{} groups, {} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} "
+      "us{}{}{}{}{}{}{}{}{}",
       config.groups().size(), config.coordinators(0).size(), config.workers(0).size(),
       layout_name(layout.kind), layout.spans.size(), delay.least, disk_latency,
+      has_large_experts ? ", large experts" : "", layout.in_step ? ", in step" : "",
       tight_memory ? ", tight memory" : "", short_deadline ? ", short deadline" : "",
       short_retention ? ", short retention" : "", changing_settings ? ", changing settings" : "",
       large_requests ? ", large requests" : "", broken_machines > 0 ? ", broken machines" : "",

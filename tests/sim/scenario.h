@@ -21,6 +21,7 @@ struct ScenarioOptions {
   uint32_t groups = 0;  // or as the seed decides
   bool has_room_to_spare = false;
   bool is_healthy = false;
+  bool has_large_experts = false;  // or as the seed decides
 };
 
 // The cluster that one seed runs.
@@ -37,6 +38,7 @@ struct Scenario {
   uint32_t api_call_one_in = 0;  // the rest speak protocol/reading.h themselves
   uint32_t most_users_in_a_burst = 0;
   bool is_healthy = false;  // it has crowds instead of faults
+  bool has_large_experts = false;
   bool has_flex_users = false;
   bool tight_memory = false;
   bool has_room_to_spare = false;  // in every group, for the streams of all

@@ -274,7 +274,7 @@ class Simulation {
 
 Verdict simulate(Workloads& workloads, uint64_t seed, SimOptions options) {
   if (options.changing_groups) return simulate_changing_groups(workloads.light, seed, options.verbose);
-  return Simulation(workloads.for_seed(seed), seed, options).run();
+  return Simulation(workloads.for_seed(seed, options.scenario.has_large_experts), seed, options).run();
 }
 
 }  // namespace moehub

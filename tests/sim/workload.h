@@ -28,7 +28,12 @@ class Workload {
   // The engine schedules and checkpoints a heavy model differently. A head of over 64 ids is split.
   explicit Workload(bool heavy, uint32_t vocabulary = 64);
 
-  const ModelConfig& model() const { return source_.config(); }
+  const ModelConfig& model() const { return model_; }
+  // The answers stay the same, so only the engine's choices change.
+  Workload& with_large_experts(bool are_large) {
+    model_.counts_as_large = are_large;
+    return *this;
+  }
   // Its first ids are the model's.
   const Tokenizer& tokenizer() const { return *tokenizer_; }
   const std::vector<Sample>& samples() const { return samples_; }
@@ -37,6 +42,7 @@ class Workload {
 
  private:
   SyntheticWeights source_;
+  ModelConfig model_ = source_.config();
   std::shared_ptr<const Tokenizer> tokenizer_ = Tokenizer::synthetic();
   std::vector<Sample> samples_;
   std::map<LayoutKind, HubWeights> hub_weights_;
@@ -49,9 +55,11 @@ struct Workloads {
   Workload light_split{false, 700};
   Workload heavy_split{true, 700};
 
-  Workload& for_seed(uint64_t seed) {
-    if (seed % 5 == 0) return seed % 3 == 0 ? heavy_split : light_split;
-    return seed % 3 == 0 ? heavy : light;
+  Workload& for_seed(uint64_t seed, bool wants_large_experts) {
+    if (seed % 3 != 0 && !wants_large_experts) return seed % 5 == 0 ? light_split : light;
+    const bool are_large = wants_large_experts || seed % 2 == 0;
+    const bool splits_head = seed % 5 == 0 || (are_large && seed % 5 < 3);
+    return (splits_head ? heavy_split : heavy).with_large_experts(are_large);
   }
 };
 
