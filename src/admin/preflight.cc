@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include <fmt/format.h>
 
@@ -24,6 +25,7 @@
 #include "net/network.h"
 #include "node/data_dir_lock.h"
 #include "node/descriptor_budget.h"
+#include "node/early_supply.h"
 #include "node/flip_log.h"
 #include "node/link_setup.h"
 #include "node/takeovers.h"
@@ -48,7 +50,7 @@ class Preflight {
   std::vector<Finding> run(const std::string& cluster_file, Micros wait) {
     note("arithmetic", arithmetic_self_test(), "the self-test passes");
     note("kernel", check_kernel(), "it has the system calls that links need");
-    const bool planned = check_model();
+    const bool planned = check_model(wait);
     check_cores();
     check_memory();
     check_ecc();
@@ -63,8 +65,9 @@ class Preflight {
         note("takeover", takeover, "");
       check_descriptors();
       check_api_files();
-      check_other_models();
+      check_other_models(wait);
     }
+    early_supply_.reset();
     const bool port_free = check_port("link port", self_.link);
     if (self_.api.port != 0) check_port("api port", self_.api);
     if (planned && secret && wait > 0) check_peers(*secret, port_free, wait);
@@ -79,8 +82,21 @@ class Preflight {
     return result.has_value();
   }
 
-  bool check_model() {
-    const Result<ModelFolder> model = open_model(pool_.model);
+  // As the node would, it fetches all but the weights: from nodes that run, or are being checked too.
+  Result<ModelFolder> find_model(const std::string& folder, Micros wait) {
+    if (wait == 0) return open_model(folder);
+    if (!early_supply_) {
+      const auto pause = [this, until = clock_.now() + wait](Micros time) {
+        std::this_thread::sleep_for(std::chrono::microseconds(time));
+        return clock_.now() < until;
+      };
+      early_supply_.emplace(spec_, pause);
+    }
+    return early_supply_->open_model(folder);
+  }
+
+  bool check_model(Micros wait) {
+    const Result<ModelFolder> model = find_model(pool_.model, wait);
     if (!model) return note("model", model, "");
     spec_.model = model->config;
     spec_.model_fingerprint = model->fingerprint;
@@ -106,20 +122,31 @@ class Preflight {
     const Result<Manifest> manifest = read_file(folder / "manifest.json").and_then(manifest_from_json);
     if (!manifest) return void(note("weights", manifest, ""));
     std::vector<std::string> lacking;
+    uint64_t lacking_bytes = 0;
     for (const auto& [name, record] : manifest->files) {
-      if (std::error_code missing; fs::file_size(folder / name, missing) != record.bytes)
-        lacking.push_back(name);
+      if (std::error_code missing; fs::file_size(folder / name, missing) == record.bytes) continue;
+      lacking.push_back(name);
+      lacking_bytes += record.bytes;
     }
     if (lacking.empty()) return;
-    findings_.push_back({Level::kWarning, "weights",
-                         fmt::format("{} of {} files are missing or have the wrong size, such as {}",
-                                     lacking.size(), manifest->files.size(), lacking.front())});
+    const uint64_t most = std::min(lacking_bytes, self_.memory);
+    std::error_code unknown;
+    const uint64_t free = fs::space(folder, unknown).available;
+    std::string obstacle;
+    if (free < most + (uint64_t{spec_.config.settings.min_free_disk_mib} << 20))
+      obstacle = fmt::format("the disk may be too small, with {} free", format_bytes(free));
+    if (access(folder.c_str(), W_OK) != 0) obstacle = fail_to("write in", folder).value().message;
+    findings_.push_back(
+        {obstacle.empty() ? Level::kOk : Level::kWarning, "weights",
+         fmt::format("{} of {} files are not here, such as {}; the node will fetch up to {}{}{}",
+                     lacking.size(), manifest->files.size(), lacking.front(), format_bytes(most),
+                     obstacle.empty() ? "" : ", but ", obstacle)});
   }
 
-  void check_other_models() {
+  void check_other_models(Micros wait) {
     for (const Offer& offer : offers_of(spec_.config)) {
       if (offer.folder != pool_.model)
-        note("model", open_model(offer.folder), offer.folder + " can be read too");
+        note("model", find_model(offer.folder, wait), offer.folder + " can be read too");
     }
   }
 
@@ -268,7 +295,7 @@ class Preflight {
       options.host = Endpoint().host;
       options.port = 0;
     }
-    const Result<Soundings> soundings = take_soundings(options, directory_of(config), plan);
+    const Result<Soundings> soundings = take_soundings(options, config, plan);
     if (!soundings) return void(note("link", soundings, ""));
     for (const NodeConfig* peer : peers) findings_.push_back(judge_link(*peer, *soundings));
     if (soundings->own) check_speed(*soundings->own, soundings->workers);
@@ -312,6 +339,8 @@ class Preflight {
   const NodeConfig self_;
   ClusterConfig pool_ = pool_of(spec_.config, self_.own_group());
   const bool has_own_cut_ = pool_ != pool_of(spec_.config, std::nullopt);
+  SystemClock clock_;
+  std::optional<EarlySupply> early_supply_;
   std::vector<Finding> findings_;
 };
 

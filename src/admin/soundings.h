@@ -6,6 +6,7 @@
 
 #include "membership/group_view.h"
 #include "net/network.h"
+#include "plan/cluster_config.h"
 
 namespace moehub {
 
@@ -45,7 +46,7 @@ struct Soundings {
 // Sounds the peers over real links, and answers their soundings, until each has answered a few times or the
 // wait is over. Then it measures the links to the workers that answered, which takes two seconds, and returns
 // once no peer is still asking.
-Result<Soundings> take_soundings(const NetworkOptions& options, const Directory& directory,
+Result<Soundings> take_soundings(const NetworkOptions& options, const ClusterConfig& config,
                                  const SoundingPlan& plan);
 
 }  // namespace moehub

@@ -22,7 +22,8 @@ struct DeploymentOptions {
     app.option_defaults()->always_capture_default();
     app.add_option("--hosts", hosts_file, "A file with one `HOST [rack=NAME] [site=NAME]` a line")
         ->required();
-    app.add_option("--model", deployment.model, "The model folder, at the same path here and on every host")
+    app.add_option("--model", deployment.model,
+                   "The model folder. One host must have it at this path, and the others fetch it there")
         ->required();
     app.add_option("--memory", memory, "Each machine's memory, such as 32GiB")->required();
     app.add_option("--threads", deployment.threads, "That share a large batch, on each node")

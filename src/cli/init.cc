@@ -22,6 +22,10 @@ void show_deployment(const ClusterConfig& config, const std::string& dir, const 
   }
   fmt::print("{}\nWrote the cluster's files in {}. `moehub files HOST` lists those to copy to a host.\n",
              format_table(rows), dir);
+  fmt::print(
+      "One host must have the model in {}. The others fetch what they need into that folder, so their\n"
+      "nodes must be able to make or write it, as the package's can below /srv/moehub.\n",
+      config.model);
   for (const std::string& crowd : find_crowded_coordinators(config))
     fmt::print("Warning: {}, which would stop without it.\n", crowd);
   if (!config.tls_ca.empty())

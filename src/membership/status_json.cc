@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/byte_text.h"
 #include "membership/budget_json.h"
 #include "membership/diagnosis.h"
 #include "plan/config_keys.h"
@@ -59,7 +60,11 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
   uint32_t streams = report.coordinator.streams;
   for (const PartUse& use : report.worker.load.parts) streams += use.streams;
   const Ledger::Recent recent = ledger.recent(member.id);
-  const auto [state, detail] = state_of(member);
+  auto [state, detail] = state_of(member);
+  if (const NodeFacts& facts = report.facts; facts.bytes_to_fetch > 0) {
+    detail += fmt::format("{}fetched {} of {}", detail.empty() ? "" : "; ", format_bytes(facts.fetched_bytes),
+                          format_bytes(facts.bytes_to_fetch));
+  }
   // Also while it is down, as it stays after too many flips.
   const NodeFacts& last_told = member.report.facts;
   return {{"name", member.config.name},
@@ -82,6 +87,8 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"parts", holder.parts},
           {"leaving", holder.leaving},
           {"loading", parts_to_load(member)},
+          {"fetched_bytes", report.facts.fetched_bytes},
+          {"bytes_to_fetch", report.facts.bytes_to_fetch},
           {"layers", layers_of(view.layout(), served)},
           {"round_trip_us", member.live ? member.round_trip() : 0},
           {"clock_offset_us", member.live ? member.clock_offset() : 0},

@@ -8,7 +8,7 @@
 #include "base/parallel.h"
 #include "model/checksum.h"
 #include "model/config_json.h"
-#include "model/manifest.h"
+#include "model/description.h"
 #include "model/safetensors.h"
 #include "model/synthetic.h"
 #include "model/tensors.h"
@@ -19,21 +19,6 @@ namespace moehub {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* kConfigFile = "config.json";
-constexpr const char* kManifestFile = "manifest.json";
-constexpr const char* kTokenizerFile = "tokenizer.model";
-
-std::string file_name_of(const TensorSpec& tensor) { return tensor.group + ".safetensors"; }
-
-// Puts the path before the parser's complaint.
-template <typename Parser>
-auto parse_file(const fs::path& path, Parser parse) {
-  return read_file(path).and_then([&](const std::string& text) {
-    return parse(text).map_error(
-        [&](const Error& error) { return Error{path.string() + " " + error.message}; });
-  });
-}
 
 class StoredWeights final : public TensorSource {
  public:
@@ -46,12 +31,12 @@ class StoredWeights final : public TensorSource {
     return read_with_parity(tensor, out).map([](uint8_t /*parity*/) {});
   }
   Result<uint8_t> read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const override {
-    return open(file_name_of(tensor)).and_then([&](const SafetensorsFile* file) {
+    return open(weight_file_name(tensor.group)).and_then([&](const SafetensorsFile* file) {
       return file->read(tensor, out);
     });
   }
   QuickRead quick_read(const TensorSpec& tensor) const override {
-    const Result<const SafetensorsFile*> file = open(file_name_of(tensor));
+    const Result<const SafetensorsFile*> file = open(weight_file_name(tensor.group));
     return file ? (*file)->quick_read(tensor) : QuickRead();
   }
 
@@ -79,10 +64,7 @@ class StoredWeights final : public TensorSource {
 };
 
 Result<std::shared_ptr<const Tokenizer>> load_synthetic_tokenizer(std::string_view serialized,
-                                                                  const ModelConfig& config,
-                                                                  const Manifest& manifest) {
-  if (checksum_of(serialized) != manifest.tokenizer_checksum)
-    return fail("is damaged: it fails its checksum");
+                                                                  const ModelConfig& config) {
   auto loaded = Tokenizer::load(serialized);
   if (!loaded) return loaded;
   const Tokenizer& tokenizer = **loaded;
@@ -92,25 +74,17 @@ Result<std::shared_ptr<const Tokenizer>> load_synthetic_tokenizer(std::string_vi
                           config.eos_token));
 }
 
-Result<std::shared_ptr<const Tokenizer>> open_tokenizer(const fs::path& dir, const ModelConfig& config,
-                                                        const Manifest& manifest) {
+Result<std::shared_ptr<const Tokenizer>> open_tokenizer(const fs::path& dir, ModelDescription& description) {
+  const ModelConfig& config = description.config;
+  const Manifest& manifest = description.manifest;
   if (manifest.text_files.empty()) {
-    return parse_file(dir / kTokenizerFile, [&](std::string_view serialized) {
-      return load_synthetic_tokenizer(serialized, config, manifest);
-    });
+    return load_synthetic_tokenizer(description.files.at(kTokenizerFile), config)
+        .map_error(
+            [&](const Error& error) { return Error{(dir / kTokenizerFile).string() + " " + error.message}; });
   }
   TextFiles files;
-  for (const auto& [name, checksum] : manifest.text_files) {
-    if (std::ranges::find(kTextFileNames, name) == std::end(kTextFileNames)) {
-      return fail(
-          fmt::format("{} is damaged: it lists an unknown text file", (dir / kManifestFile).string()));
-    }
-    Result<std::string> contents = read_file(dir / name);
-    if (!contents) return tl::unexpected(contents.error());
-    if (checksum_of(*contents) != checksum)
-      return fail(fmt::format("{} is damaged: it fails its checksum", (dir / name).string()));
-    files[name] = std::move(*contents);
-  }
+  for (const auto& [name, checksum] : manifest.text_files)
+    files[name] = std::move(description.files.at(name));
   return Tokenizer::from_checkpoint(
       files, config, manifest.tokenizer_version,
       manifest.tokenizer_version == TokenizerVersion::kFirst && manifest.written_fingerprint.empty());
@@ -135,7 +109,7 @@ Result<> claim_folder(const fs::path& dir, const ModelConfig& config, const Mani
   const auto has = [&](const char* name) {
     return fs::symlink_status(dir / name, error).type() != fs::file_type::not_found;
   };
-  const Result<ModelConfig> existing = parse_file(dir / kConfigFile, config_from_json);
+  const Result<ModelConfig> existing = read_file(dir / kConfigFile).and_then(config_from_json);
   const bool same_config = existing && config_to_json(*existing) == config_to_json(config);
   const bool may_write = has(kManifestFile)
                              ? wanted.is_synthetic(config) && is_repairable(dir, config, wanted, same_config)
@@ -159,13 +133,6 @@ std::vector<std::vector<TensorSpec>> tensors_by_file(const ModelConfig& config) 
   return files;
 }
 
-// Where no fingerprint was recorded, an import's list of files still tells how many layers and experts it
-// has.
-bool belong_together(const ModelConfig& config, const Manifest& manifest) {
-  if (!manifest.written_fingerprint.empty()) return manifest.has_recorded(manifest.fingerprint(config));
-  return manifest.text_files.empty() || manifest.files.size() == tensors_by_file(config).size();
-}
-
 Result<> write_weights(const TensorSource& source, const fs::path& dir, const WriteOptions& options,
                        Manifest& manifest) {
   const auto files = tensors_by_file(source.config());
@@ -175,7 +142,7 @@ Result<> write_weights(const TensorSource& source, const fs::path& dir, const Wr
   uint64_t bytes_done = 0;
   return run_in_parallel(files.size(), [&](size_t index) {
     const std::vector<TensorSpec>& tensors = files[index];
-    const std::string name = file_name_of(tensors.front());
+    const std::string name = weight_file_name(tensors.front().group);
     return write_safetensors(dir / name, tensors, source).map([&](const FileRecord& record) {
       const std::lock_guard lock(mutex);
       manifest.files[name] = record;
@@ -188,35 +155,23 @@ Result<> write_weights(const TensorSource& source, const fs::path& dir, const Wr
 }  // namespace
 
 Result<ModelFolder> open_model(const fs::path& dir) {
-  Result<ModelConfig> config = parse_file(dir / kConfigFile, config_from_json);
-  if (!config && is_raw_checkpoint(dir)) {
+  Result<ModelDescription> description = read_description(dir);
+  if (!description && is_raw_checkpoint(dir)) {
     return fail(fmt::format("{0} is a raw checkpoint; convert it first: moehub import {0} --out NEW_FOLDER",
                             dir.string()));
   }
-  if (!config) return tl::unexpected(config.error());
-  // Before its fingerprint is taken, which an earlier flip would change.
-  config->seal();
-  Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
-  if (!manifest) return tl::unexpected(manifest.error());
-  if (manifest->arithmetic_version != config->arithmetic_version()) {
-    return fail(fmt::format("{} has `arithmetic_version` {}, unlike {}", (dir / kManifestFile).string(),
-                            manifest->arithmetic_version, kConfigFile));
-  }
-  if (!belong_together(*config, *manifest)) {
-    return fail(
-        fmt::format("{} or {} is damaged or was edited: they do not describe the model that was written",
-                    (dir / kConfigFile).string(), kManifestFile));
-  }
-  const auto tokenizer = open_tokenizer(dir, *config, *manifest);
+  if (!description) return tl::unexpected(description.error());
+  const auto tokenizer = open_tokenizer(dir, *description);
   if (!tokenizer) return tl::unexpected(tokenizer.error());
 
+  auto& [config, manifest, fingerprint, files] = *description;
   ModelFolder model{
-      *config, manifest->fingerprint(*config), *tokenizer,
-      nullptr, manifest->weightless,           manifest->tokenizer_version < (*tokenizer)->version_needed()};
+      config,  fingerprint,         *tokenizer,
+      nullptr, manifest.weightless, manifest.tokenizer_version < (*tokenizer)->version_needed()};
   if (model.weightless) {
-    model.weights = std::make_shared<SyntheticWeights>(*config);
+    model.weights = std::make_shared<SyntheticWeights>(config);
   } else {
-    model.weights = std::make_shared<StoredWeights>(fs::absolute(dir), *config, std::move(*manifest));
+    model.weights = std::make_shared<StoredWeights>(fs::absolute(dir), config, std::move(manifest));
   }
   return model;
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "model/tensor_source.h"
@@ -24,6 +25,21 @@ uint64_t total_bytes(std::span<const TensorSpec> tensors);
 
 Result<FileRecord> write_safetensors(const std::filesystem::path& path, std::span<const TensorSpec> tensors,
                                      const TensorSource& source);
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+};
+
+// The tensors that fail their checksums, or the whole file if its size or header is not as expected.
+std::vector<ByteRange> find_damage(const std::filesystem::path& path, const FileRecord& expected);
+
+enum class FileOrigin : uint8_t {
+  kThisModel,     // it has the expected header, whatever has happened to the rest
+  kAnotherModel,  // another header, which the rest bears out
+  kUnknown,
+};
+FileOrigin origin_of(const std::filesystem::path& path, const FileRecord& expected);
 
 // A verified header. It keeps no descriptor open, since a node may read thousands of files. Thread-safe.
 class SafetensorsFile {

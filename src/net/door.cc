@@ -17,6 +17,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "protocol/supply.h"
+
 namespace moehub {
 namespace {
 
@@ -296,7 +298,9 @@ class AsioDoor final : public Door {
     attempt.socket.close();
     attempt.watcher.release();
     if (!attempt.dialling) --accepted_handshakes_;
-    if (attempt.dialling && options_.on_dialled) options_.on_dialled(attempt.peer.node(), refusal);
+    // A supply link is accepted whatever the models, so it says nothing about the others.
+    if (attempt.dialling && attempt.lane != kSupplyLane && options_.on_dialled)
+      options_.on_dialled(attempt.peer.node(), refusal);
   }
 
   // A peer that is merely absent has no `refusal`, and membership reports it.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/supply.h"
+
 namespace moehub {
 namespace {
 
@@ -43,6 +45,9 @@ Result<Hello> check_hello(ByteView body, const Identity& self) {
   if (peer.name == self.name) return fail(fmt::format("it is also called {:?}", peer.name));
   if (self.group && peer.group == self.group && peer.coordinators != self.coordinators)
     return differs("coordinator list", peer.coordinators, self.coordinators);
+  if (hello.from.lane() == kSupplyLane && hello.to.lane() == kSupplyLane) return hello;
+  if (self.awaits_model || peer.awaits_model)
+    return fail(fmt::format("{:?} is still fetching its model", self.awaits_model ? self.name : peer.name));
   if (!may_compute_together(hello, self)) return hello;
   if (peer.model_fingerprint != self.model_fingerprint)
     return differs("model fingerprint", fmt::format("{:016x}", peer.model_fingerprint),

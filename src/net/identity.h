@@ -22,7 +22,8 @@ struct Identity {
   bool is_coordinator = false;
   // Its group had none when it started. Such coordinators can change their model and cut one by one.
   bool lacks_workers = false;
-  std::string address;  // on which it listens for links; the door fills it in
+  std::string address;        // on which it listens for links; the door fills it in
+  bool awaits_model = false;  // so it has only its supply lane
 };
 
 // The first frame in each direction.

@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/parallel.h"
 #include "base/wiping.h"
+#include "protocol/supply.h"
 
 namespace moehub {
 namespace {
@@ -39,6 +40,7 @@ std::chrono::steady_clock::time_point time_point_of(Micros time) {
 }
 
 std::string thread_name(Lane lane) {
+  if (lane == kSupplyLane) return "supply";
   if (lane >= kFirstApiLane) return fmt::format("api{}", lane - kFirstApiLane);
   return lane >= kFirstHubLane ? fmt::format("hub{}", lane - kFirstHubLane) : "control";
 }
@@ -199,7 +201,8 @@ void LaneLoop::note_turn(Micros waited) {
   short_waits_ =
       waited < kPollingPatience ? std::min(short_waits_ + 1, 8 * kShortWaitsToPoll) : short_waits_ / 4;
   // No step waits for a coordinator's other lanes, which would only take cores from its hubs.
-  const bool carries_steps = !asio_ && (self_.lane() != kControlLane || !siblings_[kFirstHubLane]);
+  const bool carries_steps =
+      !asio_ && self_.lane() != kSupplyLane && (self_.lane() != kControlLane || !siblings_[kFirstHubLane]);
   if (short_waits_ >= kShortWaitsToPoll && carries_steps) polling_.note_work(clock_.now());
 }
 

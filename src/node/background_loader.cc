@@ -54,12 +54,18 @@ void BackgroundLoader::discard(LoadedPart weights) {
 }
 
 Result<> BackgroundLoader::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
-  return stopping_ ? fail("the node is stopping") : source_->read(tensor, out);
+  return read_with_parity(tensor, out).map([](uint8_t /*parity*/) {});
+}
+
+Result<uint8_t> BackgroundLoader::read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const {
+  return stopping_ ? fail("the node is stopping") : source_->read_with_parity(tensor, out);
 }
 
 Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   const std::string label = label_of(layout_, part);
   spdlog::info("loading {}", label);
+  if (const Result<> fetched = source_->prepare_part(layout_, part); !fetched)
+    return tl::unexpected(fetched.error());
   const SystemClock clock;
   std::atomic<Micros> reported_at = clock.now();
   std::atomic<uint32_t> layers_done = 0;

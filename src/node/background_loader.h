@@ -5,15 +5,17 @@
 #include <memory>
 #include <vector>
 
-#include "model/tensor_source.h"
 #include "node/assembly.h"
+#include "node/supplied_weights.h"
 
 namespace moehub {
 
-// Loads a part on every core, logging its progress. It has threads only while it works.
+// Fetches what the folder lacks of a part and loads it on every core, logging its progress. It has threads
+// only while it works.
 class BackgroundLoader final : public PartLoader, private TensorSource {
  public:
-  BackgroundLoader(std::shared_ptr<const TensorSource> source, const Layout& layout, uint32_t compute_threads)
+  BackgroundLoader(std::shared_ptr<const SuppliedWeights> source, const Layout& layout,
+                   uint32_t compute_threads)
       : source_(std::move(source)), layout_(layout), compute_threads_(compute_threads) {}
   // Abandons a load at its next tensor.
   ~BackgroundLoader() override;
@@ -25,10 +27,11 @@ class BackgroundLoader final : public PartLoader, private TensorSource {
  private:
   const ModelConfig& config() const override { return source_->config(); }
   Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const override;
+  Result<uint8_t> read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const override;
   QuickRead quick_read(const TensorSpec& tensor) const override { return source_->quick_read(tensor); }
   Result<LoadedPart> load(PartId part) const;
 
-  const std::shared_ptr<const TensorSource> source_;
+  const std::shared_ptr<const SuppliedWeights> source_;
   const Layout& layout_;
   const uint32_t compute_threads_;
   std::atomic<bool> stopping_ = false;

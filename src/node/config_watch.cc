@@ -45,7 +45,8 @@ Result<ClusterConfig> ConfigWatch::read_at_start() {
   return read().map([this](const ClusterConfig& config) { return at_start_ = latest_ = config; });
 }
 
-std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec, NodeRole& role) {
+std::optional<ClusterConfig> ConfigWatch::read_again(
+    const NodeSpec& spec, const std::function<Result<>(const ClusterConfig&)>& open_models) {
   const std::optional<GroupId> group = spec.self().own_group();
   Result<ClusterConfig> config = read();
   Result<Cut> usable = config.and_then([&](const ClusterConfig& edited) {
@@ -54,7 +55,7 @@ std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec, NodeR
     });
   });
   if (usable) {
-    usable = role.open_models(*config).and_then([&] { return usable; });
+    usable = open_models(*config).and_then([&] { return usable; });
     if (!usable) version_ = {};  // the folder may yet arrive
   }
   const std::string earlier_error = std::exchange(error_, usable ? "" : usable.error().message);

@@ -17,7 +17,8 @@ class ConfigWatch {
   Result<ClusterConfig> read_at_start();
   bool has_changed() const { return file_version(file_) != version_; }
   // What the node that started as `spec` goes by from now on. Empty if it has to ignore the file.
-  std::optional<ClusterConfig> read_again(const NodeSpec& spec, NodeRole& role);
+  std::optional<ClusterConfig> read_again(const NodeSpec& spec,
+                                          const std::function<Result<>(const ClusterConfig&)>& open_models);
   // Whether a coordinator's keys file has changed.
   bool read_keys_again(const NodeSpec& spec);
   NodeFacts facts(const NodeSpec& spec) const;

@@ -37,10 +37,14 @@ std::map<uint64_t, TokenLimits> limits_by_fingerprint(const Catalogue& models) {
 
 class CoordinatorRole final : public NodeRole {
  public:
-  CoordinatorRole(const NodeSpec& spec, const ModelFolder& model)
-      : spec_(spec), tokenizer_(model.tokenizer), shelf_(spec.self().data_dir), pool_(spec.self().threads) {}
+  CoordinatorRole(const NodeSpec& spec, const ModelFolder& model, HubWeights weights)
+      : spec_(spec),
+        tokenizer_(model.tokenizer),
+        shelf_(spec.self().data_dir),
+        pool_(spec.self().threads),
+        weights_(std::move(weights)) {}
 
-  Result<> open(const TensorSource& source, Network& network) {
+  Result<> open(Network& network) {
     const Result<DescriptorBudget> budget = budget_descriptors(spec_.config, spec_.self());
     if (!budget) return tl::unexpected(budget.error());
     if (budget->cut) spdlog::warn("{}", budget->summary);
@@ -49,15 +53,9 @@ class CoordinatorRole final : public NodeRole {
     const auto models = shelf_.catalogue_for(spec_.config);
     if (!models) return tl::unexpected(models.error());
     LaneHost& control = network.lane(kControlLane);
-    if (spec_.layout.kind == LayoutKind::kPerLayer)
-      spdlog::info("loading attention, routers and shared experts");
-    return HubWeights::load(source, spec_.layout, available_cores())
-        .and_then([&](HubWeights weights) {
-          weights_ = std::move(weights);
-          return open_rocks_store(
-              std::filesystem::path(spec_.self().data_dir) / "records", [&control] { control.wake(); },
-              uint64_t{spec_.config.settings.min_free_disk_mib} << 20);
-        })
+    return open_rocks_store(
+               std::filesystem::path(spec_.self().data_dir) / "records", [&control] { control.wake(); },
+               uint64_t{spec_.config.settings.min_free_disk_mib} << 20)
         .and_then([&](std::unique_ptr<Store> store) {
           store_ =
               with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "records");
@@ -95,6 +93,7 @@ class CoordinatorRole final : public NodeRole {
   }
   void drain() override { control_->membership().drain(); }
   bool drained() override { return control_->membership().drained(); }
+  bool is_busy() override { return control_->coordinator().streams().state().streams > 0; }
 
  private:
   void keep_host_page() {
@@ -164,9 +163,9 @@ class CoordinatorRole final : public NodeRole {
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
-                                                   Network& network) {
-  auto role = std::make_unique<CoordinatorRole>(spec, model);
-  return role->open(*model.weights, network).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
+                                                   HubWeights weights, Network& network) {
+  auto role = std::make_unique<CoordinatorRole>(spec, model, std::move(weights));
+  return role->open(network).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }
 
 }  // namespace moehub

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <atomic>
-#include <cmath>
 #include <map>
 #include <random>
 #include <thread>
@@ -17,17 +16,22 @@
 #include "base/parallel.h"
 #include "base/version.h"
 #include "kernels/isa.h"
+#include "model/description.h"
 #include "model/self_test.h"
 #include "model/span_cache.h"
 #include "node/config_watch.h"
 #include "node/detached.h"
+#include "node/early_supply.h"
 #include "node/flip_log.h"
 #include "node/key_holders.h"
+#include "node/link_port.h"
 #include "node/link_setup.h"
 #include "node/process.h"
 #include "node/roles.h"
+#include "node/supplied_weights.h"
 #include "node/takeovers.h"
 #include "node/watchdog.h"
+#include "plan/offers.h"
 #include "plan/planner.h"
 #include "plan/pools.h"
 
@@ -37,24 +41,24 @@ namespace {
 constexpr int kLookAtTheFile = SIGUSR1;
 constexpr std::chrono::seconds kUntilAFileHangs{2};
 
-// A killed predecessor can hold the port for a moment after its lock has gone.
-Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options) {
-  for (int tries = 0;; ++tries) {
-    Result<std::unique_ptr<Network>> network = Network::listen(options);
-    if (network || tries == 20) return network;
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-  }
-}
-
 class Node {
  public:
-  Node(std::string cluster_file, const std::string& name, std::span<const unsigned> cores)
-      : cluster_file_(std::move(cluster_file)), cores_(cores) {
+  Node(std::string cluster_file, const std::string& name, std::span<const unsigned> cores,
+       const Signals& signals)
+      : cluster_file_(std::move(cluster_file)), cores_(cores), signals_(signals) {
     spec_.name = name;
     spec_.seed = uint64_t{std::random_device()()} << 32 | std::random_device()();
     spec_.link_bytes = [this] { return network_->traffic().bytes_sent; };
   }
 
+  // True if it must start again.
+  Result<bool> run(Watchdog& watchdog) {
+    const Result<> opened = open();
+    if (starts_again_) return *starts_again_;
+    return opened.map([&] { return serve(watchdog); });
+  }
+
+ private:
   Result<> open() {
     return arithmetic_self_test()
         .and_then([this] { return config_watch_.read_at_start(); })
@@ -64,7 +68,8 @@ class Node {
             return fail(fmt::format("{} has no node called {}", cluster_file_, spec_.name));
           if (spec_.config.had_one_busy_copy) spdlog::warn("one_busy_copy has no effect any more: remove it");
           spec_.model_folder = spec_.config.model_of(spec_.self().own_group());
-          return take_cores().and_then([this] { return open_model(spec_.model_folder); });
+          early_supply_.emplace(spec_, std::bind_front(&Node::pause_start, this));
+          return take_cores().and_then([this] { return early_supply_->open_model(spec_.model_folder); });
         })
         .and_then([this](const ModelFolder& model) {
           const Result<> tested = model.config.is_whole_row() ? whole_row_self_test() : Result<>();
@@ -72,9 +77,8 @@ class Node {
         });
   }
 
-  // True if it must start again.
-  bool serve(const Signals& signals, Watchdog& watchdog) {
-    network_->set_directory(directory_of(spec_.config));
+  bool serve(Watchdog& watchdog) {
+    network_->set_directory(directory_ = directory_of(spec_.config));
     if (has_lane_core())
       network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
@@ -86,17 +90,54 @@ class Node {
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
     int signal = 0;
-    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM && !must_start_again())
+    while ((signal = signals_.wait(kSecond)) != SIGINT && signal != SIGTERM && !must_start_again()) {
       follow_files(signal);
+      follow_supply();
+    }
     const bool starts_again = signal != SIGINT && signal != SIGTERM;
-    if (signal == SIGTERM) drain(signals);
+    if (signal == SIGTERM) drain();
     spdlog::info(starts_again ? "starting again, since the group has a new takeover number" : "stopping");
     role_->close_to_clients();
     network_->stop();
+    supply_->stop();
     return starts_again;
   }
 
- private:
+  // A node that waits for its model obeys signals, and an edit that may name another folder.
+  bool pause_start(Micros time) {
+    const int signal = signals_.wait(time);
+    if (signal == SIGINT || signal == SIGTERM) {
+      starts_again_ = false;
+    } else if (!starts_again_ && config_watch_.has_changed() && read_cluster_config(cluster_file_)) {
+      starts_again_ = true;
+    }
+    return !starts_again_;
+  }
+
+  // Also the descriptions of the other models that it must know.
+  Result<HubWeights> load_for_coordinator(const ModelFolder& model) {
+    for (const Offer& offer : offers_of(spec_.config)) {
+      if (read_description(offer.folder)) continue;
+      if (const auto other = early_supply_->open_model(offer.folder); !other)
+        return tl::unexpected(other.error());
+    }
+    if (spec_.layout.kind == LayoutKind::kPerLayer)
+      spdlog::info("loading attention, routers and shared experts");
+    const SuppliedWeights weights(model, spec_.model_folder,
+                                  [this](const FetchOrder& order) { return early_supply_->fetch(order); });
+    return weights.prepare_hubs(spec_.layout).and_then([&] {
+      return HubWeights::load(weights, spec_.layout, available_cores());
+    });
+  }
+
+  std::shared_ptr<const SuppliedWeights> weights_for_worker(const ModelFolder& model) {
+    return std::make_shared<SuppliedWeights>(model, spec_.model_folder, [this](FetchOrder order) {
+      return supply_->order(std::move(order)).get().map_error([](const SupplyFault& fault) {
+        return Error{fault.message};
+      });
+    });
+  }
+
   bool has_lane_core() const { return spec_.self().role == Role::kWorker && cores_.size() > 1; }
 
   Result<> take_cores() const {
@@ -126,6 +167,7 @@ class Node {
     spec_.model_fingerprint = model.fingerprint;
     const NodeConfig self = spec_.self();
     ClusterConfig pool = pool_of(spec_.config, self.own_group());
+    HubWeights hub_weights;
     return choose_layout(pool)
         .and_then([&](Layout layout) {
           spec_.config = as_run_by(self, spec_.config, pool);
@@ -142,25 +184,24 @@ class Node {
           const ClusterConfig& config = spec_.config;
           for (const std::string& file : {config.secret_file, config.tls_certificate, config.tls_key})
             read_only_at_start_[file] = file_version(file);
-          return read_secret(spec_.config.secret_file);
-        })
-        .and_then([&](const std::string& secret) {
-          const Identity identity = identity_of(spec_);
           spdlog::info("moehub {} {} at {}: model {} ({:016x}), {}, {} kernels", program_version(),
                        role_name(self.role), self.link.to_string(), spec_.model.name, model.fingerprint,
-                       identity.layout, isa_name(active_isa()));
-          return listen_patiently({.identity = identity,
-                                   .secret = secret,
-                                   .host = self.link.host,
-                                   .port = self.link.port,
-                                   .delay = std::llround(spec_.config.rtt_ms * kMillisecond / 2),
-                                   .on_unknown_node = [] { kill(getpid(), kLookAtTheFile); },
-                                   .on_dialled = std::bind_front(&Node::on_dialled, this)});
+                       identity_of(spec_).layout, isa_name(active_isa()));
+          return self.role == Role::kCoordinator ? load_for_coordinator(model) : HubWeights();
+        })
+        .and_then([&](HubWeights weights) {
+          hub_weights = std::move(weights);
+          early_supply_.reset();
+          return open_link_port(spec_, {.identity = identity_of(spec_),
+                                        .on_unknown_node = [] { kill(getpid(), kLookAtTheFile); },
+                                        .on_dialled = std::bind_front(&Node::on_dialled, this)});
         })
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
-          return self.role == Role::kCoordinator ? open_coordinator(spec_, model, *network_)
-                                                 : open_worker(spec_, model, *network_, lock_);
+          supply_.emplace(*network_, spec_.config, RunningModel{spec_.model_folder, model.fingerprint});
+          return self.role == Role::kCoordinator
+                     ? open_coordinator(spec_, model, std::move(hub_weights), *network_)
+                     : open_worker(spec_, weights_for_worker(model), *network_, lock_);
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }
@@ -180,7 +221,14 @@ class Node {
     NodeFacts facts = config_watch_.facts(spec_);
     facts.flipped_bits = flips_.size();
     facts.flipped_wall = flips_.empty() ? 0 : flips_.back();
+    facts.fetched_bytes = progress_.done_bytes;
+    facts.bytes_to_fetch = progress_.total_bytes;
     tell_control_lane(facts);
+  }
+
+  void follow_supply() {
+    network_->lane(kControlLane).post([this] { supply_->set_busy(role_->is_busy()); });
+    if (const FetchProgress now = supply_->progress(); std::exchange(progress_, now) != now) tell_facts();
   }
 
   template <typename Message>
@@ -237,16 +285,38 @@ class Node {
     if (config_watch_.read_keys_again(spec_)) tell_facts();
   }
 
+  // An edit that names a folder which cannot be opened is ignored while that is fetched. Only the nodes that
+  // the edit adds may have it.
+  Result<> open_models(const ClusterConfig& edited) {
+    supply_->configure(edited);
+    Result<> opened = role_->open_models(edited);
+    if (opened) return opened;
+    Directory directory = directory_;
+    directory.merge(directory_of(edited));
+    network_->set_directory(std::move(directory));
+    for (const Offer& offer : offers_of(edited)) {
+      if (offer.folder == spec_.model_folder) continue;
+      auto& [pending, complaint] = fetched_folders_[offer.folder];
+      if (pending.valid() && pending.wait_for(std::chrono::seconds(0)) != std::future_status::ready) continue;
+      const Supplied<> outcome = pending.valid() ? pending.get() : Supplied<>();
+      if (!outcome && std::exchange(complaint, outcome.error().message) != outcome.error().message)
+        spdlog::warn("{}", complaint);
+      pending = supply_->order({.folder = offer.folder, .is_newly_listed = true});
+    }
+    return opened;
+  }
+
   void reload() {
-    std::optional<ClusterConfig> config = config_watch_.read_again(spec_, *role_);
+    std::optional<ClusterConfig> config =
+        config_watch_.read_again(spec_, std::bind_front(&Node::open_models, this));
     tell_facts();
     if (!config) return;
     tell_key_holders(*config);
-    network_->set_directory(directory_of(*config));
+    network_->set_directory(directory_ = directory_of(*config));
     network_->lane(kControlLane).post([this, config = std::move(*config)] { role_->reconfigure(config); });
   }
 
-  void drain(const Signals& signals) {
+  void drain() {
     spdlog::info("draining; another signal stops at once");
     const SystemClock clock;
     const Settings& settings = spec_.config.settings;
@@ -256,7 +326,7 @@ class Node {
     control.post([this] { role_->drain(); });
     while (!drained_ && clock.now() < deadline) {
       control.post([this] { drained_ = role_->drained(); });
-      const int signal = signals.wait(10 * kMillisecond);
+      const int signal = signals_.wait(10 * kMillisecond);
       if (signal == SIGINT || signal == SIGTERM) return;
       follow_files(signal);
     }
@@ -264,6 +334,7 @@ class Node {
 
   const std::string cluster_file_;
   const std::span<const unsigned> cores_;
+  const Signals& signals_;
   ConfigWatch config_watch_{cluster_file_};
   std::map<NodeId, std::string> refusals_;
   std::map<std::string, FileVersion> read_only_at_start_;
@@ -271,7 +342,14 @@ class Node {
   NodeSpec spec_;
   DataDirLock lock_;
   std::vector<Micros> flips_;  // that stopped it before this start
+  std::optional<EarlySupply> early_supply_;
+  std::optional<bool> starts_again_;  // set once the start has been called off
+  Directory directory_;
   std::unique_ptr<Network> network_;
+  std::optional<ModelSupply> supply_;
+  FetchProgress progress_;  // as last told
+  // The order for each folder that an edit names, and its last complaint.
+  std::map<std::string, std::pair<std::future<Supplied<>>, std::string>> fetched_folders_;
   std::unique_ptr<NodeRole> role_;
   std::atomic<bool> drained_ = false;
 };
@@ -285,8 +363,8 @@ Result<> run_node(const std::string& cluster_file, const std::string& name, std:
   raise_descriptor_limit();
   Watchdog watchdog;
   while (true) {
-    Node node(cluster_file, name, cores);
-    if (Result<> opened = node.open(); !opened || !node.serve(signals, watchdog)) return opened;
+    const Result<bool> starts_again = Node(cluster_file, name, cores, signals).run(watchdog);
+    if (starts_again != true) return starts_again.map([](bool /*again*/) {});
   }
 }
 

@@ -9,6 +9,8 @@
 
 namespace moehub {
 
+class SuppliedWeights;
+
 // A coordinator's or a worker's actors on real lanes, with the files and ports that they need.
 class NodeRole {
  public:
@@ -24,13 +26,16 @@ class NodeRole {
   virtual void reconfigure(const ClusterConfig& config) = 0;
   virtual void drain() = 0;
   virtual bool drained() = 0;
+  // Whether it is working for streams. Asked about once a second.
+  virtual bool is_busy() = 0;
 };
 
 // Both add their actors to a network that has not started. Stop it before destroying the role, and destroy
 // it afterwards.
 Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
-                                                   Network& network);
-Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
+                                                   HubWeights weights, Network& network);
+Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec,
+                                              std::shared_ptr<const SuppliedWeights> weights,
                                               Network& network, const DataDirLock& data_dir);
 
 }  // namespace moehub

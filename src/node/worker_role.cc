@@ -53,10 +53,11 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
 
 class WorkerRole final : public NodeRole, private Actor {
  public:
-  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, const DataDirLock& data_dir)
+  WorkerRole(const NodeSpec& spec, std::shared_ptr<const SuppliedWeights> weights, Network& network,
+             const DataDirLock& data_dir)
       : network_(network),
         lane_(network.lane(kControlLane)),
-        loader_(model.weights, spec.layout, spec.self().threads),
+        loader_(std::move(weights), spec.layout, spec.self().threads),
         disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints",
               checkpoint_reserve(spec.config.settings), [data_dir] { return data_dir.is_held(); }),
         witness_file_(spec.self().data_dir, data_dir),
@@ -87,6 +88,11 @@ class WorkerRole final : public NodeRole, private Actor {
   void reconfigure(const ClusterConfig& config) override { worker_.reconfigure(config); }
   void drain() override { worker_.agent().drain(); }
   bool drained() override { return worker_.agent().drained(); }
+  bool is_busy() override {
+    uint64_t rows = 0;
+    for (const Holdings::Part& part : worker_.holdings().parts) rows += part.rows;
+    return std::exchange(rows_when_asked_, rows) != rows;
+  }
 
  private:
   // Zones belong to the process, so no actor answers for them.
@@ -125,13 +131,15 @@ class WorkerRole final : public NodeRole, private Actor {
   std::optional<ThreadExecutor> disk_thread_;
   WorkerActors worker_;
   std::unique_ptr<Monitor> monitor_;
+  uint64_t rows_when_asked_ = 0;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
+Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec,
+                                              std::shared_ptr<const SuppliedWeights> weights,
                                               Network& network, const DataDirLock& data_dir) {
-  auto role = std::make_unique<WorkerRole>(spec, model, network, data_dir);
+  auto role = std::make_unique<WorkerRole>(spec, std::move(weights), network, data_dir);
   return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }
 

@@ -50,6 +50,7 @@ struct NodeConfig {
   std::string site;     // optional
   Endpoint link;        // for other nodes
   Endpoint api;         // a coordinator's API; a worker's /metrics, which is optional
+  Endpoint listen{""};  // what to bind, where that is not `link`; without a port, it keeps the link's
   std::string data_dir;
   uint64_t memory = uint64_t{4} << 30;  // bytes for weights and caches
   Share max_expert_share;
@@ -58,6 +59,8 @@ struct NodeConfig {
 
   NodeId id() const { return node_id_of(name); }
   std::optional<GroupId> own_group() const { return spare ? std::nullopt : std::optional(group); }
+  Endpoint bound_link() const;
+  Endpoint bound_api() const;
   // `machine`, else the link's host; on loopback each process stands for a machine.
   std::string machine_name() const;
   uint32_t machine_id() const { return node_id_of(machine_name()); }

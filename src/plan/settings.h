@@ -11,7 +11,7 @@
 #define MOEHUB_SETTINGS(COUNT, DURATION)                                                               \
   /* Threads of each coordinator. 0 hub lanes leaves the number to the planner. */                     \
   COUNT(hub_lanes, 0, 0, 8)                                                                            \
-  COUNT(api_lanes, 2, 1, 7)                                                                            \
+  COUNT(api_lanes, 2, 1, 6)                                                                            \
   /* Admission, for each coordinator. */                                                               \
   COUNT(max_running_streams, 2048, 1, 1'000'000)                                                       \
   COUNT(kept_tokens_per_s, 32, 0, 1'000'000)                                                           \
@@ -39,6 +39,7 @@
   DURATION(reader_grace, 5, 0, 86'400)                                                                 \
   DURATION(deadline, 3600, 0.1, 604'800)                                                               \
   DURATION(retention, 3600, 0.1, 31'536'000)                                                           \
+  DURATION(unstored_retention, 60, 0.1, 31'536'000)                                                    \
   /* Membership. */                                                                                    \
   DURATION(silence_timeout, 1, 0.5, 600)                                                               \
   DURATION(restore_after, 5, 0, 86'400)                                                                \

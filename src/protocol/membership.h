@@ -106,6 +106,8 @@ struct NodeFacts {
   std::string config_error;                 // why it ignores that file
   uint32_t flipped_bits = 0;                // how often it has stopped for one, by its data_dir
   Micros flipped_wall = 0;                  // the last time, or 0
+  uint64_t fetched_bytes = 0;               // of the model's files that it is fetching now
+  uint64_t bytes_to_fetch = 0;              // in all
 };
 
 // Likewise, whenever the outcome of dialling `node` changes.

@@ -6,9 +6,11 @@
 #include "base/cgroup.h"
 #include "base/files.h"
 #include "base/parallel.h"
+#include "model/description.h"
 #include "model/presets.h"
 #include "model/sampler.h"
 #include "model/span_cache.h"
+#include "model/tensors.h"
 #include "node/link_setup.h"
 #include "node/local/relocation.h"
 #include "node/process.h"
@@ -137,6 +139,10 @@ Result<> open_models(LocalCluster& cluster) {
     if (cluster.models.contains(offer.folder)) continue;
     const Result<ModelFolder> model = open_model(cluster.dir / offer.folder);
     if (!model) return tl::unexpected(model.error());
+    // Coordinators would wait for a node that has it, and all share this folder.
+    const fs::path head = cluster.dir / offer.folder / weight_file_name(head_spec(model->config).norm.group);
+    if (offer.use != Offer::Use::kOnlyRead && !model->weightless && is_absent(head))
+      return fail(head.string() + " is missing");
     cluster.models[offer.folder] = *model;
   }
   cluster.model = cluster.models.at(cluster.config.model);
