@@ -8,6 +8,7 @@ namespace moehub {
 
 void RowGroup::reshape(size_t rows, uint32_t inputs) {
   count = rows;
+  has_extras = false;
   const size_t places = rows * block_count(inputs);
   // A tile may be read past the last row.
   bytes.reshape(places + kTile, kBlockSize);

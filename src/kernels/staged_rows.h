@@ -28,12 +28,14 @@ struct RowGroup {
   std::vector<int32_t> tops;               // by row, before version 4: the octaves of its largest block
   std::vector<double> steps;               // by row, in version 4
   std::vector<std::vector<Extra>> extras;  // by block
-  Rows<int8_t> prepared;                   // what else a Multiplier keeps at each place()
+  bool has_extras = false;
+  Rows<int8_t> prepared;  // what else a Multiplier keeps at each place()
 
   size_t place(size_t block, size_t row) const { return block * count + row; }
   // With no extras.
   void reshape(size_t rows, uint32_t inputs);
   void add_extra(size_t row, size_t input, int16_t value) {
+    has_extras = true;
     extras[input / kBlockSize].push_back({static_cast<uint16_t>(row),
                                           static_cast<uint16_t>(input % kBlockSize),
                                           static_cast<uint16_t>(value)});

@@ -7,8 +7,6 @@
 namespace moehub::amx {
 
 namespace without_tiles = avx512;
-// A run of blocks and its sums leave no room in the first-level cache for the next.
-constexpr int kFetchLocality = 2;
 
 #include "kernels/vector/avx512_operations.inc"
 

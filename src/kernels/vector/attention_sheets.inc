@@ -90,45 +90,46 @@ class ChunkFetcher {
       const HeadPage& page = chunk.page_of(slot);
       add(page.parities(), page.keys() - page.parities());
       const size_t length = (std::min(round_up(slot + 1, kBlockRows), chunk.to) - slot) * page.shape.size;
-      for (size_t plane = part == kValues ? 1 : 0; plane < page.shape.planes(); plane += 2)
-        add(chunk.tile(plane, slot), length);
+      for (size_t plane = 0; plane < page.shape.planes(); ++plane) {
+        if (part & (plane == 1 ? kValues : kKeys)) add(chunk.tile(plane, slot), length);
+      }
     }
-    rate_ = (bytes_ * kOne / kCacheLine + work_ - 1) / work_;
+    rate_ = (bytes_ * kOne + work_ - 1) / work_;
   }
 
-  MOEHUB_INLINE void advance(size_t work) {
-    if (current_ == count_) return;
-    int64_t due = due_ + work * rate_;
-    while (due > 0 && current_ < count_) {
-      Range& range = ranges_[current_];
-      const uint8_t* next = range.next;
-      for (; due > 0 && next < range.end; due -= kOne, next += kCacheLine) __builtin_prefetch(next);
-      range.next = next;
-      current_ += next >= range.end;
+  // What is to be fetched during so much work.
+  MOEHUB_INLINE Fetcher take(size_t work) {
+    size_t bytes = (work * rate_ + kOne - 1) / kOne;
+    while (next_ + bytes > end_) [[unlikely]] {
+      if (begun_ == count_) {
+        bytes = end_ - next_;
+        break;
+      }
+      Fetcher(next_, end_ - next_).step();
+      bytes -= end_ - next_;
+      std::tie(next_, end_) = ranges_[begun_++];
     }
-    due_ = due;
+    return {std::exchange(next_, next_ + bytes), static_cast<uint32_t>(bytes)};
   }
 
  private:
-  static constexpr int64_t kOne = 1 << 16;  // line
-
-  struct Range {
-    const uint8_t* next;
-    const uint8_t* end;
-  };
+  static constexpr size_t kOne = 1 << 10;  // byte
 
   void add(const uint8_t* from, size_t bytes) {
-    ranges_[count_++] = {from, from + bytes};
+    const auto start = reinterpret_cast<uintptr_t>(from);
+    if (count_ == 0 || ranges_[count_ - 1].second != start) ranges_[count_++].first = start;
+    ranges_[count_ - 1].second = start + bytes;
     bytes_ += bytes;
   }
 
-  Range ranges_[5 * kChunkRows / kBlockRows];
+  std::pair<uintptr_t, uintptr_t> ranges_[4 * kChunkRows / kBlockRows];
+  size_t count_ = 0;
+  size_t begun_ = 0;
+  uintptr_t next_ = 0;
+  uintptr_t end_ = 0;
   size_t work_;
   size_t bytes_ = 0;
-  size_t count_ = 0;
-  size_t current_ = 0;
-  int64_t rate_ = 0;
-  int64_t due_ = 0;
+  size_t rate_ = 0;
 };
 
 inline size_t neighbours_in(std::span<const Attention> attentions, size_t most_queries) {
@@ -170,7 +171,7 @@ class Sheet {
       pass(ChunkFetcher::kKeys, queries_[0].attention, ChunkFetcher::kValues, check);
       pass(ChunkFetcher::kValues, next, ChunkFetcher::kKeys, check);
     } else {
-      pass(ChunkFetcher::kBoth, next, ChunkFetcher::kKeys, check);
+      pass(ChunkFetcher::kBoth, next, ChunkFetcher::kBoth, check);
     }
     check.finish();
     for (const Query& query : std::span(queries_, count_)) query.softmax.finish();
@@ -205,10 +206,8 @@ class Sheet {
     for (uint32_t start = first.first / kChunkRows * kChunkRows; start <= last.last; start += kChunkRows) {
       const Chunk chunk = chunk_at(start, first, last);
       ChunkFetcher fetcher(count_ * (chunk.to - chunk.from), parts);
-      // Half a chunk ahead, which the first-level cache can hold.
-      if (parts == ChunkFetcher::kBoth) fetcher.add(chunk, ChunkFetcher::kValues);
       if (start + kChunkRows <= last.last) {
-        fetcher.add(chunk_at(start + kChunkRows, first, last), parts == ChunkFetcher::kBoth ? ChunkFetcher::kKeys : parts);
+        fetcher.add(chunk_at(start + kChunkRows, first, last), parts);
       } else if (next != nullptr) {
         fetcher.add(chunk_at(next->first / kChunkRows * kChunkRows, *next, *next), next_parts);
       }
@@ -241,8 +240,9 @@ class Sheet {
   __attribute__((noinline)) void weigh(const Chunk& chunk, const typename Softmax::Steps& steps, size_t first,
                                        size_t count, const ChunkScores* scores, ChunkFetcher& fetcher) {
     for (size_t i = 0; i < count; ++i) {
-      fetcher.advance(chunk.to - chunk.from);
+      Fetcher own = fetcher.take(chunk.to - chunk.from).in_steps((chunk.to - chunk.from) / (2 * kLanes));
       const auto take = [&](size_t slot, Vec weights) __attribute__((always_inline)) {
+        own.step();
         dots_.store_weights(i, slot, weights);
       };
       queries_[first + i].softmax.weigh(steps, scores[i], take);

@@ -13,7 +13,6 @@ constexpr uint32_t kLanes = 8;
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 2;
-constexpr int kFetchLocality = 3;
 using Vec = int32_t __attribute__((vector_size(32)));
 using Wide = int64_t __attribute__((vector_size(32)));
 using Halves = int16_t __attribute__((vector_size(32)));
@@ -141,7 +140,11 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
   return reinterpret_cast<Wide>(_mm256_mul_epi32(raw(a), raw(b)));
 }
 
-MOEHUB_INLINE Reals floors(Reals v) { return _mm256_floor_pd(v); }
+MOEHUB_INLINE Wide load_wide(const int32_t* from) {
+  return reinterpret_cast<Wide>(_mm256_cvtepi32_epi64(load_128(from)));
+}
+MOEHUB_INLINE Reals load_reals(const int32_t* from) { return _mm256_cvtepi32_pd(load_128(from)); }
+MOEHUB_INLINE Reals add_floors(Reals large, Reals v) { return large + _mm256_floor_pd(v); }
 MOEHUB_INLINE Reals within(Reals v, double least, double most) {
   return _mm256_max_pd(_mm256_min_pd(v, _mm256_set1_pd(most)), _mm256_set1_pd(least));
 }

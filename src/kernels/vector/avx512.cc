@@ -5,8 +5,6 @@
 
 namespace moehub::avx512 {
 
-constexpr int kFetchLocality = 3;
-
 #include "kernels/vector/avx512_operations.inc"
 
 namespace {

@@ -70,7 +70,13 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
   return reinterpret_cast<Wide>(_mm512_mul_epi32(raw(a), raw(b)));
 }
 
-MOEHUB_INLINE Reals floors(Reals v) { return _mm512_floor_pd(v); }
+MOEHUB_INLINE Wide load_wide(const int32_t* from) {
+  return reinterpret_cast<Wide>(_mm512_cvtepi32_epi64(_mm256_loadu_epi32(from)));
+}
+MOEHUB_INLINE Reals load_reals(const int32_t* from) { return _mm512_cvtepi32_pd(_mm256_loadu_epi32(from)); }
+MOEHUB_INLINE Reals add_floors(Reals large, Reals v) {
+  return _mm512_add_round_pd(large, v, _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC);
+}
 MOEHUB_INLINE Reals within(Reals v, double least, double most) {
   return _mm512_max_pd(_mm512_min_pd(v, _mm512_set1_pd(most)), _mm512_set1_pd(least));
 }

@@ -46,7 +46,7 @@ void multiply_staged(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
   if (product.row_count == 0) return;
   const StagedRows& rows = staged_rows_of(product, stage_blocks<Multiplier>);
-  const Lookahead lookahead(matrix, upcoming, fetch_distance<Multiplier>(product.row_count));
+  const Lookahead lookahead(matrix, upcoming, kBlockBytes + kPrefetchBytes);
   Multiplier multiplier(rows);
   for (uint32_t first = 0; first < matrix.outputs; first += kPanelOutputs) {
     const uint8_t* const header = matrix.slice(first, kPanelOutputs).data;

@@ -54,14 +54,48 @@ class SplitInputs {
   MOEHUB_INLINE void add_products(size_t at, const int8_t* values, const auto& weights_of, size_t quad_bytes,
                                   Vec (&sums)[Vectors], const auto& each_line) const {
     if (TriesLongSums && has_long_sums_[at / sizeof(Vec)]) {
-      add_kept<Length, 4>(at, weights_of, quad_bytes, sums, each_line);
+      add_kept<Length, 4>(at, weights_of, quad_bytes, sums, each_line, load);
     } else {
-      add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_line);
+      add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_line, load);
     }
+    for_each_left_out<Length>(at, [&](size_t input) __attribute__((always_inline)) {
+      add_alone(input, values, weights_of, quad_bytes, sums);
+    });
+  }
+
+  // Calls `take(its place among the Length inputs from at)`.
+  template <size_t Length>
+  MOEHUB_INLINE void for_each_left_out(size_t at, const auto& take) const {
     constexpr size_t kAtOnce = std::min<size_t>(Length, 64);
     for (size_t first = 0; first < Length; first += kAtOnce) {
       for (uint64_t left = left_out<kAtOnce>(at + first); left != 0; left &= left - 1)
-        add_alone(first + std::countr_zero(left), values, weights_of, quad_bytes, sums);
+        take(first + std::countr_zero(left));
+    }
+  }
+
+  // The products of the other inputs, in sums over so many quads. `read(pointer)` loads weights.
+  template <size_t Length, size_t Quads, size_t Vectors>
+  MOEHUB_INLINE void add_kept(size_t at, const auto& weights_of, size_t quad_bytes, Vec (&sums)[Vectors],
+                              const auto& each_line, const auto& read) const {
+    // Or GCC would load the weights that both lengths of sums need before it chooses one, and spill them.
+    asm volatile("" ::"i"(Quads) : "memory");
+    MOEHUB_UNROLL for (size_t step = 0; step < Length; step += 16) {
+      MOEHUB_UNROLL for (size_t part = 0; part < 16; part += 4 * Quads) {
+        const size_t input = step + part;
+        const Vec start = splat_bytes(starts_ + at + input);
+        Vec quads[Quads];
+        MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) quads[i] = splat_bytes(kept_ + at + input + 4 * i);
+        MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
+          const uint8_t* const weights = weights_of(v) + input / 4 * quad_bytes;
+          Vec pairs = start;
+          MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) {
+            const size_t offset = (input / 4 * Vectors + v * Quads + i) * sizeof(Vec);
+            if (offset % kCacheLine == 0) each_line(offset / kCacheLine);
+            pairs = dot_bytes(pairs, read(weights + i * quad_bytes), quads[i]);
+          }
+          sums[v] = add_widened(sums[v], pairs);
+        }
+      }
     }
   }
 
@@ -81,31 +115,6 @@ class SplitInputs {
   template <int Distance>
   static MOEHUB_INLINE Vec over_quads(Vec pairs) {
     return HalfSum::of(pairs, exchange<Distance>(pairs));
-  }
-
-  template <size_t Length, size_t Quads, size_t Vectors>
-  MOEHUB_INLINE void add_kept(size_t at, const auto& weights_of, size_t quad_bytes, Vec (&sums)[Vectors],
-                              const auto& each_line) const {
-    // Or GCC would load the weights that both lengths of sums need before it chooses one, and spill them.
-    asm volatile("" ::"i"(Quads) : "memory");
-    MOEHUB_UNROLL for (size_t step = 0; step < Length; step += 16) {
-      MOEHUB_UNROLL for (size_t part = 0; part < 16; part += 4 * Quads) {
-        const size_t input = step + part;
-        const Vec start = splat_bytes(starts_ + at + input);
-        Vec quads[Quads];
-        MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) quads[i] = splat_bytes(kept_ + at + input + 4 * i);
-        MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
-          const uint8_t* const weights = weights_of(v) + input / 4 * quad_bytes;
-          Vec pairs = start;
-          MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) {
-            const size_t read = (input / 4 * Vectors + v * Quads + i) * sizeof(Vec);
-            if (read % kCacheLine == 0) each_line(read / kCacheLine);
-            pairs = dot_bytes(pairs, load(weights + i * quad_bytes), quads[i]);
-          }
-          sums[v] = add_widened(sums[v], pairs);
-        }
-      }
-    }
   }
 
   template <size_t Length>

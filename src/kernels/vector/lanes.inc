@@ -145,6 +145,15 @@ MOEHUB_INLINE size_t unknown(size_t count) {
 template <uint32_t Value>
 using Constant = std::integral_constant<uint32_t, Value>;
 
+// Calls body(a Constant), for a count from 1 to Most.
+template <uint32_t Most>
+MOEHUB_INLINE void with_constant(size_t count, const auto& body) {
+  if constexpr (Most > 1) {
+    if (count < Most) return with_constant<Most - 1>(count, body);
+  }
+  body(Constant<Most>{});
+}
+
 // Calls body(first, how many) for four rows at a time, and then for single ones. A short row is one chain of
 // steps that wait for each other, so four take little longer than one.
 MOEHUB_INLINE void in_fours(size_t rows, const auto& body) {

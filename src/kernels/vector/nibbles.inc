@@ -14,15 +14,27 @@ class Nibbles {
   MOEHUB_INLINE Halves factors() const { return halves(load_pairs(factors_)); }
   MOEHUB_INLINE Halves whole_factors() const { return factors() & ~(factors() > kLargestWholeFactor); }
 
-  // Looks up in `table` those of four staged inputs.
-  MOEHUB_INLINE Vec decode(Vec table, size_t quad) const {
-    return shuffle_bytes(table, load(nibbles_ + quad / 2 * kQuadBytes) >> quad % 2 * 4 & 0x0f0f0f0f);
+  // Looks up in `table` those of the eight staged inputs from an even quad.
+  MOEHUB_INLINE std::array<Vec, 2> decode(Vec table, size_t quad, Vec& parity) const {
+    const Vec both = load_checked(nibbles_ + quad / 2 * kQuadBytes, parity);
+    return {shuffle_bytes(table, both & 0x0f0f0f0f), shuffle_bytes(table, both >> 4 & 0x0f0f0f0f)};
   }
 
  private:
   const uint8_t* factors_;
   const uint8_t* nibbles_;
 };
+
+// After the last use of a run's factors.
+MOEHUB_INLINE void check_factors(const BlockRun& run) {
+  finish_reads();
+  Vec parity{};
+  for (size_t block = 0; block < run.count; ++block) {
+    MOEHUB_UNROLL for (size_t i = 0; i < 2 * kPanelOutputs; i += sizeof(Vec)) parity ^=
+        load(run.weights + block * kFourBitBlockBytes + i);
+  }
+  run.check->add(parity);
+}
 
 MOEHUB_INLINE bool has_fractions(const uint8_t* block) {
   using SignedBytes = int8_t __attribute__((vector_size(sizeof(Vec))));
@@ -56,27 +68,25 @@ class CodeScaler {
   Halves offsets_;
 };
 
-// Gives one half of a block's staged inputs their int8 weights, and stores them as an int8 panel would hold them.
-class HalfBlockUnpacker {
+// Gives some vectors of outputs of one block their int8 weights, plus kUnsignedOffset.
+template <size_t Vectors>
+class Unpacker {
  public:
-  // `packed` and `unpacked` are where the halves are counted from.
-  MOEHUB_INLINE HalfBlockUnpacker(const uint8_t* packed, size_t half, Vec table, uint8_t* unpacked)
-      : table_(table),
-        nibbles_(packed + half / 2 * kFourBitBlockBytes + half % 2 * kBlockBytes / 4),
-        unpacked_(unpacked + half * kBlockBytes / 2) {
-    MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) scalers_[v] =
-        CodeScaler(Nibbles(packed + half / 2 * kFourBitBlockBytes, v).whole_factors());
+  MOEHUB_INLINE Unpacker(const uint8_t* block, size_t first_vector, Vec table)
+      : table_(table), block_(block), first_(first_vector) {
+    MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) scalers_[v] =
+        CodeScaler(Nibbles(block, first_ + v).whole_factors());
   }
 
-  MOEHUB_INLINE Vec operator()(size_t quad, size_t v) const {
-    const Vec weights = scalers_[v](Nibbles(nibbles_, v).decode(table_, quad));
-    store_bytes(weights, unpacked_ + quad * kQuadBytes + v * sizeof(Vec));
-    return weights;
+  // Those of an even quad and of the next.
+  MOEHUB_INLINE std::array<Vec, 2> operator()(size_t quad, size_t v, Vec& parity) const {
+    const auto [first, second] = Nibbles(block_, first_ + v).decode(table_, quad, parity);
+    return {scalers_[v](first), scalers_[v](second)};
   }
 
  private:
-  CodeScaler scalers_[kPanelVectors];
+  CodeScaler scalers_[Vectors];
   Vec table_;
-  const uint8_t* nibbles_;
-  uint8_t* unpacked_;
+  const uint8_t* block_;
+  size_t first_;
 };

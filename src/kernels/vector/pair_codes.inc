@@ -34,7 +34,7 @@ class CodeInputs {
   const int8_t* starts_;
 };
 
-// One block of a panel. The first rows decode it for the others.
+// One block of a panel, decoded once for all rows.
 class CodeBlock {
  public:
   // Finds what each row's two sums start from.
@@ -52,47 +52,44 @@ class CodeBlock {
     }
   }
 
-  static constexpr size_t steps_for(size_t rows) { return (rows + 1) / 2 * kPanelVectors / kVectors; }
-
-  MOEHUB_INLINE explicit CodeBlock(const uint8_t* packed) : packed_(packed) {
-    MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) factors_[v] = whole(Nibbles(packed, v).whole_factors());
+  // Returns the parity of the nibbles.
+  __attribute__((noinline)) Vec decode(const uint8_t* packed, Vec table, Fetcher fetcher) {
+    fetcher = fetcher.in_steps(kFourBitBlockBytes / kCacheLine);
+    MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
+      if (v % 4 == 0) fetcher.short_step();
+      factors_[v] = whole(Nibbles(packed, v).whole_factors());
+    }
+    Vec parity{};
+#pragma GCC unroll 1
+    for (size_t quad = 0; quad < kBlockQuads; quad += 2) {
+      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
+        if (v % 2 == 0) fetcher.short_step();
+        const auto [even, odd] = Nibbles(packed, v).decode(table, quad, parity);
+        codes_[quad][v] = even;
+        codes_[quad + 1][v] = odd;
+      }
+    }
+    return parity;
   }
 
-  template <bool HasFewRows>
-  MOEHUB_INLINE void multiply(Vec table, const RowGroup& group, size_t block, PanelSums* sums, Fetcher& fetcher) {
+  // `fetcher` takes a step for each row.
+  __attribute__((noinline)) void multiply(const RowGroup& group, size_t block, PanelSums* sums, Fetcher fetcher) const {
     const CodeInputs inputs(group, block);
     const size_t rows = group.count;
-    const auto decode_beside = [&](auto count) __attribute__((always_inline)) {
-      // Decoding needs registers too.
-      constexpr size_t kFewer = kVectors / count;
-#pragma GCC unroll 1
-      for (size_t first = 0; first < kPanelVectors; first += kFewer) {
-        // Few rows make few passes, and long bursts of fetches stall. With many, more steps cost 4%.
-        constexpr size_t kSteps = HasFewRows ? kFewer : 1;
-        Fetcher part = fetcher.part(kVectors / kFewer).in_steps(kSteps);
-        const auto decode = [&, packed = packed_](size_t quad, size_t v) {
-          if (v == 0 && quad % (kBlockQuads / kSteps) == 0) part.step();
-          return codes_[quad][first + v] = Nibbles(packed, first + v).decode(table, quad);
-        };
-        inputs.add<count, kFewer>(0, decode, factors_ + first, sums[0] + first);
-      }
-    };
-    rows % 2 == 1 ? decode_beside(Constant<1>{}) : decode_beside(Constant<2>{});
-    for (size_t step = steps_for(1); step < steps_for(rows); ++step) {
+    const auto add = [&]<size_t Rows>(size_t row, size_t first) __attribute__((always_inline)) {
       fetcher.step();
-      const size_t row = step / steps_for(1) * 2 - rows % 2;
-      const size_t first = step % steps_for(1) * kVectors;
-      const Vec* const codes = codes_[0] + first;
-      const auto decoded = [&](size_t quad, size_t v) { return load(codes + quad * kPanelVectors + v); };
-      inputs.add<2, kVectors>(row, decoded, factors_ + first, sums[row] + first);
-    }
-    MOEHUB_IN_MEMORY(factors_);
-    add_extras(group.extras[block], sums);
+      // Or GCC would load the codes before the loop, and spill them.
+      const Vec* codes = codes_[0] + first;
+      asm volatile("" : "+r"(codes));
+      const auto decoded = [&](size_t quad, size_t v) { return codes[quad * kPanelVectors + v]; };
+      inputs.add<Rows, kPanelVectors / Rows>(row, decoded, factors_ + first, sums[row] + first);
+    };
+    if (rows % 2 == 1) add.operator()<1>(rows - 1, 0);
+    for (size_t step = 0; step < rows / 2 * 2; ++step) add.operator()<2>(step / 2 * 2, step % 2 * kPanelVectors / 2);
+    if (!group.extras[block].empty()) add_extras(group.extras[block], sums);
   }
 
  private:
-  static constexpr size_t kVectors = 4;
-
   // Of the bytes that meet a sum's first and second int16, in every lane.
   static MOEHUB_INLINE Halves sum_halves(Vec first, Vec second) {
     return halves(across<HalfSum>(HalfSum::of(pair_sums(first), pair_sums(second))));
@@ -129,5 +126,4 @@ class CodeBlock {
 
   PanelSums codes_[kBlockQuads];
   PanelSums factors_;
-  const uint8_t* packed_;
 };

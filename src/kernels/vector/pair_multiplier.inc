@@ -1,7 +1,7 @@
 // AVX2's Multiplier, with the sums of byte_pairs.inc.
 class PairMultiplier {
  public:
-  static constexpr size_t kMostRows = 32;
+  static constexpr size_t kMostRows = RowGroup::kMostRows;
   static constexpr uint32_t kBlocksAtOnce = 2;
   static constexpr bool kNeedsCorrections = false;
 
@@ -18,29 +18,30 @@ class PairMultiplier {
     group.prepared.reshape(places, sizeof(SplitBlock));
     const int8_t* const bytes = group.bytes[0];
     auto* const split = new (group.prepared[0]) SplitBlock[places];
-    for (size_t place = 0; place < places; ++place)
-      split[place].put<kBlockSize, Form == MatrixForm::kByBlocks>(0, bytes + place * kBlockSize);
+    for (size_t block = 0, place = 0; place < places; ++block) {
+      for (size_t row = 0; row < group.count; ++row, ++place) {
+        const int8_t* const own = bytes + place * kBlockSize;
+        // Version 4 mixes these rows, which leaves too few blocks that suit long sums.
+        split[place].put<kBlockSize, Form == MatrixForm::kByBlocks>(0, own);
+        if constexpr (Form == MatrixForm::kByBlocks) continue;
+        // As extras they leave the products without a branch.
+        split[place].for_each_left_out<kBlockSize>(0, [&](size_t input) {
+          group.add_extra(row, block * kBlockSize + input, own[input]);
+          group.scales[row].correction -= kUnsignedOffset * own[input];
+        });
+      }
+    }
   }
 
-  // Version 4 mixes these rows, which leaves too few blocks that suit long sums.
-  static void multiply(const BlockRun& run, const RowGroup& group, PanelSums* totals) {
+  static void multiply(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
+    add_extras(run.weights, run, group, sums);
     const size_t count = group.count;
-    const size_t places = run.count * count;
-    Fetcher fetcher = run.fetcher.in_steps(places);
-    const SplitBlock* const split = split_blocks(group) + group.place(run.first, 0);
-    const int8_t* const bytes = group.bytes[group.place(run.first, 0)];
-    for (size_t row = 0; row < count; ++row) {
-      PanelSums sums = {};
-      if (!run.begins_sums) {
-        MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[v] = totals[row][v];
-      }
-      const uint8_t* weights = run.weights;
-      for (size_t place = row; place < places; place += count, weights += kBlockBytes) {
-        fetcher.step();
-        add_block<false>(split[place], bytes + place * kBlockSize, weights, sums);
-      }
-      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] = sums[v];
-    }
+    if (count == 1) return multiply_rows<1, true>(run, group, 0, 1, sums);
+    const auto multiply_all = [&]<size_t Lines>() __attribute__((always_inline)) {
+      multiply_rows<Lines, false>(run, group, 0, count - (run.check != nullptr), sums);
+      if (run.check) multiply_rows<Lines, true>(run, group, count - 1, count, sums);
+    };
+    count < 8 ? multiply_all.operator()<2>() : multiply_all.operator()<8>();
   }
 
   // Calls `take(place, row, sums)`.
@@ -54,7 +55,7 @@ class PairMultiplier {
       for (size_t row = 0; row < count; ++row, ++place) {
         fetcher.step();
         PanelSums sums = {};
-        add_block<true>(split[place], bytes + place * kBlockSize, weights, sums);
+        add_block(split[place], bytes + place * kBlockSize, weights, sums);
         take(place, row, sums);
       }
       if (check) check->add(weights, kBlockBytes);
@@ -63,12 +64,16 @@ class PairMultiplier {
 
   static MOEHUB_INLINE void multiply_codes(const BlockRun& run, const Vec& table, const RowGroup& group,
                                            PanelSums* sums) {
-    if (run.begins_sums) std::memset(sums, 0, group.count * sizeof *sums);
-    Fetcher fetcher = run.fetcher.in_steps(run.count * CodeBlock::steps_for(group.count));
+    // Decoding takes as long as about this many rows. A lone row would fetch in too long a burst.
+    constexpr uint32_t kDecodingInRows = 2;
+    const uint32_t count = group.count;
+    const uint32_t for_a_row = count == 1 ? 0 : run.fetched_bytes / (count + kDecodingInRows);
+    CodeBlock codes;
     for (size_t block = 0; block < run.count; ++block) {
-      CodeBlock codes(run.weights + block * kFourBitBlockBytes);
-      group.count <= 8 ? codes.multiply<true>(table, group, run.first + block, sums, fetcher)
-                       : codes.multiply<false>(table, group, run.first + block, sums, fetcher);
+      const Vec parity = codes.decode(run.weights + block * kFourBitBlockBytes, table,
+                                      run.fetches.take(run.fetched_bytes - count * for_a_row));
+      if (run.check) run.check->add(parity);
+      codes.multiply(group, run.first + block, sums, run.fetches.take(count * for_a_row).in_steps_of(for_a_row));
     }
   }
 
@@ -86,10 +91,39 @@ class PairMultiplier {
     return reinterpret_cast<const SplitBlock*>(group.prepared[0]);
   }
 
-  template <bool TriesLongSums>
+  // Rows [first, end) in turn. Each asks for memory once in so many `Lines` that it reads.
+  template <size_t Lines, bool Checks>
+  __attribute__((noinline)) static void multiply_rows(const BlockRun& run, const RowGroup& group, size_t first,
+                                                      size_t end, PanelSums* totals) {
+    constexpr size_t kInputsInAStep = 16;
+    const uint32_t count = group.count;
+    const uint32_t blocks = (end - first) * run.count;
+    Fetcher fetcher = run.fetches.take((run.fetched_bytes + count - 1) / count * blocks)
+                          .in_steps(blocks * kBlockBytes / kCacheLine / Lines);
+    const auto each_line = [&](size_t line) __attribute__((always_inline)) {
+      if (line % Lines == 0) fetcher.short_step();
+    };
+    Vec parity{};
+    const auto read = [&](const uint8_t* from) __attribute__((always_inline)) { return load_weights<Checks>(from, parity); };
+    for (size_t row = first; row < end; ++row) {
+      PanelSums sums;
+      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[v] = totals[row][v];
+      const SplitBlock* split = split_blocks(group) + group.place(run.first, row);
+      const uint8_t* weights = run.weights;
+      for (size_t left = run.count; left > 0; --left, split += count) {
+        const auto weights_of = [&](size_t v) { return weights + v * sizeof(Vec); };
+#pragma GCC unroll 1
+        for (size_t at = 0; at < kBlockSize; at += kInputsInAStep, weights += kInputsInAStep * kPanelOutputs)
+          split->add_kept<kInputsInAStep, 2>(at, weights_of, kQuadBytes, sums, each_line, read);
+      }
+      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] = sums[v];
+    }
+    if (Checks && run.check) run.check->add(parity);
+  }
+
   static MOEHUB_INLINE void add_block(const SplitBlock& split, const int8_t* bytes, const uint8_t* weights,
                                       PanelSums& sums) {
     const auto weights_of = [&](size_t v) { return weights + v * sizeof(Vec); };
-    split.add_products<kBlockSize, TriesLongSums>(0, bytes, weights_of, kQuadBytes, sums, [](size_t) {});
+    split.add_products<kBlockSize, true>(0, bytes, weights_of, kQuadBytes, sums, [](size_t) {});
   }
 };

@@ -5,9 +5,9 @@
 //   kNeedsCorrections         whether its sums keep the weights' offset
 //   beats_quads()             whether a product with a scale a block gains from it
 //   prepare()                 finishes staging a group
-//   multiply()                the products of a run of int8 blocks, without the extras
-//   multiply_each_block()     those of a whole panel, block by block, if it ever beats_quads(). It adds each to a PanelCheck
+//   multiply()                the products of a run of int8 blocks, with the extras
 //   multiply_codes()          those of a run of 4-bit blocks, with the extras
+//   multiply_each_block()     those of a whole panel, block by block, if it ever beats_quads()
 //   add_codes()               those of one vector of outputs of one 4-bit block, without
 
 constexpr size_t kPanelOutputs = PackedMatrix::kPanelOutputs;
@@ -22,39 +22,38 @@ constexpr size_t kMostRowsByBlocks = 32;
 
 using PanelSums = Vec[kPanelVectors];
 
-// Memory to be asked for a little at a time, so that it is read all through the arithmetic.
+// Memory to be asked for a little at a time, so that it is read all through the arithmetic. It goes to the
+// second-level cache, which can wait for more lines at once than the first.
 class Fetcher {
  public:
   Fetcher() = default;
   MOEHUB_INLINE Fetcher(uintptr_t from, uint32_t bytes) : next_(from), step_(bytes) {}
 
   MOEHUB_INLINE Fetcher in_steps(uint32_t count) const { return {next_, (step_ + count - 1) / count}; }
+  MOEHUB_INLINE Fetcher in_steps_of(uint32_t bytes) const { return {next_, bytes}; }
   // Gives up its first half.
   MOEHUB_INLINE Fetcher split() {
     step_ = (step_ + 1) / 2;
     return {std::exchange(next_, next_ + step_), step_};
   }
-  // Gives up the last of so many parts.
-  MOEHUB_INLINE Fetcher last_of(uint32_t parts) {
-    const uint32_t bytes = step_ / parts / kCacheLine * kCacheLine;
-    step_ -= bytes;
-    return {next_ + step_, bytes};
-  }
-  // Hands over the next of so many parts of a step.
-  MOEHUB_INLINE Fetcher part(uint32_t parts) {
-    const Fetcher own = in_steps(parts);
-    next_ += own.step_;
-    return own;
-  }
   MOEHUB_INLINE void step() {
-    for (size_t offset = 0; offset < step_; offset += kCacheLine) {
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
-      __builtin_prefetch(reinterpret_cast<const void*>(next_ + offset), 0, kFetchLocality);
-    }
+    for (size_t offset = 0; offset < step_; offset += kCacheLine) fetch(next_ + offset);
     next_ += step_;
+  }
+  // A step of at most a line, without a branch.
+  MOEHUB_INLINE void short_step() {
+    fetch(next_);
+    next_ += step_;
+    // Or GCC would work out all the addresses of an unrolled loop first, and spill them.
+    asm("" : "+r"(next_));
   }
 
  private:
+  static MOEHUB_INLINE void fetch(uintptr_t address) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
+    __builtin_prefetch(reinterpret_cast<const void*>(address), 0, /*second level*/ 2);
+  }
+
   uintptr_t next_ = 0;
   uint32_t step_ = 0;
 };
@@ -82,8 +81,36 @@ class Lookahead {
   size_t distance_;
 };
 
-// Reports a flipped bit in a panel, whose parity must be 0. Every product adds each byte of the weights once, after
-// its last use, and best while it is still in the first-level cache. To miss one is to raise a false alarm.
+// Hands out a matrix's fetching, in order, to the parts of a product in the measure of their time.
+class FetchCursor {
+ public:
+  MOEHUB_INLINE FetchCursor(const Lookahead& lookahead, const uint8_t* from) : lookahead_(lookahead), from_(from) {}
+
+  MOEHUB_INLINE Fetcher take(uint32_t bytes) {
+    return lookahead_.while_reading(std::exchange(from_, from_ + bytes), bytes);
+  }
+
+ private:
+  Lookahead lookahead_;
+  const uint8_t* from_;
+};
+
+// For a last use of weights. It reads them exactly once, so `parity` gets what the product gets.
+MOEHUB_INLINE Vec load_checked(const uint8_t* from, Vec& parity) {
+  using Aliased __attribute__((may_alias)) = Vec;
+  const Vec weights = *reinterpret_cast<const volatile Aliased*>(from);
+  parity = settled(parity ^ weights);
+  return weights;
+}
+template <bool Checks>
+MOEHUB_INLINE Vec load_weights(const uint8_t* from, Vec& parity) {
+  return Checks ? load_checked(from, parity) : load(from);
+}
+// Keeps the compiler from moving a use of weights past their check.
+MOEHUB_INLINE void finish_reads() { asm volatile("" ::: "memory"); }
+
+// Reports a flipped bit in a panel, whose parity must be 0. Every product adds each byte of the weights once, with
+// its last use or after it. To miss one is to raise a false alarm.
 class PanelCheck {
  public:
   MOEHUB_INLINE PanelCheck(const uint8_t* panel, MatrixForm form) : panel_(panel), form_(form) {}
@@ -91,8 +118,7 @@ class PanelCheck {
   // Of whole cache lines.
   MOEHUB_INLINE void add(const uint8_t* from, size_t bytes) {
     constexpr size_t kVectors = 8;
-    // Or the compiler could move a use to after these loads.
-    asm volatile("" ::: "memory");
+    finish_reads();
     const uint8_t* const end = from + bytes;
     Vec parities[2] = {parity_};
     for (; from + kVectors * sizeof(Vec) <= end; from += kVectors * sizeof(Vec)) {
@@ -102,6 +128,8 @@ class PanelCheck {
     for (; from < end; from += sizeof(Vec)) parities[0] ^= load(from);
     parity_ = parities[0] ^ parities[1];
   }
+  // From load_checked().
+  MOEHUB_INLINE void add(Vec parity) { parity_ ^= parity; }
   // After the last use of the header.
   MOEHUB_INLINE void finish() {
     add(panel_, PackedMatrix::header_bytes(form_));
@@ -126,36 +154,53 @@ MOEHUB_INLINE void check_panel(const PackedMatrix& panel) {
   check.finish();
 }
 
-// Where rows pass over a run several times, the first read all of it, so fetching starts beyond it.
-template <typename Multiplier>
-constexpr size_t fetch_distance(size_t rows) {
-  return rows <= kRowsAtOnce ? kPrefetchBytes : Multiplier::kBlocksAtOnce * kBlockBytes + kPrefetchBytes / 2;
-}
-
 // Consecutive blocks of one panel.
 struct BlockRun {
   const uint8_t* weights;
   uint32_t first;
   uint32_t count;
-  bool begins_sums;  // rather than adding to them
-  Fetcher fetcher;
+  bool is_last;
+  PanelCheck* check;  // null unless these are the last rows
+  FetchCursor& fetches;
+  uint32_t fetched_bytes;  // for each block
 };
 
-// `weights` are those of the extra's quad, as int8 plus kUnsignedOffset.
-MOEHUB_INLINE Vec add_extra(Vec sum, Extra extra, Vec weights) {
-  // Shuffles one byte of each lane into place, and clears the others.
-  const Vec own_bytes = (lane_numbers() * 4 & 15) - 256 + extra.input % 4;
-  return dot_pairs(sum, shuffle_bytes(weights, own_bytes), splat(extra.value));
-}
+// Multiplies the parts of inputs that are not among their rows' bytes.
+class ExtraAdder {
+ public:
+  MOEHUB_INLINE ExtraAdder() {
+    MOEHUB_UNROLL for (int32_t i = 0; i < 4; ++i) own_bytes_[i] = (lane_numbers() * 4 & 15) - 256 + i;
+    MOEHUB_IN_MEMORY(own_bytes_);
+  }
 
-MOEHUB_INLINE void add_extras(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
-  for (size_t block = 0; block < run.count; ++block) {
-    for (const Extra extra : group.extras[run.first + block]) {
-      const uint8_t* weights = run.weights + block * kBlockBytes + extra.input / 4 * kQuadBytes;
-      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[extra.row][v] =
-          add_extra(sums[extra.row][v], extra, load(weights + v * sizeof(Vec)));
+  // `weights` are those of the extra's quad, as int8 plus kUnsignedOffset.
+  MOEHUB_INLINE Vec add(Vec sum, const Extra& extra, Vec weights) const {
+    return dot_pairs(sum, shuffle_bytes(weights, own_bytes_[extra.input % 4]), splat(extra.value));
+  }
+  // Those of one block, for so many vectors of outputs. `sums` are the first row's, within its PanelSums.
+  template <size_t Vectors>
+  MOEHUB_INLINE void add(std::span<const Extra> extras, const uint8_t* weights, size_t quad_bytes, Vec* sums) const {
+    for (const Extra& extra : extras) {
+      Vec* const own = sums + extra.row * kPanelVectors;
+      const uint8_t* const quad = weights + extra.input / 4 * quad_bytes;
+      const Vec own_bytes = own_bytes_[extra.input % 4];
+      const Vec value = splat(extra.value);
+      MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) own[v] =
+          dot_pairs(own[v], shuffle_bytes(load(quad + v * sizeof(Vec)), own_bytes), value);
     }
   }
+
+ private:
+  Vec own_bytes_[4];  // each shuffles one byte of every lane into place, and clears the others
+};
+
+// `weights` are the run's, as int8.
+MOEHUB_INLINE void add_extras(const uint8_t* weights, const BlockRun& run, const RowGroup& group, PanelSums* sums) {
+  if (!group.has_extras) return;
+  const ExtraAdder adder;
+  for (size_t block = 0; block < run.count; ++block)
+    adder.add<kPanelVectors>(group.extras[run.first + block], weights + block * kBlockBytes, kQuadBytes, sums[0]);
+  finish_reads();
 }
 
 // Copies the rows' bytes, each vector as `arrange(block, offset)` gives it, and calls

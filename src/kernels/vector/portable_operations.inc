@@ -8,8 +8,6 @@ constexpr uint32_t kLanes = 4;
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 1;
-// Memory is fetched ahead into the first-level cache if this is 3, and into the second if it is 2.
-constexpr int kFetchLocality = 3;
 using Vec = int32_t __attribute__((vector_size(16)));
 using Wide = int64_t __attribute__((vector_size(16)));
 using Halves = int16_t __attribute__((vector_size(16)));
@@ -107,7 +105,11 @@ MOEHUB_INLINE Vec exchange(Vec v) {
 
 MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) { return Wide{int64_t{a[0]} * b[0], int64_t{a[2]} * b[2]}; }
 
-MOEHUB_INLINE Reals floors(Reals v) { return Reals{std::floor(v[0]), std::floor(v[1])}; }
+// Half as many lanes as a Vec has.
+MOEHUB_INLINE Wide load_wide(const int32_t* from) { return widen<int32_t, Wide, kLanes / 2>(from); }
+MOEHUB_INLINE Reals load_reals(const int32_t* from) { return widen<int32_t, Reals, kLanes / 2>(from); }
+// Adds `v`, rounded down. It is right only where the sum lies between 2^52 and 2^53.
+MOEHUB_INLINE Reals add_floors(Reals large, Reals v) { return large + Reals{std::floor(v[0]), std::floor(v[1])}; }
 MOEHUB_INLINE Reals within(Reals v, double least, double most) {
   return Reals{std::clamp(+v[0], least, most), std::clamp(+v[1], least, most)};
 }

@@ -1,7 +1,7 @@
 // Adds up products four at a time, in 32 bits.
 class QuadMultiplier {
  public:
-  static constexpr size_t kMostRows = 10 * kRowsAtOnce;
+  static constexpr size_t kMostRows = RowGroup::kMostRows;
   static constexpr uint32_t kBlocksAtOnce = 4;
   static constexpr bool kNeedsCorrections = true;
 
@@ -15,21 +15,38 @@ class QuadMultiplier {
   static void prepare(RowGroup& /*group*/, uint32_t /*inputs*/) {}
 
   static MOEHUB_INLINE void multiply(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
-    multiply_from(0, run.weights, run, group, sums, fetcher_for(run, passes_for(group.count)));
+    add_extras(run.weights, run, group, sums);
+    // A lone row's sums would wait for each other, so the passes share the rows evenly.
+    const uint32_t count = group.count;
+    const uint32_t passes = (count + kRowsAtOnce - 1) / kRowsAtOnce;
+    const uint32_t fetched_bytes = (run.fetched_bytes + passes - 1) / passes;
+    for (uint32_t left = passes, row = 0; left > 0; --left) {
+      const uint32_t rows = (count - row) / left;
+      const Pass pass{run, group, row, sums + row, fetched_bytes};
+      with_constant<kRowsAtOnce>(rows, [&](auto size) {
+        if (passes == 1) return multiply_bytes<size, 4, true>(pass, run.weights);
+        if (left == 1 && run.check) return multiply_bytes<size, 2, true>(pass, run.weights);
+        multiply_bytes<size, 2, false>(pass, run.weights);
+      });
+      row += rows;
+    }
   }
 
-  // The first rows unpack the weights for the others, in vector units that their products leave idle.
-  static MOEHUB_INLINE void multiply_codes(BlockRun run, const Vec& table, const RowGroup& group,
+  // The first rows unpack the weights for the others, which then fill whole passes.
+  static MOEHUB_INLINE void multiply_codes(const BlockRun& run, const Vec& table, const RowGroup& group,
                                            PanelSums* sums) {
-    constexpr size_t kFirstRows = std::min(kRowsAtOnce, 4);
+    constexpr uint32_t kMostFirstRows = 2 * kRowsAtOnce - 2;
+    constexpr uint32_t kUnpackingInRows = 4;
     alignas(kCacheLine) uint8_t unpacked[kBlocksAtOnce * kBlockBytes];
-    const size_t first_rows = std::min(group.count, kFirstRows);
-    const Fetcher fetcher =
-        multiply_up_to<kFirstRows>(first_rows, PackedWeights{&table, run.weights, unpacked}, run, group, 0, sums,
-                                   fetcher_for(run, 1 + passes_for(group.count - first_rows)));
-    multiply_from(first_rows, unpacked, run, group, sums, fetcher);
-    run.weights = unpacked;
-    add_extras(run, group, sums);
+    const uint32_t count = group.count;
+    const uint32_t later_rows = round_up(count - std::min(count, kMostFirstRows), kRowsAtOnce);
+    const uint32_t for_a_row = run.fetched_bytes / (count + kUnpackingInRows);
+    with_constant<kMostFirstRows>(count - later_rows, [&](auto size) {
+      unpack_and_multiply<size>({run, group, 0, sums, run.fetched_bytes - later_rows * for_a_row}, table, unpacked);
+    });
+    for (uint32_t row = count - later_rows; row < count; row += kRowsAtOnce)
+      multiply_bytes<kRowsAtOnce, 1, false>({run, group, row, sums + row, kRowsAtOnce * for_a_row}, unpacked);
+    add_extras(unpacked, run, group, sums);
   }
 
   static MOEHUB_INLINE void add_codes(const Vec (&codes)[kBlockQuads], Halves factors, const RowGroup& group,
@@ -49,84 +66,105 @@ class QuadMultiplier {
   }
 
  private:
-  // Both give each segment, which is half a block, as a function of a quad and a vector.
-  struct ByteWeights {
-    const uint8_t* bytes;
-
-    MOEHUB_INLINE ByteWeights segment(size_t index) const { return {bytes + index * kBlockBytes / 2}; }
-    MOEHUB_INLINE Vec operator()(size_t quad, size_t v) const {
-      return load(bytes + quad * kQuadBytes + v * sizeof(Vec));
-    }
-  };
-  struct PackedWeights {
-    const Vec* table;
-    const uint8_t* packed;
-    uint8_t* unpacked;
-
-    MOEHUB_INLINE HalfBlockUnpacker segment(size_t index) const {
-      return {packed, index, *table, unpacked};
-    }
+  // Some rows over a run.
+  struct Pass {
+    const BlockRun& run;
+    const RowGroup& group;
+    size_t first_row;
+    PanelSums* totals;
+    uint32_t fetched_bytes;  // for each block
   };
 
-  static constexpr uint32_t passes_for(uint32_t rows) { return (rows + kRowsAtOnce - 1) / kRowsAtOnce; }
-  static MOEHUB_INLINE Fetcher fetcher_for(const BlockRun& run, uint32_t passes) {
-    return run.fetcher.in_steps(passes * run.count * 2 *
-                                (kPanelVectors / kVectorsAtOnce));
-  }
-
-  static MOEHUB_INLINE void multiply_from(size_t row, const uint8_t* weights, const BlockRun& run,
-                                          const RowGroup& group, PanelSums* sums, Fetcher fetcher) {
-    while (row < group.count) {
-      // A lone row's sums would wait for each other, so the last two passes share their rows evenly.
-      const size_t left = group.count - row;
-      const size_t rows = left <= kRowsAtOnce ? left : std::min<size_t>(kRowsAtOnce, (left + 1) / 2);
-      fetcher = multiply_up_to<kRowsAtOnce>(rows, ByteWeights{weights}, run, group, row, sums, fetcher);
-      row += rows;
-    }
-  }
-
-  template <size_t Rows>
-  static MOEHUB_INLINE Fetcher multiply_up_to(size_t rows, const auto& weights, const BlockRun& run,
-                                              const RowGroup& group, size_t first_row, PanelSums* sums,
-                                              Fetcher fetcher) {
-    if constexpr (Rows > 1) {
-      if (rows < Rows) return multiply_up_to<Rows - 1>(rows, weights, run, group, first_row, sums, fetcher);
-    }
-    return multiply_rows<Rows>(weights, run, group.bytes[group.place(run.first, first_row)],
-                               group.count * kBlockSize, sums + first_row, fetcher);
-  }
-
-  template <size_t Rows>
-  __attribute__((noinline)) static Fetcher multiply_rows(const auto weights, const BlockRun& run,
-                                                         const int8_t* bytes, size_t block_stride,
-                                                         PanelSums* totals, Fetcher fetcher) {
-    const size_t segments = 2 * size_t{run.count};
-    for (size_t first = 0; first < kPanelVectors; first += kVectorsAtOnce) {
-      Vec sums[Rows][kVectorsAtOnce];
-      const Vec kept = splat(run.begins_sums ? 0 : -1);
+  // The sums of so many rows and vectors, in registers.
+  template <size_t Rows, size_t Vectors>
+  class Sums {
+   public:
+    MOEHUB_INLINE Sums(PanelSums* totals, size_t first) : totals_(totals[0] + first) {
       MOEHUB_UNROLL for (size_t r = 0; r < Rows; ++r) {
-        MOEHUB_UNROLL for (size_t v = 0; v < kVectorsAtOnce; ++v) sums[r][v] = totals[r][first + v] & kept;
+        MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) sums_[r][v] = totals_[r * kPanelVectors + v];
       }
-      size_t segment = 0;
+    }
+    MOEHUB_INLINE void add(const Vec (&weights)[Vectors], const int8_t* quads) {
+      MOEHUB_UNROLL for (size_t r = 0; r < Rows; ++r) {
+        const SignedQuad four = signed_quads(splat_bytes(quads + r * kBlockSize));
+        MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) sums_[r][v] =
+            add_quads_in_place(sums_[r][v], unsigned_quads(weights[v]), four);
+      }
+    }
+    MOEHUB_INLINE void put_back() const {
+      MOEHUB_UNROLL for (size_t r = 0; r < Rows; ++r) {
+        MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) totals_[r * kPanelVectors + v] = sums_[r][v];
+      }
+    }
+
+   private:
+    Vec sums_[Rows][Vectors];
+    Vec* totals_;
+  };
+
+  // It asks for memory `Fetches` times with each quad.
+  template <size_t Rows, size_t Fetches, bool Checks>
+  __attribute__((noinline)) static void multiply_bytes(const Pass& pass, const uint8_t* all_weights) {
+    constexpr size_t kStrips = kPanelVectors / kVectorsAtOnce;
+    const size_t block_stride = pass.group.count * kBlockSize;
+    const uint32_t fetched_bytes = pass.fetched_bytes / kStrips;
+    Vec parity{};
+    for (size_t first = 0; first < kPanelVectors; first += kVectorsAtOnce) {
+      Sums<Rows, kVectorsAtOnce> sums(pass.totals, first);
+      const uint8_t* weights = all_weights + first * sizeof(Vec);
+      const int8_t* block = pass.group.bytes[pass.group.place(pass.run.first, pass.first_row)];
+      uint32_t left = pass.run.count;
       do {
-        fetcher.step();
-        const auto weights_at = weights.segment(segment);
-        const int8_t* const inputs = bytes + segment / 2 * block_stride + segment % 2 * kFactorBlock;
-        MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads / 2; ++quad) {
-          UnsignedQuads some[kVectorsAtOnce];
-          MOEHUB_UNROLL for (size_t v = 0; v < kVectorsAtOnce; ++v) some[v] =
-              unsigned_quads(weights_at(quad, first + v));
-          MOEHUB_UNROLL for (size_t r = 0; r < Rows; ++r) {
-            const SignedQuad four = signed_quads(splat_bytes(inputs + r * kBlockSize + 4 * quad));
-            MOEHUB_UNROLL for (size_t v = 0; v < kVectorsAtOnce; ++v) sums[r][v] =
-                dot_quads(sums[r][v], some[v], four);
+        Fetcher fetcher = pass.run.fetches.take(fetched_bytes).in_steps(kBlockQuads * Fetches);
+        const int8_t* inputs = block;
+#pragma GCC unroll 1
+        do {
+          MOEHUB_UNROLL for (size_t quad = 0; quad < 4; ++quad, weights += kQuadBytes, inputs += 4) {
+            Vec some[kVectorsAtOnce];
+            MOEHUB_UNROLL for (size_t i = 0; i < Fetches; ++i) fetcher.short_step();
+            MOEHUB_UNROLL for (size_t v = 0; v < kVectorsAtOnce; ++v) some[v] =
+                load_weights<Checks>(weights + v * sizeof(Vec), parity);
+            sums.add(some, inputs);
+          }
+        } while (inputs != block + kBlockSize);
+        block += block_stride;
+      } while (--left > 0);
+      sums.put_back();
+    }
+    if (Checks && pass.run.check) pass.run.check->add(parity);
+  }
+
+  // It leaves the weights in `all_unpacked`, as an int8 panel would hold them.
+  template <size_t Rows>
+  __attribute__((noinline)) static void unpack_and_multiply(const Pass& pass, const Vec& table, uint8_t* all_unpacked) {
+    constexpr size_t kVectors = 2;
+    constexpr size_t kStrips = kPanelVectors / kVectors;
+    const size_t block_stride = pass.group.count * kBlockSize;
+    const uint32_t fetched_bytes = (pass.fetched_bytes + kStrips - 1) / kStrips;
+    Vec parity{};
+    for (size_t first = 0; first < kPanelVectors; first += kVectors) {
+      Sums<Rows, kVectors> sums(pass.totals, first);
+      const uint8_t* packed = pass.run.weights;
+      uint8_t* unpacked = all_unpacked + first * sizeof(Vec);
+      const int8_t* inputs = pass.group.bytes[pass.group.place(pass.run.first, 0)];
+      uint32_t left = pass.run.count;
+      do {
+        Fetcher fetcher = pass.run.fetches.take(fetched_bytes).in_steps(kBlockQuads + 1);
+        fetcher.short_step();
+        const Unpacker<kVectors> unpack(packed, first, table);
+        MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; quad += 2) {
+          const std::array<Vec, 2> both[kVectors] = {unpack(quad, 0, parity), unpack(quad, 1, parity)};
+          MOEHUB_UNROLL for (size_t i = 0; i < 2; ++i, unpacked += kQuadBytes) {
+            fetcher.short_step();
+            MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) store_bytes(both[v][i], unpacked + v * sizeof(Vec));
+            sums.add({both[0][i], both[1][i]}, inputs + 4 * (quad + i));
           }
         }
-      } while (++segment < segments);
-      MOEHUB_UNROLL for (size_t r = 0; r < Rows; ++r) {
-        MOEHUB_UNROLL for (size_t v = 0; v < kVectorsAtOnce; ++v) totals[r][first + v] = sums[r][v];
-      }
+        packed += kFourBitBlockBytes;
+        inputs += block_stride;
+      } while (--left > 0);
+      sums.put_back();
     }
-    return fetcher;
+    if (pass.run.check) pass.run.check->add(parity);
   }
 };

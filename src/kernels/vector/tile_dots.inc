@@ -36,7 +36,7 @@ class TileDots {
       const uint8_t* const keys = chunk.tile(0, slot);
       alignas(kCacheLine) int32_t parts[3][kTile][kSlotsAtOnce];
       for_each_of_four([&]<int Sums>() {
-        fetcher.advance(count * kTile);
+        fetcher.take(count * kTile).step();
         const uint8_t* const own = keys + size_t{Sums} * kTile * Size;
         if constexpr (HasHighKeys) {
           multiply_both_bytes(queries, own);
@@ -76,7 +76,7 @@ class TileDots {
     for (size_t first = 0; first < Size; first += 2 * kTile) {
       alignas(kCacheLine) uint8_t quads[2][kChunkRows / 4][kCacheLine];
       for (size_t slot = chunk.from; slot < chunk.to; slot += kTile) {
-        fetcher.advance(2 * count * kTile * 2 * kTile / Size);
+        fetcher.take(2 * count * kTile * 2 * kTile / Size).step();
         const uint8_t* const values = chunk.tile(1, slot) + first * kTile;
         MOEHUB_UNROLL for (size_t line = 0; line < 8; ++line)
             pairs_to_quads(values + line * kCacheLine, quads[line / 4][slot / 4 + line % 4],

@@ -12,6 +12,24 @@ namespace {
 // clang-format on
 using FineWeights = LookedUpWeights;
 
+// Tiles take a prompt's rows. Fewer queries than a tile holds, or a short context, are quicker with vectors.
+MOEHUB_INLINE void attend_by_the_quicker(decltype(Kernels::attend) with_tiles, Arithmetic arithmetic,
+                                         std::span<const Attention> attentions, int32_t* scratch) {
+  constexpr uint32_t kLeastPositions = 100;
+  const auto attend_with_vectors = without_tiles::kernels(arithmetic).attend;
+  if (attentions.front().cache.shape.size < kBlockSize) return attend_with_vectors(attentions, scratch);
+  size_t done = 0;
+  for (size_t first = 0, count = 0; first < attentions.size(); first += count) {
+    count = neighbours_in(attentions.subspan(first), SIZE_MAX);
+    const Attention& last = attentions[first + count - 1];
+    if (count * last.heads < kTile || last.last - last.first < kLeastPositions) continue;
+    if (done < first) attend_with_vectors(attentions.subspan(done, first - done), scratch);
+    with_tiles(attentions.subspan(first, count), scratch);
+    done = first + count;
+  }
+  if (done < attentions.size()) attend_with_vectors(attentions.subspan(done), scratch);
+}
+
 namespace narrow_arithmetic {
 constexpr Arithmetic kArithmetic = Arithmetic::kNarrow;
 #include "kernels/vector/tile_table.inc"
@@ -39,7 +57,9 @@ Kernels with_tiles() {
   Kernels table = without_tiles::kernels(Arithmetic::kWholeRow);
   table.stage = stage_whole_rows<TileMultiplier>;
   table.multiply = multiply;
-  table.attend = attend_by_chunks<TileDots>;
+  table.attend = [](std::span<const Attention> attentions, int32_t* scratch) {
+    attend_by_the_quicker(attend_by_chunks<TileDots>, Arithmetic::kWholeRow, attentions, scratch);
+  };
   return table;
 }
 }  // namespace whole_row_arithmetic

@@ -17,9 +17,7 @@ void multiply_without_tiles(const Product& product, const uint8_t* upcoming) {
 }
 
 void attend(std::span<const Attention> attentions, int32_t* scratch) {
-  if (attentions.front().cache.shape.size < kBlockSize)
-    return without_tiles::kernels(kArithmetic).attend(attentions, scratch);
-  attend_by_blocks<TileDots>(attentions, scratch);
+  attend_by_the_quicker(attend_by_blocks<TileDots>, kArithmetic, attentions, scratch);
 }
 
 Kernels with_tiles() {

@@ -68,12 +68,13 @@ class VectorDots {
   __attribute__((noinline)) static void multiply_keys(const Chunk& chunk, const QueryBytes* queries,
                                                       ChunkScores* products, ChunkFetcher& fetcher) {
     for (size_t slot = chunk.from; slot < chunk.to; slot += 2 * kLanes) {
-      fetcher.advance(Queries * 2 * kLanes);
+      Fetcher own_fetcher = fetcher.take(Queries * 2 * kLanes).in_steps(Size / 16);
       const uint8_t* const keys = chunk.tile(0, slot / kTile * kTile) + slot % kTile * 4;
       constexpr size_t kToSecond = kLanes == kTile ? kTile * Size : sizeof(Vec);
       Vec sums[Queries][2] = {};
 #pragma GCC unroll 4
       for (size_t i = 0; i < Size; i += 4) {
+        if (i % 16 == 0) own_fetcher.step();
         const uint8_t* const own = keys + i * kTile;
         if constexpr (kInQuads) {
           MOEHUB_UNROLL for (size_t n = 0; n < 2 * Queries; ++n) {
@@ -104,9 +105,12 @@ class VectorDots {
       Vec sums[Queries][kVectors] = {};
       size_t slot = chunk.from;
       do {
-        fetcher.advance(2 * Queries * kTile * kVectors * kLanes / Size);
+        // Long bursts of fetches would stall.
+        constexpr size_t kSteps = std::max<size_t>(kVectors * kLanes / kTile * (Queries > 2 ? 1 : 2), 1);
+        Fetcher own_fetcher = fetcher.take(2 * Queries * kTile * kVectors * kLanes / Size).in_steps(kSteps);
         const uint8_t* const values = chunk.tile(1, slot) + first / kTile * kTile * kTile + first % kTile * 2;
         MOEHUB_UNROLL for (size_t pair = 0; pair < kTile; pair += 2) {
+          if (pair % (kTile / kSteps) == 0) own_fetcher.step();
           Vec some[kVectors];
           MOEHUB_UNROLL for (size_t i = 0; i < kVectors * kLanes; i += kLanes) some[i / kLanes] =
               load_pairs(values + pair * kTile + i / kTile * kTile * kTile + i % kTile * 2);

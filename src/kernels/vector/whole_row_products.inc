@@ -49,36 +49,62 @@ void stage_whole_rows(const PackedMatrix& matrix, std::span<const QuantizedRow> 
   stage_in_form<Multiplier, MatrixForm::kEightBits>(rows, matrix.inputs, staged);
 }
 
+// Copies of the blocks of a 4-bit panel that have fractions. They are needed after the panel's check.
+class FractionBlocks {
+ public:
+  MOEHUB_INLINE void copy_from(const BlockRun& run, uint32_t blocks) {
+    for (size_t block = 0; block < run.count; ++block) {
+      const uint8_t* const from = run.weights + block * kFourBitBlockBytes;
+      if (!has_fractions(from)) [[likely]] continue;
+      if (numbers_.empty()) copies_ = reinterpret_cast<uint8_t*>(thread_row(blocks * kFourBitBlockBytes / 4));
+      std::memcpy(copies_ + numbers_.size() * kFourBitBlockBytes, from, kFourBitBlockBytes);
+      numbers_.push_back(run.first + block);
+    }
+    finish_reads();
+  }
+  size_t count() const { return numbers_.size(); }
+  size_t number(size_t index) const { return numbers_[index]; }
+  MOEHUB_INLINE Nibbles nibbles(size_t index, size_t vector) const { return {copies_ + index * kFourBitBlockBytes, vector}; }
+
+ private:
+  static constexpr size_t kMostInputs = 32768;
+
+  boost::container::static_vector<uint16_t, kMostInputs / kBlockSize> numbers_;
+  uint8_t* copies_ = nullptr;
+};
+
 // The weights of one vector of outputs whose factors are fractions. They are taken in tiers of four octaves,
 // the smallest first, with the factors 8, 4, 2 and 1. Rounding down after each tier is the same as rounding
 // the exact sum down once.
 template <typename Multiplier>
-__attribute__((noinline)) void add_fractions(const uint8_t* weights, std::span<const uint16_t> blocks, size_t vector,
-                                             const Vec& table, const RowGroup& group, PanelSums* sums) {
-  const auto depths_in = [&](size_t block) __attribute__((always_inline)) {
-    return Nibbles(weights + block * kFourBitBlockBytes, vector).factors() - int16_t{kLargestWholeFactor + 1};
+__attribute__((noinline)) void add_fractions(const FractionBlocks& blocks, size_t vector, const Vec& table,
+                                             const RowGroup& group, PanelSums* sums) {
+  const auto depths_in = [&](size_t index) __attribute__((always_inline)) {
+    return blocks.nibbles(index, vector).factors() - int16_t{kLargestWholeFactor + 1};
   };
+  const ExtraAdder adder;
   Vec wholes[RowGroup::kMostRows];
   for (size_t row = 0; row < group.count; ++row) {
     wholes[row] = sums[row][vector];
     sums[row][vector] = Vec{};
   }
   Halves deepest{};
-  for (const size_t block : blocks) deepest = depths_in(block) > deepest ? depths_in(block) : deepest;
+  for (size_t i = 0; i < blocks.count(); ++i) deepest = depths_in(i) > deepest ? depths_in(i) : deepest;
   for (int16_t tier = max_across(larger_halves(whole(deepest)))[0] / 4; tier >= 0; --tier) {
-    for (const size_t block : blocks) {
-      const Halves depths = depths_in(block);
+    for (size_t i = 0; i < blocks.count(); ++i) {
+      const Halves depths = depths_in(i);
       const Halves eights = (depths >> 2 == tier) & 8;
       if (lanes_at_least(whole(eights), splat(1)) == 0) continue;
       const Halves coarse = (depths & 2) != 0 ? eights >> 2 : eights;
       const Halves factors = (depths & 1) != 0 ? coarse >> 1 : coarse;
       Vec codes[kBlockQuads];
-      MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; ++quad) codes[quad] =
-          Nibbles(weights + block * kFourBitBlockBytes, vector).decode(table, quad);
-      Multiplier::add_codes(codes, factors, group, block, &sums[0][vector]);
-      for (const Extra extra : group.extras[block]) {
+      Vec unchecked{};
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; quad += 2)
+          std::ranges::copy(blocks.nibbles(i, vector).decode(table, quad, unchecked), codes + quad);
+      Multiplier::add_codes(codes, factors, group, blocks.number(i), &sums[0][vector]);
+      for (const Extra& extra : group.extras[blocks.number(i)]) {
         Vec& sum = sums[extra.row][vector];
-        sum = add_extra(sum, extra, CodeScaler(factors)(codes[extra.input / 4])) -
+        sum = adder.add(sum, extra, CodeScaler(factors)(codes[extra.input / 4])) -
               kUnsignedOffset * static_cast<int16_t>(extra.value);
       }
     }
@@ -87,79 +113,63 @@ __attribute__((noinline)) void add_fractions(const uint8_t* weights, std::span<c
   for (size_t row = 0; row < group.count; ++row) sums[row][vector] += wholes[row];
 }
 
-// The sums of one panel and one group, but for the rows' corrections. `lookahead` and `check` may be null.
+// The sums of one panel and one group. `check` may be null. Meanwhile it fetches so many bytes for each block.
 template <typename Multiplier, MatrixForm Form>
 void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, const RowGroup& group,
-               const Lookahead* lookahead, PanelCheck* check, PanelSums* sums) {
-  constexpr size_t kMostInputs = 32768;
+               PanelCheck* check, FetchCursor& fetches, uint32_t fetched_bytes, PanelSums* sums) {
   constexpr bool kFourBits = Form == MatrixForm::kFourBits;
   constexpr size_t kStoredBytes = kFourBits ? kFourBitBlockBytes : kBlockBytes;
   const auto& header = *reinterpret_cast<const PackedMatrix::Codes*>(panel + sizeof(PackedMatrix::Scales));
   const uint8_t* const weights = panel + PackedMatrix::header_bytes(Form);
-  // These are read again at the end, and so are checked only then.
-  boost::container::static_vector<uint16_t, kMostInputs / kBlockSize> with_fractions;
+  for (size_t row = 0; row < group.count; ++row) std::ranges::fill(sums[row], splat(group.scales[row].correction));
+  const uint64_t outputs_with_fractions = kFourBits ? header.outputs_with_fractions : 0;
+  const Vec table = kFourBits ? raised_codes(header) : Vec{};
+  FractionBlocks fractions;
   for (uint32_t first = 0; first < blocks; first += Multiplier::kBlocksAtOnce) {
-    BlockRun run{weights + first * kStoredBytes, first, std::min(blocks - first, Multiplier::kBlocksAtOnce),
-                 first == 0};
-    if (lookahead) run.fetcher = lookahead->while_reading(run.weights, run.count * kStoredBytes);
-    // Few rows wait for memory, which should not rest during the check.
-    Fetcher beside_check = group.count <= kRowsAtOnce ? run.fetcher.last_of(4).in_steps(run.count) : Fetcher();
+    const uint32_t count = std::min(blocks - first, Multiplier::kBlocksAtOnce);
+    const BlockRun run{weights + first * kStoredBytes, first, count, first + count == blocks, check, fetches, fetched_bytes};
     if constexpr (kFourBits) {
-      multiplier.multiply_codes(run, raised_codes(header), group, sums);
+      if (outputs_with_fractions != 0) fractions.copy_from(run, blocks);
+      multiplier.multiply_codes(run, table, group, sums);
+      if (check) check_factors(run);
     } else {
       multiplier.multiply(run, group, sums);
-      add_extras(run, group, sums);
-    }
-    for (uint32_t block = first; block < first + run.count; ++block) {
-      beside_check.step();
-      if (kFourBits && has_fractions(weights + block * kStoredBytes)) {
-        with_fractions.push_back(block);
-      } else if (check) {
-        check->add(weights + block * kStoredBytes, kStoredBytes);
-      }
     }
   }
-  if constexpr (kFourBits) {
-    for (size_t v = 0; v < kPanelVectors; ++v) {
-      if ((header.outputs_with_fractions >> v * kLanes & ((1 << kLanes) - 1)) != 0)
-        add_fractions<Multiplier>(weights, {with_fractions.data(), with_fractions.size()}, v, raised_codes(header), group, sums);
-    }
-    for (size_t i = 0; check && i < with_fractions.size(); ++i)
-      check->add(weights + with_fractions[i] * kStoredBytes, kStoredBytes);
+  for (size_t v = 0; outputs_with_fractions != 0 && v < kPanelVectors; ++v) {
+    if ((outputs_with_fractions >> v * kLanes & ((1 << kLanes) - 1)) != 0)
+      add_fractions<Multiplier>(fractions, v, table, group, sums);
   }
 }
 
 // A sum times its step and its scale has at most 51 significant bits, so doubles hold it exactly. Integers
-// enter and leave as the low halves of doubles from 2^52 on, which is much quicker than converting them.
+// leave as the low halves of doubles from 2^52 on, which is much quicker than converting them.
 class Rescaler {
  public:
   MOEHUB_INLINE Rescaler(const PackedMatrix::Scales& header, OutputKind kind) : kind_(kind) {
-    for (size_t v = 0; v < kPanelVectors; ++v) {
-      const Vec scales = load(header.scales + v * kLanes);
-      const Vec powers = (1023 - (scales >> 16)) << 20;
-      const Vec biases = load(header.biases + v * kLanes);
-      MOEHUB_UNROLL for (int half = 0; half < 2; ++half) {
-        scales_[v][half] = (raised(scales & 0xffff, half) - kRaise) * from_halves(Vec{}, powers, half);
-        raised_biases_[v][half] = raised(biases, half) + 0x1p31;
-      }
+    constexpr int64_t kOne = std::bit_cast<int64_t>(1.0);
+    MOEHUB_UNROLL for (size_t i = 0; i < kPanelOutputs; i += kLanes / 2) {
+      const Wide scales = load_wide(header.scales + i);
+      const Reals mantissas = reinterpret_cast<Reals>((scales & 0xffff) | std::bit_cast<int64_t>(0x1p52)) - 0x1p52;
+      scales_[2 * i / kLanes] = mantissas * reinterpret_cast<Reals>(kOne - ((scales & ~0xffff) << 36));
+      raised_biases_[2 * i / kLanes] = load_reals(header.biases + i) + kZero;
     }
   }
 
-  // The first `outputs` of each row.
+  // The first `outputs` of each row. `fetcher` takes a step with each vector.
   __attribute__((noinline)) void write(const PanelSums* sums, const RowGroup& group, size_t outputs,
-                                       int32_t* out, size_t out_stride) const {
+                                       int32_t* out, size_t out_stride, Fetcher fetcher) const {
     const double limit = kind_ == OutputKind::kLogits ? kLogitLimit : kWholeRowRanges.value_limit;
     for (size_t row = 0; row < group.count; ++row, out += out_stride) {
       const double step = group.steps[row];
-      const int32_t correction = group.scales[row].correction;
+      const auto rescaled = [&](size_t i) __attribute__((always_inline)) {
+        const Reals exact = load_reals(reinterpret_cast<const int32_t*>(sums + row) + i * kLanes / 2) * step * scales_[i];
+        return within(add_floors(raised_biases_[i], exact + 0.5), kZero - limit, kZero + limit);
+      };
       Block values;
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-        const auto rescaled = [&](int half) __attribute__((always_inline)) {
-          const Reals exact = (raised(sums[row][v] + correction, half) - kRaise) * step * scales_[v][half];
-          return reinterpret_cast<Vec>(
-              within(floors(exact + 0.5) + raised_biases_[v][half], kZero - limit, kZero + limit));
-        };
-        values[v] = shuffle<each_other<0>>(rescaled(0), rescaled(1), kEachLane);
+        fetcher.short_step();
+        values[v] = low_halves(rescaled(2 * v), rescaled(2 * v + 1));
       }
       if (kind_ == OutputKind::kExpert) {
         const Vec exponent = shrink_to_halves(values);
@@ -172,21 +182,14 @@ class Rescaler {
   }
 
  private:
-  static constexpr double kRaise = 0x1p52 + 0x1p31;
   static constexpr double kZero = 0x1p52 + 0x1p32;
 
-  // Of the first or the last two of each four lanes.
-  static MOEHUB_INLINE Reals from_halves(Vec low, Vec high, int half) {
-    return reinterpret_cast<Reals>(half == 0 ? shuffle<interleaved<1, 0>>(low, high, kEachLane)
-                                             : shuffle<interleaved<1, 2>>(low, high, kEachLane));
-  }
-  // By kRaise.
-  static MOEHUB_INLINE Reals raised(Vec v, int half) {
-    return from_halves(v ^ INT32_MIN, splat(std::bit_cast<int64_t>(kRaise) >> 32), half);
+  static MOEHUB_INLINE Vec low_halves(Reals a, Reals b) {
+    return shuffle<[](size_t lane) { return 2 * lane; }>(reinterpret_cast<Vec>(a), reinterpret_cast<Vec>(b), kEachLane);
   }
 
-  Reals scales_[kPanelVectors][2];
-  Reals raised_biases_[kPanelVectors][2];  // by kZero
+  Reals scales_[2 * kPanelVectors];
+  Reals raised_biases_[2 * kPanelVectors];  // by kZero
   OutputKind kind_;
 };
 
@@ -195,23 +198,30 @@ void multiply_whole_rows(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
   if (product.row_count == 0) return;
   const StagedRows& rows = staged_rows_of(product, stage_whole_rows<Multiplier>);
-  const auto sum = matrix.form == MatrixForm::kFourBits ? sum_panel<Multiplier, MatrixForm::kFourBits>
-                                                        : sum_panel<Multiplier, MatrixForm::kEightBits>;
-  const Lookahead lookahead(matrix, upcoming, fetch_distance<Multiplier>(product.row_count));
+  const bool has_codes = matrix.form == MatrixForm::kFourBits;
+  const auto sum = has_codes ? sum_panel<Multiplier, MatrixForm::kFourBits> : sum_panel<Multiplier, MatrixForm::kEightBits>;
+  const uint32_t blocks = matrix.inputs / kBlockSize;
+  const uint32_t groups = rows.groups().size();
+  const uint32_t block_bytes = has_codes ? kFourBitBlockBytes : kBlockBytes;
+  // Each group fetches its share of the next panel. A lone group need only stay ahead of its run.
+  const size_t read_at_once = (groups > 1 ? blocks : std::min(blocks, Multiplier::kBlocksAtOnce)) * size_t{block_bytes};
+  const Lookahead lookahead(matrix, upcoming, read_at_once + kPrefetchBytes * 3 / 4);
+  // Memory should not rest during the rescaling either.
+  const uint32_t for_a_row = std::min<uint32_t>(4 * kCacheLine, blocks * block_bytes / 8 / product.row_count);
+  const uint32_t for_a_block = (block_bytes - for_a_row * product.row_count / blocks + groups - 1) / groups;
   Multiplier multiplier(rows);
   alignas(kCacheLine) PanelSums sums[RowGroup::kMostRows];
   for (uint32_t first = 0; first < matrix.outputs; first += kPanelOutputs) {
     const uint8_t* const panel = matrix.slice(first, kPanelOutputs).data;
-    lookahead.while_reading(panel, PackedMatrix::header_bytes(matrix.form)).step();
+    FetchCursor fetches(lookahead, panel);
+    fetches.take(PackedMatrix::header_bytes(matrix.form)).step();
     const Rescaler rescaler(*reinterpret_cast<const PackedMatrix::Scales*>(panel), product.output);
     int32_t* out = product.out + first;
-    // Later groups find the panel in the second-level cache.
-    const Lookahead* fetching = &lookahead;
     PanelCheck check(panel, matrix.form);
     for (const RowGroup& group : rows.groups()) {
-      sum(multiplier, panel, matrix.inputs / kBlockSize, group, std::exchange(fetching, nullptr),
-          &group == &rows.groups().back() ? &check : nullptr, sums);
-      rescaler.write(sums, group, matrix.outputs - first, out, product.out_stride);
+      sum(multiplier, panel, blocks, group, &group == &rows.groups().back() ? &check : nullptr, fetches, for_a_block, sums);
+      rescaler.write(sums, group, matrix.outputs - first, out, product.out_stride,
+                     fetches.take(for_a_row * group.count).in_steps(kPanelVectors * group.count));
       out += group.count * product.out_stride;
     }
     check.finish();
