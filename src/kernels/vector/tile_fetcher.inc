@@ -96,10 +96,14 @@ class JoinedTile {
   MOEHUB_INLINE CacheTile join(CacheTile first, CacheTile last, int8_t border) {
     const auto blend = [&]<size_t Bytes>(const int8_t* slots, const uint8_t* from_first, const uint8_t* from_last,
                                          uint8_t* to) __attribute__((always_inline)) {
-      using Some __attribute__((vector_size(Bytes), aligned(1), may_alias)) = int8_t;
-      const Some is_last = *reinterpret_cast<const Some*>(slots) < border;
-      *reinterpret_cast<Some*>(to) =
-          is_last ? *reinterpret_cast<const Some*>(from_last) : *reinterpret_cast<const Some*>(from_first);
+      // GCC drops `aligned(1)` from a vector whose size is a template's parameter, and the table is not aligned.
+      using Some __attribute__((vector_size(Bytes))) = int8_t;
+      Some own_slots, of_first, of_last;
+      std::memcpy(&own_slots, slots, Bytes);
+      std::memcpy(&of_first, from_first, Bytes);
+      std::memcpy(&of_last, from_last, Bytes);
+      const Some blended = own_slots < border ? of_last : of_first;
+      std::memcpy(to, &blended, sizeof blended);
     };
     MOEHUB_UNROLL for (size_t plane = 0; plane < 2; ++plane) {
       MOEHUB_UNROLL for (size_t i = 0; i < kTile * Size; i += sizeof(Vec)) {
