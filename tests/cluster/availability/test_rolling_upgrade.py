@@ -12,6 +12,7 @@ from harness import MOEHUB, PATIENCE, completion, moehub, wait_until
 from stock_users import Users
 
 LENGTH = 200
+LARGE_MODELS_LENGTH = 20
 REBUILDS = pytest.mark.rebuilds
 EACH_LAYOUT = pytest.mark.parametrize(("layout", "groups"), [("spans", 2), ("per-layer", 1), ("mixed", 1)])
 
@@ -39,14 +40,31 @@ def roll(cluster, nodes, program, users):
         retry_those_with_keys(users, answers)
 
 
-def finish_and_check(cluster, program, users):
+def restart_together(workers, program):
+    for worker in workers:
+        os.kill(worker.pid, signal.SIGTERM)
+        worker.expected_alive = False
+    for worker in workers:
+        wait_until(lambda worker=worker: not worker.alive(), f"{worker} to end")
+        install(worker, program)
+
+
+def wait_for_refusals(coordinator, workers, reason):
+    def are_named():
+        refused = {risk.split()[0] for risk in coordinator.status()["at_risk"] if reason in risk}
+        return refused == {worker.name for worker in workers}
+
+    wait_until(are_named, f"{coordinator} to say why it lacks {workers}")
+
+
+def finish_and_check(cluster, program, users, length=LENGTH):
     install(cluster.gateway, program)
     wait_until(cluster.gateway.healthy)
     retry_those_with_keys(users, users.answers)
     expected = cluster.reference([answer.body for answer in users.answers])
     assert [answer.tokens for answer in users.answers] == [answer["token_ids"] for answer in expected]
     (usage,) = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["keys"].values()
-    assert (usage["requests"], usage["completion_tokens"]) == (len(expected), len(expected) * LENGTH)
+    assert (usage["requests"], usage["completion_tokens"]) == (len(expected), len(expected) * length)
 
 
 def versions_in(cluster):
@@ -60,6 +78,24 @@ def formats_of(cluster):
 @pytest.fixture(scope="module")
 def next_program():
     return os.environ.get("MOEHUB_NEXT") or next_release.program()
+
+
+@pytest.fixture
+def start_large(start_cluster, last_program, tmp_path):
+    """The last release with experts so large that `mixed` and `per-layer` keep in step."""
+    model = tmp_path / "model"
+    moehub("synth", "--preset=scale", "--expert-bits=4", "--no-weights", "--out", model, program=last_program)
+    shape = {"num_hidden_layers": 2, "num_experts": 8}
+    (model / "config.json").write_text(json.dumps(json.loads((model / "config.json").read_text()) | shape))
+
+    def start(layout):
+        spans = {"mixed": ["spans=1"], "spans": ["spans=2"], "per-layer": []}[layout]
+        options = {"layout": layout, "rtt_ms": 15, "set": [*spans, "workers.max_expert_share=1/1"]}
+        cluster = start_cluster("--gateway", "--keys", program=last_program, model=model, **options)
+        cluster.wait_calm()
+        return cluster
+
+    return start
 
 
 def test_the_next_releases_changes_still_apply():
@@ -81,6 +117,54 @@ def test_the_last_release_rolls_to_this_one_under_load(start_cluster, last_progr
         users.next_answers()
     wait_until(lambda: before not in versions_in(cluster), "every node to run this version")
     finish_and_check(cluster, MOEHUB, users)
+
+
+@REBUILDS
+@pytest.mark.parametrize("layout", ["mixed", "per-layer"])
+def test_a_group_in_step_changes_its_workers_together_and_fails_no_stream(start_large, last_program, layout):
+    cluster = start_large(layout)
+    first, second, third = cluster.coordinators
+    with Users(cluster, max_tokens=LARGE_MODELS_LENGTH) as users:
+        roll(cluster, [first], MOEHUB, users)
+        wait_for_refusals(first, cluster.workers, "cannot keep in step")
+        for program in (MOEHUB, last_program, MOEHUB):
+            answers = users.next_answers(6)
+            restart_together(cluster.workers, program)
+            retry_those_with_keys(users, answers)
+        wait_for_refusals(second, cluster.workers, "protocol version")
+        roll(cluster, [second, third], MOEHUB, users)
+        users.next_answers()
+    cluster.wait_calm()
+    finish_and_check(cluster, MOEHUB, users, LARGE_MODELS_LENGTH)
+
+
+@REBUILDS
+@pytest.mark.parametrize("layout", ["mixed", "per-layer"])
+def test_a_group_in_step_that_is_restarted_one_by_one_only_pauses(start_large, layout):
+    cluster = start_large(layout)
+    first, *others = cluster.coordinators
+    with Users(cluster, max_tokens=LARGE_MODELS_LENGTH) as users:
+        users.next_answers(6)
+        install(cluster.workers[0], MOEHUB)
+        roll(cluster, [first], MOEHUB, users)
+        for upgraded, worker in enumerate(cluster.workers[1:], 1):
+            wait_for_refusals(first, cluster.workers[upgraded:], "cannot keep in step")
+            wait_for_refusals(others[0], cluster.workers[:upgraded], "protocol version")
+            install(worker, MOEHUB)
+        roll(cluster, others, MOEHUB, users)
+        users.next_answers()
+    cluster.wait_calm()
+    finish_and_check(cluster, MOEHUB, users, LARGE_MODELS_LENGTH)
+
+
+@REBUILDS
+def test_spans_of_a_large_model_roll_one_node_at_a_time(start_large):
+    cluster = start_large("spans")
+    nodes = cluster.coordinators[:1] + cluster.workers + cluster.coordinators[1:]
+    with Users(cluster, max_tokens=LARGE_MODELS_LENGTH) as users:
+        roll(cluster, nodes, MOEHUB, users)
+        users.next_answers()
+    finish_and_check(cluster, MOEHUB, users, LARGE_MODELS_LENGTH)
 
 
 @REBUILDS
