@@ -6,20 +6,28 @@
 #include <vector>
 
 #include "base/result.h"
-#include "model/head_share.h"
+#include "model/embedding.h"
 #include "model/layers.h"
 #include "model/tensor_source.h"
+#include "model/weights.h"
 #include "plan/layout.h"
 
 namespace moehub {
+
+// What a runner needs to draw tokens and go on.
+struct DrawingWeights {
+  OutputHead head;
+  StoredEmbedding embedding;
+};
 
 // One part's weights, with an element for each of its layers. A shard has no `layers`, and a span has
 // `experts` only in the spans layout.
 struct PartWeights {
   std::vector<LayerWeights> layers;
   std::vector<ExpertWeights> experts;
-  uint32_t trial_expert_ns = 0;  // this machine's pace with them, if it was tried
-  HeadShare head;                // of a span, if the head is split
+  uint32_t trial_expert_ns = 0;                   // this machine's pace with them, if it was tried
+  HeadShare head;                                 // of a span, if the head is split
+  std::shared_ptr<const DrawingWeights> drawing;  // of the last span, if runners_draw()
 };
 
 // Blocks while it reads the layers on up to `threads` threads, any of which may call `on_layer_loaded`.

@@ -26,13 +26,17 @@ BlockName name_of(Hashed kind, const auto&... values) {
 
 }  // namespace
 
+BlockName name_of_block(const BlockName& before, std::span<const Token> tokens) {
+  return name_of(Hashed::kBlock, before, tokens);
+}
+
 BlockNames::BlockNames(uint64_t model_fingerprint, const SharingScope& scope)
     : last_(scope.team.empty() ? name_of(Hashed::kOwner, model_fingerprint, scope.owner, scope.cache_salt)
                                : name_of(Hashed::kTeam, model_fingerprint, scope.team, scope.cache_salt)) {}
 
 void BlockNames::extend(std::span<const Token> tokens) {
   while ((names_.size() + 1) * kBlockRows <= tokens.size()) {
-    last_ = name_of(Hashed::kBlock, last_, tokens.subspan(names_.size() * kBlockRows, kBlockRows));
+    last_ = name_of_block(last_, tokens.subspan(names_.size() * kBlockRows, kBlockRows));
     names_.push_back(last_);
   }
 }

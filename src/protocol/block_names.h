@@ -16,6 +16,9 @@ struct SharingScope {
   std::string_view cache_salt;
 };
 
+// `before` is the name of the block before, or that of the scope.
+BlockName name_of_block(const BlockName& before, std::span<const Token> tokens);
+
 // The names of a stream's whole blocks. Each is a cryptographic hash of the one before, so no prompt or salt
 // can be made to match the rows of another scope.
 class BlockNames {
@@ -26,6 +29,8 @@ class BlockNames {
   // `tokens` begin with all that it was given before.
   void extend(std::span<const Token> tokens);
   const std::vector<BlockName>& all() const { return names_; }
+  // What the next block's name is made from.
+  const BlockName& last() const { return last_; }
 
  private:
   BlockName last_{};

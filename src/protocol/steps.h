@@ -62,6 +62,13 @@ struct StepBatch {
   Bytes hidden;  // a row for each position of each step
 };
 
+// What a runner has done under a Permit.
+struct DrawnToken {
+  std::vector<uint32_t> entry;  // as in AnswerLayout, or none if the hub is to draw it
+  // Its step is in a batch with the next serial and the same route, and has the next stamp.
+  bool goes_on = false;
+};
+
 // From the last span, or from the one that left out the last step. Every span has the rows of `steps`.
 struct BatchDone {
   static constexpr MessageKind kKind = 0x0102;
@@ -69,6 +76,7 @@ struct BatchDone {
   std::vector<HopTime> times;
   std::vector<Step> steps;
   ByteView hidden;
+  std::vector<DrawnToken> drawn;  // by step, or none
 };
 
 }  // namespace moehub

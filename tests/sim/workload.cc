@@ -5,6 +5,7 @@
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
 #include "sim/dice.h"
+#include "support/cold_rows.h"
 
 namespace moehub {
 namespace {
@@ -67,7 +68,7 @@ const HubWeights& Workload::hub_weights(const Layout& layout) {
 
 const LoadedPart& Workload::part(const Layout& layout, PartId part) {
   LoadedPart& weights = parts_[{layout.kind, layout.spans.size(), layout.shards.size(), part}];
-  if (!weights) weights = load_part(source_, layout, part).value();
+  if (!weights) weights = load_part(ColdRows(source_, /*one_in=*/50), layout, part).value();
   return weights;
 }
 

@@ -20,6 +20,8 @@ class SimExecutor final : public Executor {
     fill_threads();
   }
   void set_background_share(uint32_t percent) override { queue_->set_background_share(percent); }
+  // Of the jobs that go first.
+  void set_least_first_slice(Micros time) { least_first_slice_ = time; }
   // While it hangs, no slice begins.
   void set_hung(bool is_hung) {
     is_hung_ = is_hung;
@@ -29,7 +31,8 @@ class SimExecutor final : public Executor {
  private:
   void fill_threads() {
     for (Job* job = nullptr; !is_hung_ && busy_ < threads_ && (job = queue_->take()) != nullptr; ++busy_) {
-      const auto took = static_cast<Micros>(network_.random()() % longest_slice_);
+      const Micros least = job->goes_first ? least_first_slice_ : 0;
+      const Micros took = least + static_cast<Micros>(network_.random()() % longest_slice_);
       network_.after(took, [this, job, took, weak = std::weak_ptr(queue_)] {
         if (weak.expired()) return;
         const bool is_done = job->run_slice();
@@ -46,6 +49,7 @@ class SimExecutor final : public Executor {
   SimLane& lane_;
   size_t threads_;
   Micros longest_slice_;
+  Micros least_first_slice_ = 0;
   size_t busy_ = 0;
   bool is_hung_ = false;
   std::shared_ptr<JobQueue> queue_ = std::make_shared<JobQueue>();

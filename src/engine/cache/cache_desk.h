@@ -17,8 +17,10 @@ class CacheDesk {
   void on_message(const Envelope& envelope);
   void on_link_down(Address peer) { mirror_.on_link_down(peer); }
   Micros poll(Micros now);
+  void hurry_mirrors() { mirror_.hurry(); }
   void drop_buffers() { mirror_.drop_buffers(); }
 
+  CachePtr find(const CacheName& name, PartId span) const { return table_.find(name, span); }
   // The step's cache, with room for it, or null if the step must be refused. The caller notes the use.
   CachePtr open(const Step& step, PartId span, Rank rank = Rank::kPrimary);
   // After begin_step(). Gives the cache any kept rows that the step needs. False if they are on disk.

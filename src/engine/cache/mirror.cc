@@ -133,6 +133,12 @@ void Mirror::on_length(Address from, const MirrorLength& answer, Micros now) {
   }
 }
 
+void Mirror::hurry() {
+  for (auto& [address, peer] : peers_) {
+    if (peer.send_at != kNever) peer.send_at = 0;
+  }
+}
+
 Micros Mirror::poll(Micros now) {
   Micros next = kNever;
   for (auto& [address, peer] : peers_) {

@@ -25,6 +25,8 @@ class Mirror {
     for (auto& [address, peer] : peers_) peer.rows.shrink_to_fit();
   }
   // Exports only from caches that are not lent, so call it between finishing passes and starting the next.
+  // The next poll() sends all rows that wait.
+  void hurry();
   Micros poll(Micros now);
 
  private:

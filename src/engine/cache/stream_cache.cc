@@ -115,6 +115,7 @@ Outline StreamCache::whole_outline() const {
 
 void StreamCache::retire() {
   is_retired_ = true;
+  permit.reset();
   drop_outputs();
   lease().end();
   if (!is_busy()) rows_.drop_pages();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -8,12 +9,21 @@
 
 #include "engine/cache/cache_rows.h"
 #include "engine/context.h"
+#include "protocol/permits.h"
 
 namespace moehub {
 
 // Orders streams alike on every runner, since driver numbers rise with time. The highest loses its room
 // first.
 using Juniority = std::pair<bool /*flex*/, uint64_t /*driver*/>;
+
+// Its text grows with each token that is drawn here.
+struct HeldPermit : Permit {
+  uint32_t masked_position = 0;
+  std::vector<uint64_t> mask;
+  bool was_cut_short = false;
+  bool is_in_use = false;  // by a draw, whose thread may be reading it
+};
 
 // All that a runner has for one span of one stream. Queues share it, and skip it once it is retired.
 //
@@ -74,6 +84,7 @@ class StreamCache {
   void retire();
 
   std::array<uint32_t, 2> checkpoints{};  // its last two, in blocks
+  std::shared_ptr<HeldPermit> permit;
 
  private:
   enum class Stage : uint8_t { kIdle, kBusy, kLent };

@@ -27,6 +27,8 @@ Departures::Departures(const EngineContext& context, Send send) : send_(std::mov
   // One more than the hub's own runner takes would wait there for a whole pass, again and again.
   if (context.layout.kind == LayoutKind::kPerLayer && !tuning.heavy) most_batches_ = kRemoteBatches;
   most_streams_ = tuning.heavy || tuning.remote_experts ? kMostHeavyRows : kFullBatch;
+  // A batch stays together while it has permits, and the runner should be free to group its streams.
+  if (tuning.gathers && runners_draw(context.layout)) most_streams_ = 1;
 }
 
 void Departures::add(const HubStream& stream) {
@@ -70,7 +72,7 @@ size_t Departures::next_batch(const Platform& platform, size_t all_streams) cons
          std::clamp<size_t>((waiting + usual / 2) / usual, 1, most_batches_ - platform.batches_away);
 }
 
-Micros Departures::poll(Micros period, Micros now) {
+Micros Departures::poll(Micros period, size_t streams_in_laps, Micros now) {
   Micros next = kNever;
   size_t all_streams = 0;
   for (const auto& [route, platform] : platforms_) all_streams += platform.streams();
@@ -86,8 +88,8 @@ Micros Departures::poll(Micros period, Micros now) {
     Platform& platform = oldest->second;
     const auto count = static_cast<Micros>(next_batch(platform, all_streams));
     // Turns that went unused are made up for, but only the latest.
-    next_turn_ =
-        std::clamp(next_turn_, now - period / 4, now) + period * count / static_cast<Micros>(all_streams);
+    next_turn_ = std::clamp(next_turn_, now - period / 4, now) +
+                 period * count / static_cast<Micros>(all_streams + streams_in_laps);
     leaving_.assign(platform.waiting.begin(), platform.waiting.begin() + count);
     platform.waiting.erase(platform.waiting.begin(), platform.waiting.begin() + count);
     platform.last_left_at.erase(platform.last_left_at.begin(), platform.last_left_at.begin() + count);

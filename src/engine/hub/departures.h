@@ -28,7 +28,7 @@ class Departures {
   std::vector<Ticket> take_all();
   // Streams leave once in `period` at most. Their batches are spread evenly over it, since a convoy would
   // only queue at each span while the others idle.
-  Micros poll(Micros period, Micros now);
+  Micros poll(Micros period, size_t streams_in_laps, Micros now);
 
  private:
   struct Platform {

@@ -25,6 +25,11 @@ class FlexTurns {
     return false;
   }
 
+  // Whether keeps_turn() would be true, for a stream that has one.
+  bool has_turn(const HubStream& stream) const {
+    return decoding_.contains(stream.id) && decoding_.size() <= allowed_;
+  }
+
   HubStream* next_to_go_on() {
     while (!paused_.empty() && decoding_.size() < allowed_) {
       HubStream* stream = streams_.find(paused_.front());

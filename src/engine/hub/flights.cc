@@ -7,6 +7,12 @@
 #include "engine/waits.h"
 
 namespace moehub {
+namespace {
+
+// Leaves a serial for each lap that a batch can go under permits.
+constexpr uint64_t kSerialStride = 1 << 24;
+
+}  // namespace
 
 Flights::Flights(const EngineContext& context, RouteTable& routes, RunnerWatch& watch, OnGivenUp on_given_up)
     : context_(context),
@@ -22,8 +28,9 @@ uint64_t Flights::add(Flight flight) {
     return routes_.standing(hop.primary) == RouteTable::Standing::kLagging;
   });
   next_look_ = std::min(next_look_, late_at(flight));
-  flights_.emplace_hint(flights_.end(), ++next_serial_, std::move(flight));
-  return next_serial_;
+  const uint64_t serial = flight.lap_serial != 0 ? flight.lap_serial : next_serial_ += kSerialStride;
+  flights_.emplace_hint(flights_.end(), serial, std::move(flight));
+  return serial;
 }
 
 std::optional<Flight> Flights::land(const BatchDone& done, Micros now) {
@@ -34,7 +41,7 @@ std::optional<Flight> Flights::land(const BatchDone& done, Micros now) {
     Micros wire_us = now - flight.sent_at;
     for (const HopTime& time : done.times) wire_us -= Micros{time.queue_us} + time.compute_us;
     wire_us = std::max<Micros>(wire_us, 0);
-    wire_time_.add(wire_us);
+    if (flight.lap_serial == 0) wire_time_.add(wire_us);
     if (flight.decoding) {
       decoding_time_.add(now - flight.sent_at);
       routes_.observe(flight.route, done.times, done.steps.size(), wire_us, step_us(), now);

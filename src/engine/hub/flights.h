@@ -16,6 +16,7 @@ struct Flight {
   Route route;
   std::vector<Ticket> streams;  // by step
   bool decoding = false;
+  uint64_t lap_serial = 0;  // if a runner has sent it on under permits, and not the hub
   uint32_t rows = 0;
   uint32_t losses = 0;  // the most in a row of any of its streams
   Micros sent_at = 0;

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/actors.h"
+#include "engine/hub/permits.h"
 #include "engine/hub/recovery.h"
 #include "engine/hub/room_finder.h"
 #include "engine/hub/row_survey.h"
@@ -34,9 +35,11 @@ class Hub final : public Actor {
         trials_(context, head, routes_),
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
         sender_(context, head, streams_, flights_, report_,
-                std::bind_front(&Recovery::keep_to_track, &recovery_)),
+                {std::bind_front(&Recovery::keep_to_track, &recovery_), std::bind_front(&Hub::permit, this)}),
+        permits_(context),
         tokens_(context, head, streams_, routes_, report_,
-                {std::bind_front(&Hub::on_token, this), std::bind_front(&Recovery::locate, &recovery_)}),
+                {std::bind_front(&Hub::on_token, this), std::bind_front(&Recovery::locate, &recovery_),
+                 std::bind_front(&Permits::send_mask, &permits_)}),
         prompts_(context, routes_),
         room_finder_(context, routes_, watch_, prompts_),
         survey_(context, routes_, watch_),
@@ -101,11 +104,12 @@ class Hub final : public Actor {
     room_finder_.poll(now_);
     const Micros next_survey = survey_.poll(now_);
     const Micros departure = send_steps();
+    permits_.poll();
     // Each of these may have been given something to wait for by a later one.
     const Micros next =
         std::min({departure, next_survey, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
-    return std::min(
-        {next, next_draw, room_finder_.next_due(), prompts_.poll(now_), renew_waiting_streams(), report()});
+    return std::min({next, next_draw, tokens_.masks().next_due(), room_finder_.next_due(),
+                     prompts_.poll(now_), renew_waiting_streams(), report()});
   }
 
  private:
@@ -220,27 +224,34 @@ class Hub final : public Actor {
         done_.steps.size() == 1 && done_.hidden.size() == done_.steps[0].count * row_bytes_;
     const size_t step_bytes = has_all_rows ? done_.hidden.size() : row_bytes_;
     if (done_.hidden.size() != done_.steps.size() * step_bytes) return;
-    const std::optional<Flight> flight = flights_.land(done_, now_);
+    std::optional<Flight> flight = flights_.land(done_, now_);
     if (!flight) return;
     sender_.note_landed(*flight, now_);
     if (flight->decoding && done_.times.size() == flight->route.size()) {
       report_.timed_steps += done_.steps.size();
       report_.step_us += (now_ - flight->sent_at) * done_.steps.size();
     }
+    done_.drawn.resize(done_.steps.size());
+    Flight lap{.decoding = true, .lap_serial = done_.serial + 1};
     size_t index = 0;
     for (const Ticket& ticket : flight->streams) {
       const bool was_run = index < done_.steps.size() && done_.steps[index].id == ticket.id;
+      if (was_run && done_.drawn[index].goes_on) lap.streams.push_back(ticket);
       if (HubStream* stream = streams_.find(ticket); stream && was_run) {
-        on_step_done(*stream, done_.steps[index], done_.hidden.subspan(index * step_bytes, step_bytes));
+        on_step_done(*stream, done_.steps[index], done_.hidden.subspan(index * step_bytes, step_bytes),
+                     done_.drawn[index]);
       } else if (stream) {
         recovery_.locate(*stream, now_);
       }
       index += was_run;
     }
+    if (lap.streams.empty()) return;
+    lap.route = std::move(flight->route);
+    sender_.add_lap(std::move(lap), now_);
   }
 
   // `rows` are the step's last.
-  void on_step_done(HubStream& stream, const Step& step, ByteView rows) {
+  void on_step_done(HubStream& stream, const Step& step, ByteView rows, const DrawnToken& drawn) {
     const uint32_t end = step.position + step.count;
     if (end <= stream.confirmed || end > stream.sent) return;
     // The piece before it may have been lost or overtaken.
@@ -255,6 +266,10 @@ class Hub final : public Actor {
     stream.confirmed = end;
     stream.progress_at = now_;
     if (end < stream.tokens.size()) return context_.transport.send(control_, RowsComputed{stream.id, end});
+    if (drawn.goes_on) sender_.note_gone_on(stream, now_);
+    if (!drawn.entry.empty()) return tokens_.accept(stream, drawn.entry, now_);
+    // The runner will lack this token.
+    stream.permitted_until.reset();
     tokens_.add(stream, rows.last(row_bytes_));
   }
 
@@ -265,7 +280,13 @@ class Hub final : public Actor {
     if (!std::exchange(stream.decoding, true)) stream.routes_version = 0;
     stream.setbacks = 0;
     stream.progress_at = now_;
-    queue_decoding(stream);
+    stream.sent == stream.tokens.size() ? permit(stream) : queue_decoding(stream);
+  }
+
+  // A stream that should move or wait comes back with its next token.
+  void permit(HubStream& stream) {
+    permits_.update(stream, sender_.lets_run_free(stream) && recovery_.may_keep_its_route(stream, now_));
+    if (stream.matcher) tokens_.find_mask_early(stream);
   }
 
   // The prompts ahead of it are getting done.
@@ -328,6 +349,7 @@ class Hub final : public Actor {
   TrialSteps trials_;
   Flights flights_;
   StepSender sender_;
+  Permits permits_;
   TokenMaker tokens_;
   SharedPrompts prompts_;
   RoomFinder room_finder_;

@@ -9,6 +9,7 @@
 #include "engine/hub/room_growth.h"
 #include "engine/hub/start_point.h"
 #include "protocol/block_names.h"
+#include "protocol/permits.h"
 #include "text/answer_text.h"
 #include "text/grammar/matcher.h"
 
@@ -59,8 +60,9 @@ struct HubStream {
   uint32_t start = 0;      // of this attempt
   uint32_t confirmed = 0;  // positions that every span has
   uint32_t sent = 0;
-  uint32_t losses = 0;    // of batches, in a row
-  uint32_t setbacks = 0;  // times since its last token that it had to compute rows again
+  std::optional<uint32_t> permitted_until;  // if its runner has a Permit for its next token
+  uint32_t losses = 0;                      // of batches, in a row
+  uint32_t setbacks = 0;                    // times since its last token that it had to compute rows again
   Micros sent_at = 0;
   Micros progress_at = 0;
   Route route;
@@ -83,6 +85,11 @@ struct HubStream {
   uint32_t wanted_row() const { return layout.position_after(words) - 1; }
   bool is_scoring() const { return wanted_row() + 1 < prompt_length; }
   uint32_t capacity() const { return room.capacity_at(tokens.size()); }
+  // Its stamp then follows any that a runner may have made under a permit.
+  void outdate_steps() {
+    stamp.serial += permitted_until ? kMostPermittedSteps + 1 : 1;
+    permitted_until.reset();
+  }
   // For `count` positions from `sent`, with a new stamp. The first piece of an attempt names all blocks that
   // are known, and a decoding step those that it completes.
   Step next_step(uint32_t count) {

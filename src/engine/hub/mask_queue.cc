@@ -19,11 +19,14 @@ Micros MaskQueue::poll() {
     // A stream that has since begun to recover computes its last row again.
     HubStream* stream = streams_.find(next.mapped().ticket);
     if (stream == nullptr) continue;
-    stream->last_mask_work = stream->matcher->find_allowed();
-    paid_at_ += stream->last_mask_work / kWorkPerMicrosecond;
+    const bool was_found_early = !next.mapped().hidden.empty() && !stream->matcher->allowed().empty();
+    if (!was_found_early) {
+      stream->last_mask_work = stream->matcher->find_allowed();
+      paid_at_ += stream->last_mask_work / kWorkPerMicrosecond;
+    }
     ready_(*stream, next.mapped().hidden);
   }
-  return waiting_.empty() ? kNever : paid_at_;
+  return next_due();
 }
 
 }  // namespace moehub

@@ -8,9 +8,8 @@
 
 namespace moehub {
 
-// Streams with a grammar wait here, between their step and their draw, for the tokens that it allows. Masks
-// get a bounded share of the lane, and cheap ones go first, so a costly schema delays only
-// itself.
+// Streams with a grammar wait here, between their token and their next draw, for the tokens that it allows.
+// Masks get a bounded share of the lane, and cheap ones go first, so a costly schema delays only itself.
 class MaskQueue {
  public:
   using Ready = std::function<void(const HubStream& stream, ByteView hidden)>;
@@ -22,9 +21,11 @@ class MaskQueue {
   MaskQueue(const Clock& clock, HubStreams& streams, Ready ready)
       : clock_(clock), streams_(streams), ready_(std::move(ready)) {}
 
+  // `hidden` is empty while the step is under way.
   void add(const HubStream& stream, ByteView hidden);
-  // Returns when to call it again.
+  // Returns next_due().
   Micros poll();
+  Micros next_due() const { return waiting_.empty() ? kNever : paid_at_; }
   void add_waiting(std::vector<StreamId>& ids) const {
     for (const auto& [due, waiting] : waiting_) ids.push_back(waiting.ticket.id);
   }

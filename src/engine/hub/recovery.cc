@@ -47,6 +47,12 @@ Recovery::Recovery(const EngineContext& context, const HubStreams& streams, Rout
       callbacks_(std::move(callbacks)),
       random_(context.seed) {}
 
+bool Recovery::may_keep_its_route(const HubStream& stream, Micros now) const {
+  const bool is_revised = stream.decoding && stream.routes_version == routes_.version();
+  return is_revised ? now < stream.search.move_at
+                    : !routes_.runners().empty() && stream.route == routes_.wanted(stream.track);
+}
+
 // Mirrors can be changed at any step. A new primary lacks the latest rows, so the runners must be asked.
 bool Recovery::revise_route(HubStream& stream, Micros now) {
   bool must_ask = routes_.runners().empty();
@@ -99,6 +105,7 @@ std::set<Address> Recovery::room_holders(const HubStream& stream) const {
 }
 
 void Recovery::release(HubStream& stream) {
+  if (stream.permitted_until) stream.outdate_steps();
   const Release release{stream.name(), stream.stamp};
   stream.search.absent.merge(room_holders(stream));
   for (const Address runner : stream.search.absent) context_.transport.send(runner, release);
@@ -113,7 +120,7 @@ void Recovery::locate(HubStream& stream, Micros now) {
 }
 
 void Recovery::ask_everyone(HubStream& stream, Micros now) {
-  ++stream.stamp.serial;
+  stream.outdate_steps();
   stream.search.offers.clear();
   stream.search.unanswered = routes_.runners();
   if (stream.search.unanswered.empty()) return wait(stream, now);

@@ -32,6 +32,8 @@ class Recovery {
     return (stream.routes_version == routes_.version() && now < stream.search.move_at) ||
            revise_route(stream, now);
   }
+  // For a stream with a step under way: whether the next could do without keep_to_track().
+  bool may_keep_its_route(const HubStream& stream, Micros now) const;
   // Ends the leases of a stream that is about to be erased.
   void release(HubStream& stream);
   // For every stream that is about to be erased.

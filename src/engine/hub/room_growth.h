@@ -16,9 +16,11 @@ class RoomGrowth {
   RoomGrowth() = default;
   // A scored prompt may fill the context: the token after it is never fed.
   RoomGrowth(const Generation& generation, const ModelConfig& config)
-      : prompt_(generation.prompt.size()),
+      : RoomGrowth(generation.prompt.size(), generation.prompt.size() + generation.max_tokens, config) {}
+  RoomGrowth(uint32_t prompt_length, uint32_t final_length, const ModelConfig& config)
+      : prompt_(prompt_length),
         stretch_(std::clamp(config.context_limit / kStretchesInAContext, 1U, kLongestStretch)),
-        final_(std::min(prompt_ + generation.max_tokens, config.context_limit)) {}
+        final_(std::min(final_length, config.context_limit)) {}
 
   uint32_t first_capacity() const { return capacity_at(0); }
   // While it has, or is computing, that many positions.

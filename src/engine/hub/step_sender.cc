@@ -8,14 +8,14 @@ constexpr size_t kMostBatchBytes = kMaxMessageBytes / 4;
 }  // namespace
 
 StepSender::StepSender(const EngineContext& context, const HeadWeights& head, const HubStreams& streams,
-                       Flights& flights, HubReport& report, KeepToTrack keep_to_track)
+                       Flights& flights, HubReport& report, Callbacks callbacks)
     : context_(context),
       tuning_(context.config, context.layout),
       head_(head),
       streams_(streams),
       flights_(flights),
       report_(report),
-      keep_to_track_(std::move(keep_to_track)),
+      callbacks_(std::move(callbacks)),
       row_bytes_(hidden_bytes(context.config)),
       departures_(context, std::bind_front(&StepSender::send_decoding, this)),
       pieces_(context, streams),
@@ -38,19 +38,40 @@ Micros StepSender::poll(Micros now) {
   while (HubStream* stream = flex_.next_to_go_on()) {
     // Its pause is no gap that anybody waits through.
     stream->progress_at = now_;
-    if (keep_to_track_(*stream, now_)) add_decoding(*stream);
+    if (callbacks_.keep_to_track(*stream, now_)) add_decoding(*stream);
   }
-  // Streams that have recovered keep no more than their pace while others are still paused.
-  const uint32_t pace = context_.settings.kept_tokens_per_s;
-  const Micros next_departure = departures_.poll(
-      pace > 0 && pieces_.has_replay_waiting() ? kSecond / pace : allowance_.period_us, now_);
+  const Micros next_departure = departures_.poll(period_us(), streams_in_laps_, now_);
   send_pieces();
   return std::min(next_departure, next_report);
 }
 
+// Streams that have recovered keep no more than their pace while others are still paused.
+Micros StepSender::period_us() const {
+  const uint32_t pace = context_.settings.kept_tokens_per_s;
+  return pace > 0 && pieces_.has_replay_waiting() ? kSecond / pace : allowance_.period_us;
+}
+
+bool StepSender::lets_run_free(const HubStream& stream) const {
+  return period_us() <= flights_.step_us() && (!stream.precedence.flex || flex_.has_turn(stream));
+}
+
+void StepSender::note_gone_on(HubStream& stream, Micros now) {
+  now_ = now;
+  count_gap(stream);
+  ++stream.stamp.serial;
+  ++stream.sent;
+  stream.sent_at = now;
+}
+
+void StepSender::add_lap(Flight lap, Micros now) {
+  streams_in_laps_ += lap.rows = lap.streams.size();
+  lap.sent_at = now;
+  flights_.add(std::move(lap));
+}
+
 void StepSender::send_pieces() {
   while (HubStream* stream = pieces_.next(now_)) {
-    if (!keep_to_track_(*stream, now_)) continue;
+    if (!callbacks_.keep_to_track(*stream, now_)) continue;
     Flight flight{stream->route};
     add_step(flight, *stream, tuning_.next_piece(stream->sent, stream->tokens.size() - stream->sent));
     pieces_.note_sent(*stream, flight.rows);
@@ -106,6 +127,11 @@ void StepSender::send(Flight flight) {
   flight.sent_at = now_;
   batch_.serial = flights_.add(std::move(flight));
   context_.transport.send(batch_.route.front().primary, batch_);
+  if (!runners_draw(context_.layout) || batch_.returns_all_rows) return;
+  for (const Step& step : batch_.steps) {
+    HubStream& stream = *streams_.find(step.id);
+    if (stream.sent == stream.tokens.size()) callbacks_.on_token_awaited(stream);
+  }
 }
 
 void StepSender::note_landed(const Flight& flight, Micros now) {
@@ -116,6 +142,10 @@ void StepSender::note_landed(const Flight& flight, Micros now) {
 }
 
 void StepSender::note_back(const Flight& flight, Micros now) {
+  if (flight.lap_serial != 0) {
+    streams_in_laps_ -= flight.rows;
+    return;
+  }
   if (flight.decoding) return departures_.note_back(flight.route, flight.streams.size());
   pieces_.note_back(flight.streams.front(), flight.rows, now);
 }

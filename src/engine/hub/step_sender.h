@@ -16,15 +16,23 @@ namespace moehub {
 // fare.
 class StepSender {
  public:
-  // As in Recovery.
-  using KeepToTrack = std::function<bool(HubStream&, Micros now)>;
+  struct Callbacks {
+    std::function<bool(HubStream&, Micros now)> keep_to_track;  // as in Recovery
+    // A step has left whose row gives the stream's next token.
+    std::function<void(HubStream&)> on_token_awaited;
+  };
 
   StepSender(const EngineContext& context, const HeadWeights& head, const HubStreams& streams,
-             Flights& flights, HubReport& report, KeepToTrack keep_to_track);
+             Flights& flights, HubReport& report, Callbacks callbacks);
 
   void allow(const Allowance& allowance, Micros now);
   void add_decoding(const HubStream& stream);
   void add_pieces(const HubStream& stream) { pieces_.add(stream); }
+  // Whether the budget lets the stream take its steps as fast as they come.
+  bool lets_run_free(const HubStream& stream) const;
+  // A runner has begun the step for the token that the stream is about to get.
+  void note_gone_on(HubStream& stream, Micros now);
+  void add_lap(Flight lap, Micros now);
   // Every waiting decoding stream, to be added again.
   std::vector<Ticket> take_decoding() { return departures_.take_all(); }
   // Each flight ends with one of these.
@@ -36,6 +44,7 @@ class StepSender {
   std::vector<StreamId> held_streams() const;
 
  private:
+  Micros period_us() const;
   void send_pieces();
   void send_decoding(const Route& route, std::span<const Ticket> tickets);
   void count_gap(const HubStream& stream);
@@ -49,7 +58,7 @@ class StepSender {
   const HubStreams& streams_;
   Flights& flights_;
   HubReport& report_;
-  KeepToTrack keep_to_track_;
+  Callbacks callbacks_;
   size_t row_bytes_;
   Micros now_ = 0;  // of the present poll
   Allowance allowance_;
@@ -58,6 +67,7 @@ class StepSender {
   FlexTurns flex_;
   Detours detours_{context_.delays};
   StepBatch batch_;
+  uint32_t streams_in_laps_ = 0;
 
   HubLoad load_;
   uint32_t landed_steps_ = 0;  // since the last report

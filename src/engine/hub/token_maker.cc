@@ -12,12 +12,23 @@ TokenMaker::TokenMaker(const EngineContext& context, const HeadWeights& head, Hu
       report_(report),
       callbacks_(std::move(callbacks)),
       row_bytes_(hidden_bytes(context.config)),
-      masks_(context.clock, streams, std::bind_front(&TokenMaker::queue_last_row, this)),
+      masks_(context.clock, streams, std::bind_front(&TokenMaker::on_mask, this)),
       split_head_(context, head, routes) {}
 
 void TokenMaker::add(const HubStream& stream, ByteView last_row) {
   if (stream.matcher) return masks_.add(stream, last_row);
-  queue_last_row(stream, last_row);
+  queue(stream, stream.confirmed, last_row);
+}
+
+void TokenMaker::on_mask(const HubStream& stream, ByteView last_row) {
+  if (!last_row.empty()) return queue(stream, stream.confirmed, last_row);
+  if (stream.confirmed < stream.sent) callbacks_.on_early_mask(stream);
+}
+
+void TokenMaker::accept(const HubStream& stream, std::span<const uint32_t> entry, Micros now) {
+  const bool is_sound =
+      entry.size() == stream.layout.entry_words() && entry.back() < context_.config.vocabulary;
+  hand_over({Ticket::of(stream), stream.confirmed, now}, entry.first(is_sound ? entry.size() : 0), now);
 }
 
 bool TokenMaker::score_prompt(const HubStream& stream, ByteView rows, uint32_t end) {
@@ -41,12 +52,13 @@ bool TokenMaker::take(const Envelope& envelope) {
 }
 
 Micros TokenMaker::poll() {
-  const Micros next_mask = masks_.poll();
-  if (context_.layout.splits_head) return std::min(next_mask, draw_at_workers());
+  send_made();
+  masks_.poll();
+  if (context_.layout.splits_head) return draw_at_workers();
   draw_here(to_draw_);
   draw_here(to_score_);
   draw_here(to_draw_);  // the redraws
-  return next_mask;
+  return kNever;
 }
 
 std::span<const Draw> TokenMaker::draws_for(std::deque<Row>& line, size_t most) {

@@ -12,19 +12,24 @@
 
 namespace moehub {
 
-// Turns the last layer's rows into tokens and scores, and sends those to be saved. It uses the hub's own
-// head, or the workers' if the layout splits it.
+// Turns the last layer's rows into tokens and scores, and sends those to be saved. Where no runner has
+// drawn the token, it uses the hub's own head, or the workers' if the layout splits it.
 class TokenMaker {
  public:
   struct Callbacks {
     std::function<void(HubStream&, Finish, Micros now)> on_token;  // it may erase the stream
     std::function<void(HubStream&, Micros now)> on_rows_lost;      // they must be computed again
+    std::function<void(const HubStream&)> on_early_mask;
   };
 
   TokenMaker(const EngineContext& context, const HeadWeights& head, HubStreams& streams,
              const RouteTable& routes, HubReport& report, Callbacks callbacks);
 
   void add(const HubStream& stream, ByteView last_row);
+  // Instead, for a token that the runner has drawn.
+  void accept(const HubStream& stream, std::span<const uint32_t> entry, Micros now);
+  // While its step is under way.
+  void find_mask_early(const HubStream& stream) { masks_.add(stream, {}); }
   // `rows` end at position `end`, which the stream has yet to confirm. False if earlier ones are missing.
   [[nodiscard]] bool score_prompt(const HubStream& stream, ByteView rows, uint32_t end);
   // False if the message is another's.
@@ -45,7 +50,7 @@ class TokenMaker {
     bool is_redraw = false;  // as in Matcher
   };
 
-  void queue_last_row(const HubStream& stream, ByteView hidden) { queue(stream, stream.confirmed, hidden); }
+  void on_mask(const HubStream& stream, ByteView last_row);
   void queue(const HubStream& stream, uint32_t position, ByteView hidden);
   // For the first rows of `line`.
   std::span<const Draw> draws_for(std::deque<Row>& line, size_t most);

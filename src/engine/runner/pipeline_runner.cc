@@ -39,7 +39,7 @@ class PipelineRunner final : public SpanRunner {
   Micros start_gathered_pass(Micros now) {
     const bool decodes = queue_.ready_rows(true) > 0;
     const bool takes_pieces = queue_.ready_rows(false) > 0;
-    if (!passes_.empty() || (!decodes && !takes_pieces)) return kNever;
+    if (!passes_.empty() || queue_.drawing() > 0 || (!decodes && !takes_pieces)) return kNever;
     const std::deque<QueuedStep>& line = queue_.ready_steps(true);
     if (const Micros begin_at = gathering_.begin_at(line, false); now < begin_at) return begin_at;
     const PartId span = choose_span(decodes, takes_pieces);

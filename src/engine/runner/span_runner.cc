@@ -17,7 +17,7 @@ SpanRunner::SpanRunner(const EngineContext& context, Holdings& holdings)
       holdings_(holdings),
       executor_(context.machine.executor),
       caches_(context, holdings, std::bind_front(&SpanRunner::add_load, this)),
-      queue_(context, caches_),
+      queue_(context, holdings, caches_),
       dispatcher_(context) {
   load_.threads = executor_ ? executor_->threads() : 0;
 }
@@ -25,7 +25,7 @@ SpanRunner::SpanRunner(const EngineContext& context, Holdings& holdings)
 void SpanRunner::on_message(const Envelope& envelope) {
   const Address from = envelope.from;
   const auto now = [this] { return context_.clock.now(); };
-  if (envelope.kind == StepBatch::kKind) return queue_.receive(envelope, now());
+  if (queue_.on_message(envelope)) return;
   caches_.on_message(envelope);
   dispatcher_.on_message(envelope);
   envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
@@ -43,8 +43,9 @@ void SpanRunner::on_link_down(Address peer) {
 Micros SpanRunner::poll() {
   const Micros now = context_.clock.now();
   finish_passes(now);
+  queue_.poll(now);
   const Micros next = std::min({start_passes(now), caches_.poll(now), dispatcher_.poll(now)});
-  return advance_on_lane() ? 0 : next;
+  return advance_on_lane() || queue_.needs_a_poll() ? 0 : next;
 }
 
 void SpanRunner::drop_buffers() {

@@ -29,11 +29,13 @@ void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_row
 
 }  // namespace
 
-StepQueue::StepQueue(const EngineContext& context, CacheDesk& caches)
+StepQueue::StepQueue(const EngineContext& context, Holdings& holdings, CacheDesk& caches)
     : context_(context),
       caches_(caches),
       row_bytes_(hidden_bytes(context.config)),
-      longest_piece_(Tuning(context.config, context.layout).longest_piece()) {}
+      longest_piece_(Tuning(context.config, context.layout).longest_piece()),
+      gathers_(Tuning(context.config, context.layout).gathers),
+      drawer_(context, holdings, caches, std::bind_front(&StepQueue::go_on, this)) {}
 
 bool StepQueue::is_well_formed(const StepBatch& batch) const {
   uint64_t rows = 0;
@@ -50,11 +52,36 @@ bool StepQueue::is_well_formed(const StepBatch& batch) const {
          batch.hidden.size() == rows * row_bytes_;
 }
 
-void StepQueue::receive(const Envelope& envelope, Micros now) {
-  if (spare_.empty()) spare_.emplace_back();
+bool StepQueue::on_message(const Envelope& envelope) {
+  if (envelope.kind != StepBatch::kKind) return drawer_.take(envelope);
+  if (StepBatch& batch = spare_batch(); envelope.read(batch) && is_well_formed(batch))
+    open_spare_batch(context_.clock.now());
+  return true;
+}
+
+void StepQueue::poll(Micros now) {
+  drawer_.poll(now);
+  std::erase_if(away_, [](const Away& away) { return !away.is_awaited(); });
+}
+
+uint32_t StepQueue::expected_from_hubs(Micros since) const {
+  return std::ranges::count_if(away_, [&](const Away& away) {
+    return away.left_at >= since && away.is_awaited() && !drawer_.needs_no_hub(*away.cache);
+  });
+}
+
+void StepQueue::go_on(StepBatch& next, Micros now) {
+  std::swap(spare_batch(), next);
+  open_spare_batch(now);
+}
+
+StepBatch& StepQueue::spare_batch() {
+  return (spare_.empty() ? spare_.emplace_back() : spare_.front()).batch;
+}
+
+void StepQueue::open_spare_batch(Micros now) {
   const auto open = spare_.begin();
   StepBatch& batch = open->batch;
-  if (!envelope.read(batch) || !is_well_formed(batch)) return;
   open_.splice(open_.end(), spare_, open);
   open->arrived = now;
   open->began = kNever;
@@ -133,7 +160,7 @@ uint32_t StepQueue::leading_rows() const {
   uint32_t rows = 0;
   const OpenBatch* batch = nullptr;
   for (const QueuedStep& step : decoding_.steps) {
-    if (&*step.open != batch && rows > kTinyBatch) break;
+    if (&*step.open != batch && rows > kTinyBatch && !runners_draw(context_.layout)) break;
     batch = &*step.open;
     rows += step.rows();
     if (rows >= kMostRows) break;
@@ -186,6 +213,8 @@ void StepQueue::refuse(const QueuedStep& step, Micros now) {
 
 void StepQueue::finish(const QueuedStep& step, Micros now) {
   if (step.later_rows() > 0 && !step.open->refused[step.index]) return put_back_rest(step);
+  if (gathers_ && step.open->batch.span == 0 && step.needs_output() && !step.open->refused[step.index])
+    away_.push_back({step.cache, step.step().stamp, now});
   count_finished(step.open, now);
   end_step(step.cache, now);
 }
@@ -220,14 +249,12 @@ void StepQueue::send_on(OpenBatch& open, Micros now) {
     const Hop& next = batch.route[batch.span];
     return context_.transport.send(next.via_hub ? batch.hub : next.primary, batch);
   }
-  BatchDone done{batch.serial, std::move(batch.times), std::move(batch.steps), batch.hidden};
-  context_.transport.send(batch.hub, done);
-  batch.times = std::move(done.times);
-  batch.steps = std::move(done.steps);
+  drawer_.add(batch, now);
 }
 
 void StepQueue::drop_buffers() {
   spare_.clear();
+  drawer_.drop_buffers();
   for (OpenBatch& open : open_) open.may_be_reused = false;
 }
 
@@ -240,6 +267,7 @@ std::vector<uint64_t> StepQueue::serials_of(Address hub) const {
   for (const OpenBatch& open : open_) {
     if (open.batch.hub == hub) serials.push_back(open.batch.serial);
   }
+  drawer_.add_serials_of(hub, serials);
   return serials;
 }
 

@@ -9,6 +9,7 @@
 
 #include "engine/cache/cache_desk.h"
 #include "engine/ranks.h"
+#include "engine/runner/token_drawer.h"
 
 namespace moehub {
 
@@ -49,9 +50,18 @@ struct QueuedStep {
 // cache has one step ready at a time, and its next then joins the back of the line, so prompts take turns.
 class StepQueue {
  public:
-  StepQueue(const EngineContext& context, CacheDesk& caches);
+  StepQueue(const EngineContext& context, Holdings& holdings, CacheDesk& caches);
 
-  void receive(const Envelope& envelope, Micros now);
+  // False if the message is another's.
+  bool on_message(const Envelope& envelope);
+  // Call it after finishing steps and before taking any. It has their tokens drawn, and lines up the next.
+  void poll(Micros now);
+  bool needs_a_poll() const { return drawer_.needs_a_poll(); }
+  // Streams whose tokens are being drawn here, and which are all but sure to be in the line next.
+  uint32_t drawing() const { return drawer_.streams(); }
+  // If the runner gathers: the streams that have left the first span since then, and whose next step is to
+  // come from their hub.
+  uint32_t expected_from_hubs(Micros since) const;
   uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
   const std::deque<QueuedStep>& ready_steps(bool decoding) const { return line(decoding).steps; }
   // Those of the first batch in the decoding line. Batches that shared a pass would stay together at every
@@ -80,9 +90,20 @@ class StepQueue {
     uint32_t rows = 0;
   };
 
+  struct Away {
+    CachePtr cache;
+    Stamp stamp;
+    Micros left_at = 0;
+
+    bool is_awaited() const { return !cache->is_retired() && cache->newest() == stamp; }
+  };
+
   Line& line(bool decoding) { return decoding ? decoding_ : pieces_; }
   const Line& line(bool decoding) const { return decoding ? decoding_ : pieces_; }
   bool is_well_formed(const StepBatch& batch) const;
+  StepBatch& spare_batch();
+  void open_spare_batch(Micros now);
+  void go_on(StepBatch& next, Micros now);
   void begin(QueuedStep step, Micros now);
   void line_up(QueuedStep step, Micros now);
   void put_back_rest(QueuedStep step);
@@ -93,6 +114,9 @@ class StepQueue {
   CacheDesk& caches_;
   size_t row_bytes_;
   uint32_t longest_piece_;
+  bool gathers_;
+  TokenDrawer drawer_;
+  std::vector<Away> away_;
   std::list<OpenBatch> open_;
   std::list<OpenBatch> spare_;
   Line decoding_;

@@ -173,9 +173,9 @@ TEST(Crews, ARunnerWithALongContextIsRelievedOfOtherStreams) {
   const StreamId id = cluster.start(cluster.random_generation(1500, 100));
   ASSERT_TRUE(cluster.run_to_token(90));
   std::map<StreamId, Address> runner_of;
-  cluster.on_send = [&](Address to, const Envelope& envelope) {
-    envelope.handle<StepBatch>([&](const StepBatch& batch) {
-      for (const Step& step : batch.steps) runner_of[step.id] = to;
+  cluster.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<BatchDone>([&](const BatchDone& batch) {
+      for (const Step& step : batch.steps) runner_of[step.id] = envelope.from;
     });
   };
   ASSERT_TRUE(cluster.run_to_token(93));

@@ -20,7 +20,7 @@ void FakeControl::on_message(const Envelope& envelope) {
       longest_pause = std::max(longest_pause, lane_.now() - std::exchange(last, lane_.now()));
       saved.streams.push_back({token.id, token.index + 1});
     }
-    lane_.send(envelope.from, saved);
+    if (saves) lane_.send(envelope.from, saved);
   });
   envelope.handle<Superseded>([&](const Superseded&) { ++superseded; });
   envelope.handle<RoomFound>(on_room_found);
@@ -64,8 +64,12 @@ void EngineCluster::boot(NodeId id) {
   const bool is_hub = id < kFirstWorker;
   SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
   // With two threads the lane computes too, and with three it does not.
-  if (!is_hub && id % 2 == 1)
+  if (!is_hub && draw_time_ > 0) {
+    node.executor = std::make_unique<SimExecutor>(network, lane, 3, 100);
+    node.executor->set_least_first_slice(draw_time_);
+  } else if (!is_hub && id % 2 == 1) {
     node.executor = std::make_unique<SimExecutor>(network, lane, 2 + id / 2 % 2, 100);
+  }
   if (!is_hub) node.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, kMillisecond);
   const EngineMachine machine{nullptr, node.executor.get(), is_hub ? nullptr : &disks_[id],
                               node.disk_executor.get()};
@@ -80,6 +84,16 @@ void EngineCluster::boot(NodeId id) {
   node.actors.push_back(std::move(delays));
   for (const auto& actor : node.actors) lane.add(*actor);
   if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
+}
+
+void EngineCluster::let_draws_take(Micros time) {
+  draw_time_ = time;
+  for (const auto& [id, parts] : parts_of_) {
+    if (id < kFirstWorker) continue;
+    network.crash(id);
+    boot(id);
+  }
+  publish_roster();
 }
 
 void EngineCluster::give_every_worker(PartId part) {
@@ -165,7 +179,9 @@ bool EngineCluster::run_to_token(uint32_t count, NodeId hub) {
   const auto reached = [&](const auto& stream) {
     const Generation& generation = stream.second;
     const auto all = AnswerLayout(generation).words_before(generation.prompt.size() + generation.max_tokens);
-    return control(hub).made[stream.first].size() >= std::min<uint64_t>(count, all);
+    const std::vector<TokenMade>& made = control(hub).made[stream.first];
+    return made.size() >= std::min<uint64_t>(count, all) ||
+           (!made.empty() && made.back().finish == Finish::kStop);
   };
   return network.run_until([&] { return std::ranges::all_of(generations_, reached); }, 60 * kSecond);
 }

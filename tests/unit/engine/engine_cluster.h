@@ -32,6 +32,7 @@ class FakeControl final : public Actor {
   Micros poll() override { return kNever; }
 
   std::map<StreamId, std::vector<TokenMade>> made;
+  bool saves = true;
   Micros longest_pause = 0;
   int superseded = 0;
   HubReport report;
@@ -74,6 +75,10 @@ class EngineCluster {
                 const ModelConfig& model = *find_preset("tiny"), const Settings& settings = {});
 
   void boot(NodeId id);
+
+  // Before anything else. Arithmetic takes no time here, and nor would the steps of a runner that needs no
+  // hub.
+  void let_draws_take(Micros time);
 
   // Before any stream starts.
   void give_every_worker(PartId part);
@@ -142,6 +147,7 @@ class EngineCluster {
   std::map<StreamId, Generation> generations_;
   std::map<StreamId, StartStream> unsaved_;
   HiddenWatcher::Checksums checksums_;
+  Micros draw_time_ = 0;
   uint64_t last_driver_ = 0;
 };
 

@@ -154,6 +154,7 @@ TEST(FairWaits, ScoredPromptsAreKeptAliveWhileASplitHeadScoresOthers) {
 
 TEST(FairWaits, OnlyTheOldestStreamsThatLackRoomAskForItAndAllGetIt) {
   Rig rig;
+  rig.let_draws_take(20 * kMillisecond);
   rig.holdings(kWorker).cache_capacity_bytes = SpanCache::bytes_for(rig.config(), 0, 1, 505);
   rig.begin(rig.random_generation(5, 500), kBob);
   rig.network.run_for(kSecond);

@@ -13,10 +13,11 @@ class FullCaches : public testing::Test {
   static constexpr uint32_t kPrompt = 600;
   static constexpr uint32_t kAnswer = 300;
 
-  void make(uint32_t workers) {
+  void make(uint32_t workers, Micros draw_time = 0) {
     cluster_.emplace(Layout{LayoutKind::kSpans, {{0, 8}}, {}}, workers, workers, 1, *find_preset("tiny"),
                      Settings{.checkpoint_disk_mib = 0});
     cluster().network.set_delay({20 * kMillisecond, 100});
+    if (draw_time > 0) cluster().let_draws_take(draw_time);
     for (NodeId worker = kWorker; worker < kWorker + workers; ++worker) limit(worker);
   }
   void limit(NodeId worker) {
@@ -31,7 +32,7 @@ class FullCaches : public testing::Test {
 };
 
 TEST_F(FullCaches, RequestsAtTwoHubsGetRoomOnlyForThemselvesAndTheirMirrors) {
-  make(3);
+  make(3, 40 * kMillisecond);
   for (NodeId request = 0; request < 20; ++request) cluster().request(generation(), 1 + request % 2);
   cluster().network.run_for(5 * kSecond);
   EXPECT_GE(cluster().started(), 3 * kRoom / 2 - 1);
@@ -107,7 +108,7 @@ TEST_F(FullCaches, AFrozenWorkerDoesNotHoldUpARequest) {
 }
 
 TEST_F(FullCaches, MirrorsGiveWayToTheStreamsOfADeadWorker) {
-  make(3);
+  make(3, 40 * kMillisecond);
   for (uint32_t stream = 0; stream < 2 * kRoom; ++stream) cluster().start(generation());
   ASSERT_TRUE(cluster().run_to_token(10));
   cluster().kill(kWorker);
@@ -116,7 +117,7 @@ TEST_F(FullCaches, MirrorsGiveWayToTheStreamsOfADeadWorker) {
 }
 
 TEST_F(FullCaches, AfterARestartTheRoomGoesToRunningStreamsBeforeRequests) {
-  make(2);
+  make(2, 40 * kMillisecond);
   for (uint32_t stream = 0; stream < kRoom; ++stream) cluster().request(generation());
   cluster().network.run_for(2 * kSecond);
   for (NodeId request = 0; request < 20; ++request) cluster().request(generation(), 1 + request % 2);

@@ -150,6 +150,7 @@ class GrowingRoom : public testing::Test {
     return config;
   }
   GrowingRoom() {
+    cluster_.let_draws_take(4 * kMillisecond);
     cluster_.network.set_delay({2 * kMillisecond, 100});
     for (const NodeId worker : {kWorker, kWorker + 1}) cluster_.holdings(worker).cache_capacity_bytes = room_;
   }

@@ -1,0 +1,214 @@
+#include "engine/runner/token_drawer.h"
+
+#include "base/probe.h"
+#include "base/zones.h"
+#include "engine/hub/room_growth.h"
+#include "engine/tuning.h"
+#include "protocol/block_names.h"
+
+namespace moehub {
+namespace {
+
+// With more, the lane has enough to do in keeping them busy.
+constexpr size_t kMostThreadsForLaneToDraw = 2;
+
+// Of the steps that a cache has seen only the newest counts, so no two draws share a permit.
+bool covers(const HeldPermit& permit, const Step& step, const StreamCache& cache) {
+  const uint32_t position = step.position + step.count;
+  return step.stamp == cache.newest() && step.stamp.driver == permit.stamp.driver &&
+         step.stamp >= permit.stamp && position == permit.length() && !permit.is_in_use &&
+         (!permit.needs_masks || (permit.masked_position == position && !permit.mask.empty()));
+}
+
+bool is_well_formed(const Permit& permit, const ModelConfig& config) {
+  const auto is_token = [&](Token token) { return token < config.vocabulary; };
+  const Extras extras = permit.extras.value_or(Extras());
+  const Steering steering{.repetition_penalty = extras.repetition_penalty, .biases = extras.biases};
+  return std::ranges::all_of(permit.text, is_token) && steering.suits({0, config.vocabulary}) &&
+         permit.text_from % kBlockRows == 0 && (permit.text_from == 0 || !has_penalties(extras)) &&
+         permit.prompt_length <= permit.length() && (permit.extras || !permit.needs_masks);
+}
+
+}  // namespace
+
+TokenDrawer::TokenDrawer(const EngineContext& context, Holdings& holdings, CacheDesk& caches, GoOn go_on)
+    : context_(context),
+      holdings_(holdings),
+      caches_(caches),
+      go_on_(std::move(go_on)),
+      limits_(context.config),
+      last_span_(context.layout.spans.size() - 1),
+      row_bytes_(hidden_bytes(context.config)) {
+  goes_first = true;
+  takes_team = is_heavy(context.config) || context.layout.splits_head;
+  const Executor* executor = context.machine.executor;
+  draws_on_lane_ = executor == nullptr || (!takes_team && executor->threads() <= kMostThreadsForLaneToDraw);
+}
+
+bool TokenDrawer::take(const Envelope& envelope) {
+  return envelope.handle<Permit>([&](Permit& permit) {
+    const CachePtr cache = caches_.find(permit.name, last_span_);
+    if (cache && permit.stamp >= cache->newest() && is_well_formed(permit, context_.config))
+      cache->permit = std::make_shared<HeldPermit>(HeldPermit{std::move(permit)});
+  }) || envelope.handle<PermitChanges>([&](PermitChanges& message) {
+    for (PermitChange& change : message.changes) change_permit(change);
+  });
+}
+
+void TokenDrawer::change_permit(PermitChange& change) {
+  const CachePtr cache = caches_.find(change.name, last_span_);
+  HeldPermit* permit = cache ? cache->permit.get() : nullptr;
+  if (permit == nullptr || change.stamp.driver != permit->stamp.driver || change.stamp < permit->stamp)
+    return;
+  permit->was_cut_short |= change.until < permit->until;
+  permit->until = change.until;
+  if (change.mask.size() * 64 < context_.config.vocabulary) return;
+  permit->masked_position = change.masked_position;
+  permit->mask = std::move(change.mask);
+}
+
+void TokenDrawer::add(StepBatch& batch, Micros now) {
+  const bool can_draw = holdings_.holds(last_span_) && holdings_.parts[last_span_].weights->drawing &&
+                        !batch.returns_all_rows && !batch.is_inside_prompt;
+  std::vector<Row> rows;
+  for (uint32_t index = 0; can_draw && index < batch.steps.size(); ++index) {
+    const CachePtr cache = caches_.find(batch.steps[index].name(), last_span_);
+    if (!cache || !cache->permit || !covers(*cache->permit, batch.steps[index], *cache)) continue;
+    cache->permit->is_in_use = true;
+    rows.push_back({index, cache, cache->permit, std::move(cache->permit->mask)});
+  }
+  if (rows.empty()) return send_to_hub(batch, {});
+  if (!weights_) weights_ = holdings_.parts[last_span_].weights->drawing;
+  waiting_.push_back({std::exchange(batch, {}), now, std::move(rows)});
+}
+
+void TokenDrawer::poll(Micros now) {
+  if (needs_a_poll()) begin_job();
+  if (!drawing_.empty() && is_done) {
+    if (draws_on_lane_) now = context_.clock.now();
+    holdings_.parts[last_span_].busy_us += busy_us_;
+    for (size_t first_draw = 0; Finished & finished : drawing_) {
+      hand_over(finished, first_draw, now);
+      first_draw += finished.rows.size();
+    }
+    drawing_.clear();
+    if (waiting_.empty()) weights_.reset();
+  }
+  if (drawing_.empty() && std::exchange(must_drop_buffers_, false)) sampler_ = {};
+}
+
+void TokenDrawer::begin_job() {
+  drawing_.swap(waiting_);
+  if (!draws_on_lane_) return context_.machine.executor->start(*this);
+  is_done = run_slice();
+}
+
+bool TokenDrawer::run_slice() {
+  const TimedZone zone(Zone::kHead);
+  const Micros began = context_.clock.now();
+  std::vector<Draw> draws;
+  for (const Finished& finished : drawing_) {
+    for (const Row& row : finished.rows) {
+      const Permit& permit = *row.permit;
+      const Extras* extras = permit.extras ? &*permit.extras : nullptr;
+      draws.push_back({ByteView(finished.batch.hidden).subspan(row.step * row_bytes_, row_bytes_),
+                       permit.sampling,
+                       permit.length(),
+                       {extras, permit.text, permit.prompt_length, row.mask}});
+    }
+  }
+  std::vector<Token> tokens(draws.size());
+  sampler_.next_tokens(weights_->head, draws, tokens, takes_team ? context_.machine.pool : nullptr);
+  for (const Token* token = tokens.data(); Finished & finished : drawing_) {
+    finished.embedded.resize(finished.rows.size() * row_bytes_);
+    for (uint8_t* hidden = finished.embedded.data(); Row & row : finished.rows) {
+      row.is_embedded = weights_->embedding.embed(*token++, {hidden, row_bytes_});
+      hidden += row_bytes_;
+    }
+  }
+  busy_us_ = context_.clock.now() - began;
+  return true;
+}
+
+void TokenDrawer::hand_over(Finished& finished, size_t first_draw, Micros now) {
+  StepBatch& batch = finished.batch;
+  StepBatch next{.hub = batch.hub, .serial = batch.serial + 1, .decoding = true, .route = batch.route};
+  std::vector<DrawnToken> drawn(batch.steps.size());
+  for (size_t index = 0; index < finished.rows.size(); ++index) {
+    MOEHUB_PROBE("draw.token_drawn");
+    const Row& row = finished.rows[index];
+    const Step& step = batch.steps[row.step];
+    HeldPermit& permit = *row.permit;
+    const std::span<const uint32_t> entry = sampler_.entry(first_draw + index);
+    permit.is_in_use = false;
+    permit.text.push_back(entry.back());
+    const Step following = next_step(step, permit);
+    const bool may_go_on = permit.length() < permit.until && !has_ended(permit) && !row.cache->is_retired() &&
+                           row.cache->newest() == step.stamp;
+    drawn[row.step] = {{entry.begin(), entry.end()}, may_go_on && row.is_embedded};
+    if (may_go_on && !row.is_embedded) MOEHUB_PROBE("draw.embedding_missed");
+    // It may be about to move to a mirror.
+    if (std::exchange(permit.was_cut_short, false)) caches_.hurry_mirrors();
+    if (!drawn[row.step].goes_on) continue;
+    MOEHUB_PROBE("draw.went_on");
+    next.steps.push_back(following);
+    const ByteView hidden = ByteView(finished.embedded).subspan(index * row_bytes_, row_bytes_);
+    next.hidden.insert(next.hidden.end(), hidden.begin(), hidden.end());
+  }
+  batch.times.back().compute_us += now - finished.finished_at;
+  send_to_hub(batch, std::move(drawn));
+  if (!next.steps.empty()) go_on_(next, now);
+}
+
+// As HubStream::next_step() would make it. It names the block that the permit's latest token completes.
+Step TokenDrawer::next_step(const Step& last, Permit& permit) const {
+  const uint32_t length = permit.length();
+  const RoomGrowth room(permit.prompt_length, permit.final_length, context_.config);
+  const Stamp stamp{last.stamp.driver, last.stamp.serial + 1};
+  Step step{last.id, last.generation_hash, stamp, length - 1, 1, room.capacity_at(length)};
+  if (length % kBlockRows != 0) return step;
+  permit.last_block = name_of_block(permit.last_block, std::span(permit.text).last(kBlockRows));
+  step.outline = {permit.created_wall,
+                  permit.flex,
+                  (permit.prompt_length - 1) / kBlockRows,
+                  step.position / kBlockRows,
+                  {permit.last_block}};
+  return step;
+}
+
+// Only the hub knows of stop strings.
+bool TokenDrawer::has_ended(const Permit& permit) const {
+  const bool has_end_token = permit.length() > permit.prompt_length && !permit.text.empty() &&
+                             !permit.ignores_eos && limits_.ends_answer(permit.text.back());
+  return has_end_token || permit.length() >= permit.final_length;
+}
+
+void TokenDrawer::send_to_hub(StepBatch& batch, std::vector<DrawnToken> drawn) {
+  BatchDone done{batch.serial, std::move(batch.times), std::move(batch.steps), batch.hidden,
+                 std::move(drawn)};
+  context_.transport.send(batch.hub, done);
+  batch.times = std::move(done.times);
+  batch.steps = std::move(done.steps);
+}
+
+uint32_t TokenDrawer::streams() const {
+  uint32_t streams = 0;
+  for (const auto* line : {&waiting_, &drawing_}) {
+    for (const Finished& finished : *line) streams += finished.rows.size();
+  }
+  return streams;
+}
+
+bool TokenDrawer::needs_no_hub(const StreamCache& cache) const {
+  return cache.permit && (cache.permit->is_in_use || has_ended(*cache.permit));
+}
+
+void TokenDrawer::add_serials_of(Address hub, std::vector<uint64_t>& serials) const {
+  for (const auto* line : {&waiting_, &drawing_}) {
+    for (const Finished& finished : *line) {
+      if (finished.batch.hub == hub) serials.push_back(finished.batch.serial);
+    }
+  }
+}
+
+}  // namespace moehub
