@@ -56,8 +56,11 @@ Micros PromptSharing::poll(const Work& work, Micros now) {
   if (waiting_slice() && (!work.can_begin || slice()->is_given_up())) drop_waiting_slice(now);
   const Micros patience = dispatcher_.lockstep().patience();
   const Micros rows_due = slice() ? slice()->poll(patience, now) : kNever;
-  if (aide_.slice && stage_ == Stage::kComputed && (aide_.slice->is_whole() || aide_.slice->is_given_up()))
+  if (aide_.slice && stage_ == Stage::kComputed && (aide_.slice->is_whole() || aide_.slice->is_given_up())) {
+    // The lead's streams may have missed this round, and a crew would lengthen the one that they wait for.
+    if (aide_.slice->is_given_up()) rests_until_ = std::max(rests_until_, now + waits::kFirstCrewRest);
     aide_.end_slice(now);
+  }
   const Aid unless_refused = work.is_in_a_pass ? Aid::kNotYet : Aid::kReady;
   const Micros next = std::min(rows_due, aide_.poll(refuses() ? Aid::kRefused : unless_refused, now));
 
