@@ -1,9 +1,5 @@
 // Times one worker's share of a layer of the real job, on teams of several sizes.
 
-#include <pthread.h>
-
-#include <csignal>
-#include <latch>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -13,6 +9,8 @@
 
 #include "base/quantile.h"
 #include "kernel_limits.h"
+#include "kernels/put_off.h"
+#include "kernels/topology.h"
 #include "model/batch.h"
 #include "model/presets.h"
 #include "model/synthetic.h"
@@ -36,26 +34,6 @@ struct Options {
   double put_off = 0;
   double seconds = 2;
 };
-
-// Stops threads of a pool at random, as a crowded host does, each for `share` of the time.
-std::jthread put_off_at_random(ThreadPool& pool, double share) {
-  static constexpr microseconds kStop(3000);
-  std::vector<pthread_t> threads(pool.threads());
-  std::latch all_known(threads.size());
-  pool.run(threads.size(), [&](size_t index) {
-    threads[index] = pthread_self();
-    all_known.arrive_and_wait();
-  });
-  std::signal(SIGUSR1, [](int) { std::this_thread::sleep_for(kStop); });
-  return std::jthread([threads, share](const std::stop_token& stop) {
-    std::mt19937 random(1);
-    std::exponential_distribution pause_us(share * threads.size() / kStop.count());
-    for (auto next = std::chrono::steady_clock::now(); !stop.stop_requested();) {
-      std::this_thread::sleep_until(next += microseconds(std::lround(pause_us(random))));
-      pthread_kill(threads[random() % threads.size()], SIGUSR1);
-    }
-  });
-}
 
 enum Stage : uint8_t { kAttention, kShared, kRouted, kCombine, kStages };
 
@@ -86,7 +64,7 @@ class Share {
     run_pass(batch, served);
     const double unshared = unshared_multiply_adds(pool);
     const std::jthread host =
-        options_.put_off > 0 ? put_off_at_random(pool, options_.put_off) : std::jthread();
+        options_.put_off > 0 ? put_off_at_random(pool, options_.put_off, microseconds(3000)) : std::jthread();
     stage_seconds_ = {};
     layer_seconds_.clear();
     for (double spent = 0; spent < options_.seconds;)
@@ -220,6 +198,8 @@ void run(const Options& options) {
   ModelConfig config = find_preset(options.preset).value();
   if (options.expert_bits == 4) config = with_four_bit_experts(config).value();
   config.layers = options.layers;
+  // Weights are placed once, so only for the largest team.
+  place_on_this_machine(std::ranges::max(options.threads));
   Share share(config, options);
   fmt::print("{} with {}-bit experts on {}, ms a layer\n\n", config.name, options.expert_bits,
              isa_name(active_isa()));

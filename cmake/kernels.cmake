@@ -1,3 +1,5 @@
+target_link_libraries(moehub_kernels PUBLIC hwloc)
+
 # The plain loops rely on the compiler to vectorise them, which GCC 12 does only at -O3.
 target_compile_options(moehub_kernels PRIVATE $<$<CONFIG:Release>:-O3>)
 

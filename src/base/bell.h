@@ -17,6 +17,7 @@ namespace moehub {
 class Bell {
  public:
   uint32_t rings() const { return rings_; }
+  bool has_sleepers() const { return sleepers_ > 0; }
   // No system call unless a thread is asleep.
   void ring(int most_woken = INT_MAX) {
     ++rings_;

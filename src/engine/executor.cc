@@ -5,6 +5,11 @@
 
 namespace moehub {
 
+bool Job::interrupts(const Job& running) const {
+  if (!takes_team || !running.takes_team || running.goes_first) return false;
+  return goes_first || (is_urgent && running.is_urgent && running.ranking.yields_to(ranking.rank));
+}
+
 void JobQueue::add(Job& job) {
   job.is_done = false;
   std::deque<Job*>& waiting = kind_of(job).waiting;
@@ -20,14 +25,27 @@ Job* JobQueue::take() {
     if (found == kind->waiting.end()) continue;
     Job* job = *found;
     kind->waiting.erase(found);
-    team_is_taken_ |= job->takes_team;
+    team_takers_ += job->takes_team;
+    return job;
+  }
+  return nullptr;
+}
+
+Job* JobQueue::take_interrupting(const Job& running) {
+  for (Kind* kind : {&first_, &urgent_}) {
+    const auto found =
+        std::ranges::find_if(kind->waiting, [&](const Job* job) { return job->interrupts(running); });
+    if (found == kind->waiting.end()) continue;
+    Job* job = *found;
+    kind->waiting.erase(found);
+    ++team_takers_;
     return job;
   }
   return nullptr;
 }
 
 void JobQueue::give_back(Job& job, Micros took, bool is_done) {
-  if (job.takes_team) team_is_taken_ = false;
+  team_takers_ -= job.takes_team;
   // Neither credit nor debt outlasts a slice or two, so that shares hold over any short time.
   if (job.is_urgent && background_.unfinished > 0) {
     const Micros earned = took * share_ / (100 - share_);

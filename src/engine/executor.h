@@ -17,6 +17,10 @@ class Job {
   // True once the job is done. Other jobs may go first between two slices.
   virtual bool run_slice() = 0;
 
+  // Whether this job need not even wait for the end of `running`'s slice. It then runs between two of that
+  // slice's tasks, where the executor can do so.
+  bool interrupts(const Job& running) const;
+
   bool is_urgent = true;
   bool goes_first = false;  // it is short, and runs before the next slice of any other job
   bool takes_team = false;  // it uses the ThreadPool, so only one such job runs at a time
@@ -41,6 +45,8 @@ class JobQueue {
   void add(Job& job);
   // Null if no job can run now.
   Job* take();
+  // Likewise, for the thread that is running `running`.
+  Job* take_interrupting(const Job& running);
   void give_back(Job& job, Micros took, bool is_done);
   bool can_take() const;
   void set_background_share(uint32_t percent) { share_ = percent; }
@@ -52,12 +58,12 @@ class JobQueue {
   };
 
   Kind& kind_of(const Job& job) { return job.goes_first ? first_ : job.is_urgent ? urgent_ : background_; }
-  bool can_run(const Job* job) const { return !job->takes_team || !team_is_taken_; }
+  bool can_run(const Job* job) const { return !job->takes_team || team_takers_ == 0; }
 
   Kind first_;
   Kind urgent_;
   Kind background_;
-  bool team_is_taken_ = false;
+  uint32_t team_takers_ = 0;  // more than one only by interruptions
   uint32_t share_ = 33;
   Micros background_credit_ = 0;
 };

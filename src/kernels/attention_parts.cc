@@ -12,7 +12,8 @@ std::span<const Attention> AttentionParts::cut(std::span<const Attention> attent
     const Attention& whole = attentions[i];
     const bool is_of_prompt = (i > 0 && whole.follows(attentions[i - 1])) ||
                               (i + 1 < attentions.size() && attentions[i + 1].follows(whole));
-    if (is_of_prompt || size_t{whole.heads} * whole.tiles() * kTile <= most_scores) {
+    const bool is_short = whole.tiles() * kTile <= std::max<size_t>(most_scores / whole.heads, kChunkRows);
+    if (is_of_prompt || is_short) {
       parts_.push_back(whole);
     } else if (whole.sinks == nullptr) {
       cut_by_heads(whole, most_scores);

@@ -7,7 +7,8 @@
 #include <new>
 
 #include "kernels/layouts.h"
-#include "kernels/round.h"
+#include "kernels/schedule.h"
+#include "kernels/topology.h"
 
 namespace moehub {
 namespace {
@@ -18,6 +19,7 @@ Pages map_huge_pages(size_t bytes) {
   uint8_t* aligned = mapping.get() + (round_up(address, kHugePage) - address);
   // A ragged end gets small pages rather than wasting most of a huge one. This is only advice.
   madvise(aligned, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+  placement().spread(aligned, round_up(bytes, kHugePage));
   // An overtaken thread may still be reading. Without the reset, a weak_ptr would keep the mapping.
   return {aligned, [mapping](uint8_t* /*start*/) mutable {
             await_overtaken_threads();

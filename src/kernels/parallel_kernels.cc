@@ -1,24 +1,27 @@
 #include "kernels/parallel_kernels.h"
 
-#include <functional>
 #include <vector>
 
 #include "base/wiping.h"
 #include "kernels/attention_parts.h"
 #include "kernels/staged_rows.h"
+#include "kernels/topology.h"
 
 namespace moehub {
 namespace {
 
+constexpr size_t kPanelOutputs = PackedMatrix::kPanelOutputs;
 // Work is counted in multiply-adds, and a byte from memory takes about as long as this many.
 constexpr size_t kWorkPerByte = 8;
 // A few microseconds, which is what handing work to a thread that is awake takes.
 constexpr size_t kLeastTaskWork = size_t{1} << 19;
-constexpr size_t kLeastSharedWork = 4 * kLeastTaskWork;
+constexpr size_t kLeastAttentionWork = size_t{1} << 18;
+constexpr size_t kLeastSharedWork = size_t{1} << 21;
 // A lane that helps answers no message for this long: 0.2 ms with AVX2.
 constexpr size_t kMostTaskWork = size_t{1} << 23;
 // The last thread ends about half a task after the mean one.
 constexpr size_t kTasksPerThread = 12;
+constexpr size_t kLeastRowsInAGroup = 16;
 
 constexpr size_t divide_up(size_t value, size_t parts) { return (value + parts - 1) / parts; }
 
@@ -32,60 +35,37 @@ size_t work_of(const Attention& attention) {
   return 2 * attention.cache.tile_bytes() * attention.tiles() * (kWorkPerByte + 2 * attention.heads);
 }
 
-// 0 means that the caller should do it all.
 template <typename Job>
-size_t work_to_share(std::span<const Job> jobs, const ThreadPool* pool) {
-  if (pool == nullptr || pool->threads() == 1) return 0;
+size_t total_work(std::span<const Job> jobs) {
   size_t work = 0;
   for (const Job& job : jobs) work += work_of(job);
-  return work < kLeastSharedWork ? 0 : work;
+  return work;
 }
 
-size_t work_in_a_task(size_t work, const ThreadPool& pool) {
-  return std::clamp(work / (kTasksPerThread * pool.threads()), kLeastTaskWork, kMostTaskWork);
+template <typename Job>
+bool runs_at_once(const Chain& chain, std::span<const Job> jobs) {
+  return !chain.pool() || (!chain.is_waiting() && total_work(jobs) < kLeastSharedWork);
+}
+
+size_t work_in_a_task(size_t work, const Chain& chain) {
+  return std::clamp(work / (kTasksPerThread * chain.threads()), kLeastTaskWork, kMostTaskWork);
 }
 
 // Matrices are stored in the order of their use.
-const uint8_t* read_after(std::span<const Product> products, size_t index) {
+template <typename Products>
+const uint8_t* read_after(Products products, size_t index) {
   const PackedMatrix& matrix = products[index].matrix;
   return index + 1 < products.size() ? products[index + 1].matrix.data : matrix.data + matrix.bytes();
 }
 
-// A product's tasks: each slice of its outputs, with each group of its rows in turn.
-struct ProductCut {
-  ProductCut(const Product& product, size_t task_work, size_t first) : first_task(first) {
-    const size_t panel_work =
-        work_of(product.matrix.slice(0, PackedMatrix::kPanelOutputs), product.row_count);
-    slice_outputs = std::max<size_t>(task_work / panel_work, 1) * PackedMatrix::kPanelOutputs;
-    row_groups = std::min(divide_up(panel_work, task_work), divide_up(product.row_count, kTile));
-    end_task = first + divide_up(product.matrix.outputs, slice_outputs) * row_groups;
-  }
-
-  Product part(Product product, size_t task) const {
-    // Even groups, that together fill no more tiles than the rows would in one.
-    const size_t tiles = divide_up(product.row_count, kTile);
-    const auto start_of = [&](size_t group) {
-      return product.row_count * (tiles * group / row_groups) / tiles;
-    };
-    const size_t row = start_of(group_of(task));
-    const size_t output = (task - first_task) / row_groups * slice_outputs;
-    product.row_count = start_of(group_of(task) + 1) - row;
-    product.rows += row;
-    product.matrix = product.matrix.slice(output, slice_outputs);
-    product.out += row * product.out_stride + output;
-    return product;
-  }
-  size_t group_of(size_t task) const { return (task - first_task) % row_groups; }
-
-  size_t first_task;
-  size_t end_task;
-  uint32_t slice_outputs;
-  uint32_t row_groups;
-};
+void add_rows_to(const Kernels& kernel, RowsView values, size_t width, int32_t* out, size_t stride) {
+  for (size_t row = 0; row < values.count; ++row)
+    kernel.add_weighted(values[row], 1 << kWeightBits, width, out + row * stride);
+}
 
 // A thread's copy of a group of rows, which serves all of its tasks with them.
 struct OwnRows {
-  std::pair<uint64_t, size_t> source;  // the call and the product
+  uint64_t product = 0;
   StagedRows rows;
 };
 
@@ -94,25 +74,83 @@ struct ProductScratch {
   Rows<int32_t> outputs;
 };
 
-// In the thread's own memory, so that nobody has to wait for it if it loses its core.
-void multiply_apart(const Kernels& kernel, const PackedMatrix& whole, const Product part,
-                    std::pair<uint64_t, size_t> source, size_t group, const uint8_t* upcoming) {
-  thread_local ThreadScratch<ProductScratch> scratch;
-  if (scratch.inputs.size() <= group) scratch.inputs.resize(group + 1);
-  OwnRows& inputs = scratch.inputs[group];
-  if (std::exchange(inputs.source, source) != source)
-    kernel.stage(whole, {part.rows, part.row_count}, inputs.rows);
-  scratch.outputs.reshape(part.row_count, part.matrix.outputs);
-  Product own = part;
-  own.staged = &inputs.rows;
-  own.out = scratch.outputs[0];
-  own.out_stride = scratch.outputs.width();
-  const auto multiply = kernel.multiply;
-  Overtakable::begin();
-  multiply(own, upcoming);
-  if (!Overtakable::end()) return;
-  for (size_t row = 0; row < part.row_count; ++row)
-    std::copy_n(scratch.outputs[row], own.out_stride, part.out + row * part.out_stride);
+// A product's tasks: each slice of its outputs, with each group of its rows in turn.
+class ProductTasks {
+ public:
+  ProductTasks(const Kernels& kernel, const GatedProduct& product, size_t task_work, size_t least_rows,
+               uint64_t number, const uint8_t* upcoming)
+      : kernel_(&kernel), product_(product), number_(number), upcoming_(upcoming), least_rows_(least_rows) {
+    const size_t panel_work = work_of(product.matrix.slice(0, kPanelOutputs), product.row_count);
+    slice_outputs_ = std::max<size_t>(task_work / panel_work, 1) * kPanelOutputs;
+    groups_ = std::min(divide_up(panel_work, task_work), divide_up(product.row_count, least_rows_));
+  }
+
+  // Those whose weights begin on the NUMA node.
+  void add_steps(Schedule& schedule, size_t node) const {
+    const size_t slices = divide_up(product_.matrix.outputs, slice_outputs_);
+    const size_t bytes = product_.matrix.slice(0, slice_outputs_).bytes();
+    const auto start_of = [&](size_t slice) { return product_.matrix.data + slice * bytes; };
+    for (size_t first = 0, end = 0; first < slices; first = end) {
+      const size_t own_node = placement().node_of(start_of(first));
+      end = placement().nodes() == 1 ? slices : first + 1;
+      while (end < slices && placement().node_of(start_of(end)) == own_node) ++end;
+      if (own_node != node) continue;
+      schedule.add({(end - first) * groups_, work_of(product_) / (slices * groups_), product_.after,
+                    product_.opens, Reads{start_of(first), static_cast<uint32_t>(bytes), groups_}},
+                   [tasks = *this, skipped = first * groups_](size_t task) { tasks.run(skipped + task); });
+    }
+  }
+
+ private:
+  // The sums go to the thread's own memory first, so that nobody has to wait for it if it loses its core.
+  void run(size_t task) const {
+    thread_local ThreadScratch<ProductScratch> scratch;
+    const size_t group = task % groups_;
+    const size_t row = first_row_of(group);
+    const size_t rows = first_row_of(group + 1) - row;
+    const size_t output = task / groups_ * slice_outputs_;
+    const PackedMatrix slice = product_.matrix.slice(output, slice_outputs_);
+    if (scratch.inputs.size() <= group) scratch.inputs.resize(group + 1);
+    OwnRows& inputs = scratch.inputs[group];
+    if (std::exchange(inputs.product, number_) != number_)
+      kernel_->stage(product_.matrix, {product_.rows + row, rows}, inputs.rows);
+    scratch.outputs.reshape(rows, slice.outputs);
+    const bool is_last = output + slice.outputs == product_.matrix.outputs;
+    Overtakable::begin();
+    kernel_->multiply(
+        {slice, nullptr, rows, scratch.outputs[0], slice.outputs, product_.output, &inputs.rows},
+        is_last ? upcoming_ : slice.data + slice.bytes());
+    if (!Overtakable::end()) return;
+    int32_t* const out = product_.out + row * product_.out_stride + output;
+    if (product_.adds)
+      return add_rows_to(*kernel_, scratch.outputs.view(0, rows), slice.outputs, out, product_.out_stride);
+    for (size_t i = 0; i < rows; ++i)
+      std::copy_n(scratch.outputs[i], slice.outputs, out + i * product_.out_stride);
+  }
+
+  // Even groups, that together fill no more tiles than the rows would in one.
+  size_t first_row_of(size_t group) const {
+    const size_t tiles = divide_up(product_.row_count, least_rows_);
+    return product_.row_count * (tiles * group / groups_) / tiles;
+  }
+
+  const Kernels* kernel_;
+  GatedProduct product_;
+  uint64_t number_;  // that no other product has
+  const uint8_t* upcoming_;
+  uint32_t least_rows_;
+  uint32_t slice_outputs_;
+  uint32_t groups_;
+};
+
+void multiply_in_stage(Chain& chain, const Kernels& kernel, std::span<const Product> products, bool adds) {
+  Gate* const after = chain.begin_stages();
+  Gate* const done = chain.schedule().add_gate();
+  auto& gated = chain.scratch<std::vector<GatedProduct>>();
+  gated.clear();
+  for (const Product& product : products) gated.push_back({product, after, done, adds});
+  add_product_stage(chain, kernel, gated);
+  chain.end_stages(done);
 }
 
 void attend_in_order(const Kernels& kernel, std::span<const Attention> attentions) {
@@ -123,20 +161,16 @@ void attend_in_order(const Kernels& kernel, std::span<const Attention> attention
   kernel.attend(attentions, scratch[0]);
 }
 
-std::span<const ProductCut> cut_all(std::span<const Product> products, size_t task_work) {
-  thread_local std::vector<ProductCut> cuts;
-  cuts.clear();
-  for (const Product& product : products)
-    cuts.emplace_back(product, task_work, cuts.empty() ? 0 : cuts.back().end_task);
-  return cuts.back().end_task <= Round::kMostTasks ? cuts : cut_all(products, 2 * task_work);
-}
+struct AttentionScratch {
+  AttentionParts parts;
+  std::vector<std::span<const Attention>> runs;
+};
 
 // Runs of about `task_work`, or up to `stretched_work` to keep a prompt's rows together, since they share a
 // reading.
-std::span<const std::span<const Attention>> runs_of(std::span<const Attention> parts, size_t task_work,
-                                                    size_t stretched_work) {
+void cut_into_runs(std::span<const Attention> parts, size_t task_work, size_t stretched_work,
+                   std::vector<std::span<const Attention>>& runs) {
   constexpr size_t kRowsTogether = 8;
-  thread_local std::vector<std::span<const Attention>> runs;
   for (runs.clear(); !parts.empty(); parts = parts.subspan(runs.back().size())) {
     size_t count = 1;
     for (size_t work = work_of(parts[0]); count < parts.size(); work += work_of(parts[count++])) {
@@ -145,47 +179,87 @@ std::span<const std::span<const Attention>> runs_of(std::span<const Attention> p
     }
     runs.push_back(parts.first(count));
   }
-  return runs;
 }
 
 }  // namespace
-
-void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool) {
-  const size_t work = work_to_share(products, pool);
-  if (work == 0) {
-    for (size_t i = 0; i < products.size(); ++i) kernel.multiply(products[i], read_after(products, i));
-    return;
-  }
-  static std::atomic<uint64_t> calls = 0;
-  const std::span<const ProductCut> cuts = cut_all(products, work_in_a_task(work, *pool));
-  const auto task = [&kernel, products, cuts, call = ++calls](size_t index) {
-    const size_t product = std::ranges::upper_bound(cuts, index, {}, &ProductCut::end_task) - cuts.begin();
-    const ProductCut& cut = cuts[product];
-    const Product part = cut.part(products[product], index);
-    const bool is_last_slice = index + cut.row_groups >= cut.end_task;
-    multiply_apart(kernel, products[product].matrix, part, {call, product}, cut.group_of(index),
-                   is_last_slice ? read_after(products, product) : part.matrix.data + part.matrix.bytes());
-  };
-  pool->run(cuts.back().end_task, std::cref(task));
-}
 
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool) {
   return pool != nullptr && pool->threads() > 1 && bytes * (kWorkPerByte + rows) >= kLeastSharedWork;
 }
 
-void attend_all(const Kernels& kernel, std::span<const Attention> attentions, ThreadPool* pool) {
-  const size_t work = work_to_share(attentions, pool);
-  if (work == 0) return attend_in_order(kernel, attentions);
-  constexpr size_t kLeastScoresInAPart = 16 << 10;
-  const size_t task_work = std::max(work_in_a_task(work, *pool), 2 * work / Round::kMostTasks);
-  const size_t scores_in_a_task = task_work / (size_t{4} * attentions[0].cache.shape.size);
-  thread_local ThreadScratch<AttentionParts> parts;
-  const auto runs = runs_of(parts.cut(attentions, std::max(scores_in_a_task, kLeastScoresInAPart)), task_work,
-                            work / (4 * pool->threads()));
-  const auto attend = [&](size_t index) { attend_in_order(kernel, runs[index]); };
-  pool->run(runs.size(), std::cref(attend));
-  const auto fold = [&, wholes = parts.to_fold()](size_t index) { kernel.fold_chunks(wholes[index]); };
-  pool->run(parts.to_fold().size(), std::cref(fold));
+void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const GatedProduct> products) {
+  static std::atomic<uint64_t> numbered = 1;
+  const uint64_t first_number = numbered.fetch_add(products.size(), std::memory_order_relaxed);
+  const size_t task_work = work_in_a_task(total_work(products), chain);
+  // Small groups waste arithmetic, but less than idle threads do.
+  size_t panel_rows = 0;
+  for (const Product& product : products)
+    panel_rows += divide_up(product.matrix.outputs, kPanelOutputs) * product.row_count;
+  const size_t least_rows = std::clamp<size_t>(divide_up(panel_rows, chain.threads()), 1, kLeastRowsInAGroup);
+  Schedule& schedule = chain.schedule();
+  schedule.add_stage();
+  // Tasks are dealt in order, and so are a node's seats.
+  for (size_t node = 0; node < placement().nodes(); ++node) {
+    for (size_t i = 0; i < products.size(); ++i) {
+      if (products[i].row_count == 0 || products[i].matrix.outputs == 0) continue;
+      ProductTasks(kernel, products[i], task_work, least_rows, first_number + i, read_after(products, i))
+          .add_steps(schedule, node);
+    }
+  }
+}
+
+void multiply(Chain& chain, const Kernels& kernel, std::span<const Product> products) {
+  if (!runs_at_once(chain, products)) return multiply_in_stage(chain, kernel, products, /*adds=*/false);
+  for (size_t i = 0; i < products.size(); ++i) kernel.multiply(products[i], read_after(products, i));
+}
+
+void multiply_onto(Chain& chain, const Kernels& kernel, const Product& product) {
+  const std::span products(&product, 1);
+  if (!runs_at_once(chain, products)) return multiply_in_stage(chain, kernel, products, /*adds=*/true);
+  Rows<int32_t>& outputs = chain.scratch<ProductScratch>().outputs;
+  const size_t width = product.matrix.outputs;
+  outputs.reshape(product.row_count, width);
+  kernel.multiply({product.matrix, product.rows, product.row_count, outputs[0], width, product.output},
+                  read_after(products, 0));
+  add_rows_to(kernel, outputs.view(0, product.row_count), width, product.out, product.out_stride);
+}
+
+void multiply_by_rows(Chain& chain, const Kernels& kernel, const Product& product) {
+  const PackedMatrix& matrix = product.matrix;
+  // A stage of its own lets each thread read a part.
+  constexpr size_t kManyThreads = 5;
+  if (matrix.outputs > kPanelOutputs && chain.threads() >= kManyThreads)
+    return multiply(chain, kernel, {&product, 1});
+  const auto multiply_some = [&kernel, product](size_t first, size_t end) {
+    kernel.multiply({product.matrix, product.rows + first, end - first,
+                     product.out + first * product.out_stride, product.out_stride, product.output},
+                    product.matrix.data + product.matrix.bytes());
+  };
+  chain.each_row(product.row_count, matrix.inputs, multiply_some,
+                 {matrix.data, static_cast<uint32_t>(matrix.bytes()), UINT32_MAX});
+}
+
+void attend(Chain& chain, const Kernels& kernel, std::span<const Attention> attentions) {
+  if (runs_at_once(chain, attentions)) return attend_in_order(kernel, attentions);
+  const size_t work = total_work(attentions);
+  const size_t task_work =
+      std::clamp(work / (kTasksPerThread * chain.threads()), kLeastAttentionWork, kMostTaskWork);
+  auto& [parts, runs] = chain.scratch<AttentionScratch>();
+  const Attention& any = attentions[0];
+  // Cutting an attention costs more than parting two, so it must be a large part of a thread's share.
+  const size_t stretched_work = std::max(task_work, work / (4 * chain.threads()));
+  const size_t most_scores = stretched_work * any.tiles() * kTile * any.heads / work_of(any);
+  cut_into_runs(parts.cut(attentions, most_scores), task_work, stretched_work, runs);
+  chain.each_task(runs.size(),
+                  [&kernel, runs = runs.data()](size_t run) { attend_in_order(kernel, runs[run]); });
+  chain.each_task(parts.to_fold().size(),
+                  [&kernel, wholes = parts.to_fold()](size_t index) { kernel.fold_chunks(wholes[index]); });
+}
+
+void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool) {
+  Chain chain(pool);
+  multiply(chain, kernel, products);
+  chain.finish();
 }
 
 }  // namespace moehub

@@ -1,43 +1,42 @@
 #pragma once
 
-// Runs independent kernel calls: in order, each fetching the next one's data, or on a pool (which may be
-// null) when there is enough work to pay for a round.
+// Kernel calls as steps of a chain. On one thread they run in order, each fetching the next one's data.
 
-#include <algorithm>
 #include <span>
 
+#include "kernels/chain.h"
 #include "kernels/kernels.h"
-#include "kernels/thread_pool.h"
 
 namespace moehub {
 
-// Its reading takes so long that threads should share it in small pieces, rather than wait for the slowest.
-inline bool is_large(const PackedMatrix& matrix) {
-  return size_t{matrix.outputs} * matrix.inputs >= (4 << 20);
-}
-
-// A helper that was overtaken may read a matrix after this has returned, so matrices must outlive the pool or
-// come from allocate_huge_pages().
-void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool);
-// Whether `rows` rows through `bytes` bytes of weights would be shared out.
+// Whether `rows` rows through `bytes` bytes of weights are worth a team. `pool` may be null.
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool);
-void attend_all(const Kernels& kernel, std::span<const Attention> attentions, ThreadPool* pool);
 
-// Calls `step(first, end)` for runs of [0, count) in as many tasks.
-void share_evenly(size_t count, size_t tasks, ThreadPool& pool, const auto& step) {
-  tasks = std::min({tasks, count, Round::kMostTasks});
-  const auto task = [&](size_t index) { step(count * index / tasks, count * (index + 1) / tasks); };
-  pool.run(tasks, std::cref(task));
-}
+// A product that waits for one gate and counts towards another.
+struct GatedProduct : Product {
+  Gate* after = nullptr;
+  Gate* opens = nullptr;
+  bool adds = false;  // to `out`, instead of overwriting it
+};
 
-// Calls `step(first, end)` for runs of the rows. It goes over about `values` values of each, a few times.
+// As one stage. A thread that was overtaken may read a matrix after the chain has finished, so matrices must
+// outlive the pool or come from allocate_huge_pages().
+void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const GatedProduct> products);
+
+void multiply(Chain& chain, const Kernels& kernel, std::span<const Product> products);
+// Adds the product to what `out` holds.
+void multiply_onto(Chain& chain, const Kernels& kernel, const Product& product);
+// For a matrix with few outputs. As a rule it is fused with the steps on rows around it.
+void multiply_by_rows(Chain& chain, const Kernels& kernel, const Product& product);
+// `attentions` must last until the chain has finished, and until then it has room for no more.
+void attend(Chain& chain, const Kernels& kernel, std::span<const Attention> attentions);
+
+// These two are chains of one step. `pool` may be null.
+void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool);
 void share_row_step(size_t rows, size_t values, ThreadPool* pool, const auto& step) {
-  constexpr size_t kValuesInATask = 2048;
-  constexpr size_t kLeastTasks = 6;
-  constexpr size_t kTasksPerThread = 4;
-  const size_t tasks = rows * values / kValuesInATask;
-  if (pool == nullptr || tasks < kLeastTasks) return step(0, rows);
-  share_evenly(rows, std::min(tasks, kTasksPerThread * pool->threads()), *pool, step);
+  Chain chain(pool);
+  chain.each_row(rows, values, std::cref(step));
+  chain.finish();
 }
 
 }  // namespace moehub

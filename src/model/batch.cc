@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "kernels/parallel_kernels.h"
 
 namespace moehub {
 
@@ -59,31 +60,29 @@ SealedRows Batch::exported(size_t first, size_t end) const {
 }
 
 ExpertRows Batch::expert_rows(const QuantizedRows& inputs, size_t first, size_t end) {
-  return {config_, std::min(end, rows()) - first, inputs.data() + first, choices_[first], residuals_[first],
-          pool_};
+  return {config_, std::min(end, rows()) - first, inputs.data() + first, choices_[first], residuals_[first]};
 }
 
+// The team stops only where the experts are chosen, since their steps cannot be listed before that.
 void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts) {
+  Chain chain(pool_);
   for (size_t i = 0; i < layers.size(); ++i) {
     make_room(layers[i]);
-    run_dense_rows(layers[i], rows());
+    run_dense_rows(chain, layers[i], rows());
     const uint32_t layer = layers[i].layer();
     const ExpertWeights* routed = config_.is_dense(layer) ? nullptr : &experts[i];
     // A shared expert runs among the routed ones only if it is like them.
     const bool is_alike = config_.shared_width_in(layer) == config_.expert_width &&
                           config_.expert_bits == 8 && config_.expert_outliers == 0;
     const Expert* shared = is_alike ? layers[i].shared() : nullptr;
-    if (shared != layers[i].shared()) add_shared_expert(layers[i]);
-    const ExpertRows rows = expert_rows(expert_inputs_);
-    if (routed && i + 1 < layers.size() && can_run_side_by_side(*routed, rows)) {
-      run_side_by_side(shared, *routed, rows, outputs_);
-      waiting_outputs_ = config_.experts_per_token + (shared ? 1 : 0);
-    } else {
-      run_experts(shared, routed, rows);
-      compact_rows();
-      waiting_outputs_ = 0;
+    if (shared != layers[i].shared()) {
+      run_experts(chain, layers[i].shared(), nullptr, expert_rows(dense_inputs()));
+      chain.finish();
     }
+    run_experts(chain, shared, routed, expert_rows(expert_inputs_));
+    compact_rows(chain);
   }
+  chain.finish();
   check_numbers();
 }
 
@@ -94,11 +93,16 @@ void Batch::check_numbers() const {
 }
 
 void Batch::add_shared_expert(const LayerWeights& weights, size_t first_row, size_t end_row) {
-  run_experts(weights.shared(), nullptr, expert_rows(dense_inputs(), first_row, end_row));
+  Chain chain(pool_);
+  run_experts(chain, weights.shared(), nullptr, expert_rows(dense_inputs(), first_row, end_row));
+  chain.finish();
 }
 
 void Batch::add_experts(const ExpertWeights& weights) {
-  if (!config_.is_dense(weights.layer())) run_experts(nullptr, &weights, expert_rows(expert_inputs_));
+  if (config_.is_dense(weights.layer())) return;
+  Chain chain(pool_);
+  run_experts(chain, nullptr, &weights, expert_rows(expert_inputs_));
+  chain.finish();
 }
 
 ByteView Batch::expert_input(size_t row) const {
@@ -118,24 +122,23 @@ void Batch::add_partials(std::span<const Partial> partials) {
 }
 
 void Batch::finish_layer() {
-  compact_rows();
+  Chain chain(pool_);
+  compact_rows(chain);
+  chain.finish();
   check_numbers();
 }
 
-void Batch::compact_rows() {
+void Batch::compact_rows(Chain& chain) {
   // A wide partial is plain 32-bit sums.
   const auto add = kernels(Arithmetic::kWide).add_partial;
-  share_row_step(rows(), config_.hidden, pool_, [&](size_t first, size_t end) {
+  const auto compact = kernels(config_.arithmetic).compact;
+  chain.each_row(rows(), config_.hidden, [this, add, compact](size_t first, size_t end) {
     for (size_t row = first; row < end; ++row) {
       if (has_received_[row])
         add(reinterpret_cast<const uint8_t*>(received_[row]), config_.hidden, residuals_[row]);
-      compact(row);
+      compact(residuals_[row], config_.hidden, hidden_[row]);
     }
   });
-}
-
-void Batch::compact(size_t row) {
-  kernels(config_.arithmetic).compact(residuals_[row], config_.hidden, hidden_[row]);
 }
 
 ExpertBatch::ExpertBatch(const ModelConfig& config, ThreadPool* pool, PartialSizes sizes)
@@ -158,18 +161,33 @@ void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
 
 void ExpertBatch::run(ExpertShards shards) {
   const auto restore_scales = kernels(config_.arithmetic).restore_scales;
-  inputs_.reshape(rows(), config_.hidden, config_.expert_outliers);
   totals_.reshape(rows(), config_.hidden);
   partials_.reshape(starts_.back(), 1);
   if (config_.is_dense(shards.front()->layer())) return std::fill(partials_[0], partials_[starts_.back()], 0);
-  share_row_step(rows(), config_.hidden / 2, pool_, [&](size_t first, size_t end) {
-    for (size_t row = first; row < end; ++row) {
-      std::memcpy(inputs_[row].values, sources_[row], expert_input_bytes(config_));
-      restore_scales(config_.hidden, inputs_[row]);
-    }
-  });
-  sum_experts(shards, {config_, rows(), inputs_.data(), choices_[0], totals_[0], pool_}, starts_.data(),
+  Chain chain(pool_);
+  const QuantizedRow* inputs = nullptr;
+  if (config_.is_whole_row()) {
+    // Such rows need nothing beside their bytes, so they are read where they are.
+    auto& views = chain.scratch<std::vector<QuantizedRow>>();
+    views.resize(rows());
+    std::ranges::transform(sources_, views.begin(), [&](const uint8_t* source) {
+      return QuantizedRow{reinterpret_cast<int8_t*>(const_cast<uint8_t*>(source)), nullptr,
+                          config_.expert_outliers};
+    });
+    inputs = views.data();
+  } else {
+    inputs_.reshape(rows(), config_.hidden, config_.expert_outliers);
+    inputs = inputs_.data();
+    chain.each_row(rows(), config_.hidden / 2, [this, restore_scales](size_t first, size_t end) {
+      for (size_t row = first; row < end; ++row) {
+        std::memcpy(inputs_[row].values, sources_[row], expert_input_bytes(config_));
+        restore_scales(config_.hidden, inputs_[row]);
+      }
+    });
+  }
+  sum_experts(chain, shards, {config_, rows(), inputs, choices_[0], totals_[0]}, starts_.data(),
               partials_[0]);
+  chain.finish();
   config_.check();
   check_tables();
 }

@@ -8,7 +8,6 @@
 
 #include "base/wire.h"
 #include "kernels/kernels.h"
-#include "kernels/parallel_kernels.h"
 #include "kernels/rows.h"
 #include "model/experts.h"
 #include "model/hidden.h"
@@ -86,18 +85,14 @@ class Batch {
     bool has_rotations = false;
   };
 
-  // Rows [first, end), and the pool that may share their work.
+  // Rows [first, end).
   struct RowRun {
     size_t first = 0;
     size_t end = 0;
-    ThreadPool* pool = nullptr;
 
     size_t size() const { return end - first; }
-    // Calls `step` with parts of the run, each for one thread, and the number of its rows before that part.
-    void share(size_t values_in_a_row, const auto& step) const {
-      share_row_step(size(), values_in_a_row, pool,
-                     [&](size_t from, size_t to) { step(RowRun{first + from, first + to}, from); });
-    }
+    // Counted from its own first row.
+    RowRun part(size_t from, size_t to) const { return {first + from, first + to}; }
   };
 
   ExpertRows expert_rows(const QuantizedRows& inputs, size_t first = 0, size_t end = SIZE_MAX);
@@ -105,25 +100,26 @@ class Batch {
   const QuantizedRows& dense_inputs() const {
     return config_.expert_outliers > 0 ? mixed_inputs_ : expert_inputs_;
   }
-  // These two leave check_numbers() to their caller.
-  void run_dense_rows(const LayerWeights& weights, size_t count);
-  void compact_rows();
   void check_numbers() const;
   SealedRows exported(size_t first, size_t end) const;
   void make_room(const LayerWeights& weights);
-  void share_rows(const LayerWeights& weights, size_t count);
   Attention attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const;
-  // `qkv` is that of the run's first row.
-  void project(const LayerWeights& weights, RowRun run, int32_t* qkv);
+
+  // It finishes the chain, and leaves check_numbers() to its caller.
+  void run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count);
+  // These add steps to a chain, and their results are in its scratch. `qkv` is that of the run's first row.
+  void run_dense(Chain& chain, const LayerWeights& weights, RowRun run);
+  void share_rows(Chain& chain, const LayerWeights& weights, size_t count);
+  void project(Chain& chain, const LayerWeights& weights, RowRun run, int32_t* qkv);
+  RowsView attend(Chain& chain, const LayerWeights& weights, RowRun run, const int32_t* qkv) const;
+  void route(Chain& chain, const LayerWeights& weights, RowRun run, RowsView attended);
+  void compact_rows(Chain& chain);
+
+  // Parts of those steps, for any one thread.
   void find_heads(const LayerWeights& weights, RowRun run, HeadCache* heads, bool attends_next) const;
   void begin_layer(RowRun run);
   void write_heads(const LayerWeights& weights, RowRun run, const HeadCache* heads, int32_t* qkv);
-  // The result is in this thread's scratch.
-  RowsView attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const;
-  void route(const LayerWeights& weights, RowRun run, RowsView attended);
-  void choose_experts(const LayerWeights& weights, RowRun run, int32_t* logits, size_t stride);
-  void run_dense(const LayerWeights& weights, RowRun run);
-  void compact(size_t row);
+  void normalize_for_experts(const LayerWeights& weights, RowRun run);
 
   ModelConfig config_;
   ThreadPool* pool_;
@@ -143,9 +139,6 @@ class Batch {
   QuantizedRows expert_inputs_;
   QuantizedRows mixed_inputs_;  // only if the routed experts' are not mixed
   Rows<Choice> choices_;
-  ExpertOutputs outputs_;
-  // Of each row, for the next layer's project(), which finishes the last one.
-  size_t waiting_outputs_ = 0;
 };
 
 // An expert server's rows: inputs and choices in, one partial a row out. For one thread at a time.

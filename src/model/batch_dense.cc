@@ -2,16 +2,13 @@
 
 #include <algorithm>
 
-#include "base/wiping.h"
 #include "kernels/parallel_kernels.h"
 #include "model/batch.h"
-#include "model/team_scratch.h"
 
 namespace moehub {
 namespace {
 
-// Lives for one run of rows and is shared by all of a thread's batches, so that it stays in the processor's
-// cache.
+// Lives for one run of rows.
 struct Scratch {
   std::vector<HeadCache> heads;
   QuantizedRows normalized;
@@ -19,17 +16,8 @@ struct Scratch {
   std::vector<Attention> attentions;
   Rows<int32_t> attended;
   QuantizedRows quantized;
-  Rows<int32_t> products;
+  Rows<int32_t> logits;
 };
-
-Scratch& thread_scratch() {
-  thread_local ThreadScratch<Scratch> scratch;
-  return scratch;
-}
-
-void multiply(const Kernels& kernel, const Product& product, ThreadPool* pool) {
-  multiply_all(kernel, {&product, 1}, pool);
-}
 
 }  // namespace
 
@@ -48,54 +36,59 @@ void Batch::make_room(const LayerWeights& weights) {
 }
 
 void Batch::attend_and_route_before(const LayerWeights& weights, size_t first) {
-  run_dense_rows(weights, first);
+  Chain chain(pool_);
+  run_dense_rows(chain, weights, first);
   check_numbers();
 }
 
 // Threads take rows all the way if each can afford to read all of a layer's dense weights, since that needs
-// the fewest rounds. Otherwise they split each product by outputs, and each step between two products by
+// the fewest gates. Otherwise they split each product by outputs, and each step between two products by
 // rows.
-void Batch::run_dense_rows(const LayerWeights& weights, size_t count) {
+void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count) {
   constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastSharedRows = 6;
   if (count == 0) return;
   if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows &&
       pays_to_share(dense_bytes_, count, pool_)) {
-    share_rows(weights, count);
+    share_rows(chain, weights, count);
   } else {
-    const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
-    run_dense(weights, {0, count, pool_});
+    run_dense(chain, weights, {0, count});
   }
+  chain.finish();
   weights.check_vectors();
 }
 
 void Batch::project_from(const LayerWeights& weights, size_t first) {
   make_room(weights);
   projected_.reshape(rows() - first, weights.qkv_.outputs);
-  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
-  project(weights, {first, rows(), pool_}, projected_[0]);
+  Chain chain(pool_);
+  project(chain, weights, {first, rows()}, projected_[0]);
+  chain.finish();
   weights.check_vectors();
   check_numbers();
 }
 
 void Batch::attend_and_route_from(const LayerWeights& weights, size_t first) {
-  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
-  const RowRun run{first, rows(), pool_};
-  route(weights, run, attend(weights, run, projected_[0]));
+  Chain chain(pool_);
+  const RowRun run{first, rows()};
+  route(chain, weights, run, attend(chain, weights, run, projected_[0]));
+  chain.finish();
   weights.check_vectors();
   check_numbers();
 }
 
 // In short runs, since cores differ in speed and rows in cost. Rows that share a cache attend only when all
-// of them have written to it, which takes a round of its own.
-void Batch::share_rows(const LayerWeights& weights, size_t count) {
+// of them have written to it, which takes a stage of its own.
+void Batch::share_rows(Chain& chain, const LayerWeights& weights, size_t count) {
   constexpr size_t kMostRows = 8;
   constexpr size_t kEnoughTiles = 100;
   const size_t most_rows = (count - 1) / round_up((count - 1) / kMostRows + 1, pool_->threads()) + 1;
-  thread_local std::vector<RowRun> thread_runs[2];
-  thread_local ThreadScratch<Rows<int32_t>> thread_qkv;
-  auto& [together, runs] = thread_runs;
-  Rows<int32_t>& qkv = thread_qkv;
+  struct Runs {
+    std::vector<RowRun> together;
+    std::vector<RowRun> runs;
+    Rows<int32_t> qkv;
+  };
+  auto& [together, runs, qkv] = chain.scratch<Runs>();
   together.clear();
   runs.clear();
   qkv.reshape(count, weights.qkv_.outputs);
@@ -113,31 +106,32 @@ void Batch::share_rows(const LayerWeights& weights, size_t count) {
     if (!places_[first].alone) together.push_back(runs.back());
   }
 
-  const auto write = [&, together = std::span(together)](size_t index) {
-    project(weights, together[index], qkv[together[index].first]);
-  };
-  pool_->run(together.size(), std::cref(write));
-  const auto finish = [&, runs = std::span(runs)](size_t index) {
+  chain.each_task(together.size(), [this, &weights, &together, &qkv](size_t index) {
+    Chain alone(nullptr);
+    project(alone, weights, together[index], qkv[together[index].first]);
+  });
+  chain.each_task(runs.size(), [this, &weights, &runs, &qkv](size_t index) {
+    Chain alone(nullptr);
     const RowRun run = runs[index];
-    if (places_[run.first].alone) return run_dense(weights, run);
-    route(weights, run, attend(weights, run, qkv[run.first]));
-  };
-  pool_->run(runs.size(), std::cref(finish));
+    if (places_[run.first].alone) return run_dense(alone, weights, run);
+    route(alone, weights, run, attend(alone, weights, run, qkv[run.first]));
+  });
 }
 
-void Batch::run_dense(const LayerWeights& weights, RowRun run) {
-  Rows<int32_t>& qkv = thread_scratch().qkv;
+void Batch::run_dense(Chain& chain, const LayerWeights& weights, RowRun run) {
+  Rows<int32_t>& qkv = chain.scratch<Scratch>().qkv;
   qkv.reshape(run.size(), weights.qkv_.outputs);
-  project(weights, run, qkv[0]);
-  route(weights, run, attend(weights, run, qkv[0]));
+  project(chain, weights, run, qkv[0]);
+  route(chain, weights, run, attend(chain, weights, run, qkv[0]));
 }
 
 void Batch::fill_caches(const LayerWeights& weights) {
-  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
-  Rows<int32_t>& qkv = thread_scratch().qkv;
+  Chain chain(pool_);
+  Rows<int32_t>& qkv = chain.scratch<Scratch>().qkv;
   qkv.reshape(rows(), weights.qkv_.outputs);
   residuals_.reshape(rows(), config_.hidden);
-  project(weights, {0, rows(), pool_}, qkv[0]);
+  project(chain, weights, {0, rows()}, qkv[0]);
+  chain.finish();
   weights.check_vectors();
   check_numbers();
 }
@@ -158,32 +152,32 @@ Attention Batch::attention_of(const LayerWeights& weights, size_t row, uint32_t 
 }
 
 // As far as the rows' keys and values in their caches.
-void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
+void Batch::project(Chain& chain, const LayerWeights& weights, RowRun run, int32_t* qkv) {
   const Kernels& kernel = kernels(config_.arithmetic);
-  QuantizedRows& normalized = thread_scratch().normalized;
-  std::vector<HeadCache>& heads = thread_scratch().heads;
-  normalized.reshape(run.size(), config_.hidden);
-  heads.resize(run.size() * config_.kv_heads);
-  run.share(2 * config_.hidden, [&](RowRun part, size_t skipped) {
-    find_heads(weights, part, &heads[skipped * config_.kv_heads], !run.pool);
+  Scratch& scratch = chain.scratch<Scratch>();
+  scratch.normalized.reshape(run.size(), config_.hidden);
+  scratch.heads.resize(run.size() * config_.kv_heads);
+  const QuantizedRow* const normalized = scratch.normalized.data();
+  HeadCache* const heads = scratch.heads.data();
+  const bool is_alone = !chain.pool();
+  chain.each_row(run.size(), 2 * config_.hidden, [=, this, &weights, &kernel](size_t from, size_t to) {
+    const RowRun part = run.part(from, to);
+    find_heads(weights, part, &heads[from * config_.kv_heads], is_alone);
     begin_layer(part);
     kernel.normalize(residuals_.view(part.first, part.size()),
                      {weights.attention_gains_.data(), config_.norm_epsilon}, config_.hidden,
-                     &normalized[skipped]);
+                     &normalized[from]);
   });
-  multiply(kernel, {weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
-  run.share(weights.qkv_.outputs, [&](RowRun part, size_t skipped) {
-    write_heads(weights, part, &heads[skipped * config_.kv_heads], qkv + skipped * weights.qkv_.outputs);
+  multiply(chain, kernel,
+           std::array{Product{weights.qkv_, normalized, run.size(), qkv, weights.qkv_.outputs}});
+  chain.each_row(run.size(), weights.qkv_.outputs, [=, this, &weights](size_t from, size_t to) {
+    write_heads(weights, run.part(from, to), &heads[from * config_.kv_heads],
+                qkv + from * weights.qkv_.outputs);
   });
 }
 
 // Also starts fetching what the rows will write, and if this thread `attends_next`, what the first will read.
 void Batch::find_heads(const LayerWeights& weights, RowRun run, HeadCache* heads, bool attends_next) const {
-  if (waiting_outputs_ > 0) {
-    // Other threads have written them.
-    outputs_.prefetch(run.first, run.end);
-    residuals_.prefetch(run.first, run.end);
-  }
   // In a loop of its own, so that its cache misses overlap.
   for (size_t row = run.first, i = 0; row < run.end; ++row) {
     for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
@@ -210,10 +204,6 @@ void Batch::begin_layer(RowRun run) {
     if (Place& place = places_[row]; !place.has_rotations) {
       rope_.at(place.position, rotations_[row][0], rotations_[row][1]);
       place.has_rotations = true;
-    }
-    if (waiting_outputs_ > 0) {
-      outputs_.add_to(row, waiting_outputs_, residuals_[row]);
-      compact(row);
     }
     expand(hidden_[row], config_.hidden, residuals_[row]);
   }
@@ -242,8 +232,8 @@ void Batch::write_heads(const LayerWeights& weights, RowRun run, const HeadCache
 }
 
 // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
-RowsView Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const {
-  Scratch& scratch = thread_scratch();
+RowsView Batch::attend(Chain& chain, const LayerWeights& weights, RowRun run, const int32_t* qkv) const {
+  Scratch& scratch = chain.scratch<Scratch>();
   scratch.attended.reshape(run.size(), weights.attention_output_.inputs);
   scratch.attentions.clear();
   for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
@@ -254,48 +244,45 @@ RowsView Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* q
       attention.out = scratch.attended[i] + offset;
     }
   }
-  attend_all(kernels(config_.arithmetic), scratch.attentions, run.pool);
+  moehub::attend(chain, kernels(config_.arithmetic), scratch.attentions);
   return scratch.attended.view(0, run.size());
 }
 
 // From attention's result to the choice of experts.
-void Batch::route(const LayerWeights& weights, RowRun run, RowsView attended) {
+void Batch::route(Chain& chain, const LayerWeights& weights, RowRun run, RowsView attended) {
   const Kernels& kernel = kernels(config_.arithmetic);
   const PackedMatrix& matrix = weights.attention_output_;
-  QuantizedRows& quantized = thread_scratch().quantized;
-  Rows<int32_t>& products = thread_scratch().products;
-  quantized.reshape(run.size(), matrix.inputs);
-  products.reshape(run.size(), std::max(matrix.outputs, weights.router_.outputs));
-  run.share(matrix.inputs, [&](RowRun part, size_t skipped) {
-    kernel.quantize_attended({attended[skipped], part.size(), attended.stride}, matrix.inputs,
-                             &quantized[skipped]);
+  Scratch& scratch = chain.scratch<Scratch>();
+  scratch.quantized.reshape(run.size(), matrix.inputs);
+  scratch.logits.reshape(run.size(), weights.router_.outputs);
+  const QuantizedRow* const quantized = scratch.quantized.data();
+  chain.each_row(run.size(), matrix.inputs, [=, &kernel, width = matrix.inputs](size_t from, size_t to) {
+    kernel.quantize_attended({attended[from], to - from, attended.stride}, width, &quantized[from]);
   });
-  multiply(kernel, {matrix, quantized.data(), run.size(), products[0], products.width()}, run.pool);
-  run.share(4 * config_.hidden, [&](RowRun part, size_t skipped) {
-    for (size_t i = 0; i < part.size(); ++i)
-      kernel.add_weighted(products[skipped + i], 1 << kWeightBits, config_.hidden,
-                          residuals_[part.first + i]);
-    choose_experts(weights, part, products[skipped], products.width());
+  multiply_onto(chain, kernel, {matrix, quantized, run.size(), residuals_[run.first], config_.hidden});
+  chain.each_row(run.size(), 3 * config_.hidden, [=, this, &weights](size_t from, size_t to) {
+    normalize_for_experts(weights, run.part(from, to));
+  });
+  if (config_.is_dense(weights.layer())) return;
+
+  const Product logits{weights.router_,   &dense_inputs()[run.first], run.size(),
+                       scratch.logits[0], scratch.logits.width(),     OutputKind::kLogits};
+  multiply_by_rows(chain, kernel, logits);
+  const Router router{config_.experts, config_.experts_per_token, weights.preferences_.data()};
+  chain.each_row(run.size(), 8 * config_.experts, [=, this, &kernel](size_t from, size_t to) {
+    kernel.route({logits.out + from * logits.out_stride, to - from, logits.out_stride}, router,
+                 choices_[run.first + from]);
   });
 }
 
-// The router has too few outputs to split, so each thread reads all of it for its own rows.
-void Batch::choose_experts(const LayerWeights& weights, RowRun run, int32_t* logits, size_t stride) {
-  const Kernels& kernel = kernels(config_.arithmetic);
+void Batch::normalize_for_experts(const LayerWeights& weights, RowRun run) {
   const auto normalize_into = [&](const QuantizedRows& inputs) {
-    kernel.normalize(residuals_.view(run.first, run.size()),
-                     {weights.expert_gains_.data(), config_.norm_epsilon}, config_.hidden,
-                     &inputs[run.first]);
+    kernels(config_.arithmetic)
+        .normalize(residuals_.view(run.first, run.size()),
+                   {weights.expert_gains_.data(), config_.norm_epsilon}, config_.hidden, &inputs[run.first]);
   };
   normalize_into(dense_inputs());
-  if (config_.is_dense(weights.layer())) return;
-  if (config_.expert_outliers > 0) normalize_into(expert_inputs_);
-  multiply(kernel,
-           {weights.router_, &dense_inputs()[run.first], run.size(), logits, stride, OutputKind::kLogits},
-           nullptr);
-  kernel.route({logits, run.size(), stride},
-               {config_.experts, config_.experts_per_token, weights.preferences_.data()},
-               choices_[run.first]);
+  if (config_.expert_outliers > 0 && !config_.is_dense(weights.layer())) normalize_into(expert_inputs_);
 }
 
 }  // namespace moehub

@@ -23,7 +23,10 @@ class ThreadExecutor final : public Executor, private ThreadPool::OwnWork {
  private:
   void prepare_thread() override;
   bool run_some() override;
+  bool would_interrupt() const override;
+  void interrupt() override;
   void call_outsider() override { lane_.wake(); }
+  void run_slice_of(Job& job);
 
   LaneHost& lane_;
   const char* name_;
@@ -31,6 +34,7 @@ class ThreadExecutor final : public Executor, private ThreadPool::OwnWork {
   std::mutex mutex_;
   JobQueue queue_;
   std::atomic<uint32_t> share_ = 33;
+  alignas(kCacheLine) std::atomic<uint32_t> team_jobs_started_ = 0;
   ThreadPool pool_;  // last, since its threads use the rest
 };
 

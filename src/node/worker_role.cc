@@ -3,6 +3,7 @@
 
 #include "api/monitor.h"
 #include "base/wiping.h"
+#include "kernels/topology.h"
 #include "node/background_loader.h"
 #include "node/checkpoint_folder.h"
 #include "node/exit_deadline.h"
@@ -139,6 +140,7 @@ class WorkerRole final : public NodeRole, private Actor {
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec,
                                               std::shared_ptr<const SuppliedWeights> weights,
                                               Network& network, const DataDirLock& data_dir) {
+  place_on_this_machine(spec.self().threads);
   auto role = std::make_unique<WorkerRole>(spec, std::move(weights), network, data_dir);
   return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }

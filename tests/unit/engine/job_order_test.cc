@@ -27,6 +27,32 @@ TEST(JobOrder, AJobThatGoesFirstPassesOneThatHasBegunAndOneThatIsOwedTime) {
   EXPECT_EQ(queue.take(), &head);
 }
 
+TEST(JobOrder, OnlyAJobThatWouldGoEarlierInterruptsARunningOne) {
+  JobQueue queue;
+  EndlessJob shared_expert;
+  EndlessJob experts;
+  EndlessJob more_experts;
+  EndlessJob attention;
+  EndlessJob head;
+  shared_expert.ranking = {1};
+  attention.goes_first = head.goes_first = true;
+  queue.add(shared_expert);
+  ASSERT_EQ(queue.take(), &shared_expert);
+  queue.add(experts);
+  queue.add(more_experts);
+  ASSERT_EQ(queue.take_interrupting(shared_expert), &experts);
+  EXPECT_EQ(queue.take_interrupting(experts), nullptr);
+  queue.add(attention);
+  queue.add(head);
+  ASSERT_EQ(queue.take_interrupting(experts), &attention);
+  EXPECT_EQ(queue.take_interrupting(attention), nullptr);
+  queue.give_back(attention, 1000, true);
+  queue.give_back(experts, 1000, true);
+  EXPECT_FALSE(queue.can_take());
+  queue.give_back(shared_expert, 1000, true);
+  EXPECT_EQ(queue.take(), &head);
+}
+
 TEST(JobOrder, ALowerRankPassesAJobBetweenItsSlicesButNotForEver) {
   JobQueue queue;
   EndlessJob long_piece;

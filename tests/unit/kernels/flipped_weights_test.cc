@@ -4,6 +4,7 @@
 
 #include "kernels/pages.h"
 #include "kernels/parallel_kernels.h"
+#include "kernels/schedule.h"
 #include "support/flip_reports.h"
 #include "unit/kernels/dice.h"
 #include "unit/kernels/flip_during_reads.h"

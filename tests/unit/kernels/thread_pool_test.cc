@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <latch>
 
+#include "kernels/schedule.h"
+#include "kernels/workspace.h"
+
 namespace moehub {
 namespace {
 
@@ -30,16 +33,16 @@ TEST(ThreadPoolTest, OthersTakeTheTasksThatWereDealtToAStuckThread) {
   EXPECT_EQ(runs, std::vector<int>(runs.size(), 1));
 }
 
-TEST(ThreadPoolTest, ARoundEndsWithoutAThreadThatIsPutOff) {
+TEST(ThreadPoolTest, AScheduleEndsWithoutAThreadThatIsPutOff) {
   std::latch is_put_off(1);
   std::latch may_go_on(1);
   std::atomic<bool> has_returned = false;
   ThreadPool pool(2);
   std::vector<std::thread::id> finishers(2);
-  const std::thread::id leader = std::this_thread::get_id();
-  const RoundTask task = [&](size_t index) {
+  const std::thread::id caller = std::this_thread::get_id();
+  const std::function<void(size_t)> task = [&](size_t index) {
     Overtakable::begin();
-    if (std::this_thread::get_id() != leader) {
+    if (std::this_thread::get_id() != caller) {
       is_put_off.count_down();
       may_go_on.wait();
       has_returned = true;
@@ -53,7 +56,7 @@ TEST(ThreadPoolTest, ARoundEndsWithoutAThreadThatIsPutOff) {
   may_go_on.count_down();
   await_overtaken_threads();
   EXPECT_TRUE(has_returned);
-  EXPECT_EQ(finishers, std::vector(2, leader));
+  EXPECT_EQ(finishers, std::vector(2, caller));
   EXPECT_EQ(later_tasks, 10);
 }
 
@@ -71,7 +74,7 @@ TEST(ThreadPoolTest, EachTaskEndsOnceHoweverOftenThreadsAreOvertaken) {
   }
 }
 
-// Each job is a round whose tasks all wait for each other.
+// Each job is a schedule whose tasks all wait for each other.
 struct Meetings final : ThreadPool::OwnWork {
   void prepare_thread() override {}
   bool run_some() override {
@@ -81,6 +84,8 @@ struct Meetings final : ThreadPool::OwnWork {
     ++done;
     return true;
   }
+  bool would_interrupt() const override { return false; }
+  void interrupt() override {}
   void call_outsider() override { ++calls; }
 
   size_t tasks_in_a_job = 1;
@@ -91,7 +96,7 @@ struct Meetings final : ThreadPool::OwnWork {
   ThreadPool pool{3, this};
 };
 
-TEST(ThreadPoolTest, TheOutsiderIsCalledToAHelpersRound) {
+TEST(ThreadPoolTest, TheOutsiderIsCalledToAHelpersSchedule) {
   Meetings work;
   work.tasks_in_a_job = 3;
   work.jobs = 1;
@@ -107,6 +112,50 @@ TEST(ThreadPoolTest, AsManyJobsRunAtOnceAsThereAreThreadsThoughTheOutsiderTakesN
   work.pool.rouse();
   while (work.done < 3) std::this_thread::yield();
   EXPECT_TRUE(work.everyone.try_wait());
+}
+
+// A long job whose first task asks for a short one.
+struct Interrupted final : ThreadPool::OwnWork {
+  void prepare_thread() override {}
+  bool run_some() override {
+    pool.run(20, [&](size_t) { is_wanted = ++long_tasks == 1; });
+    is_done = true;
+    return false;
+  }
+  bool would_interrupt() const override { return is_wanted; }
+  void interrupt() override {
+    is_wanted = false;
+    pool.run(3, [&](size_t) { long_tasks_before.push_back(long_tasks); });
+  }
+  void call_outsider() override {}
+
+  std::atomic<bool> is_wanted = false;
+  std::atomic<bool> is_done = false;
+  int long_tasks = 0;
+  std::vector<int> long_tasks_before;  // each short one
+  ThreadPool pool{2, this};
+};
+
+TEST(ThreadPoolTest, AShortJobRunsBetweenTwoTasksOfALongOne) {
+  Interrupted work;
+  work.pool.rouse();
+  while (!work.is_done) std::this_thread::yield();
+  EXPECT_EQ(work.long_tasks_before, std::vector(3, 1));
+  EXPECT_EQ(work.long_tasks, 20);
+}
+
+TEST(ThreadPoolTest, WipingEmptiesAWorkspaceWhetherOrNotItIsLent) {
+  ThreadPool pool(2);
+  const auto secret = std::make_shared<int>();
+  for (const bool is_lent : {true, false}) {
+    ThreadPool::Loan<Workspace> workspace = pool.borrow_workspace();
+    workspace->get<std::shared_ptr<int>>() = secret;
+    if (!is_lent) workspace.reset();
+    pool.wipe_threads();
+    workspace.reset();
+    while (secret.use_count() > 1) std::this_thread::yield();
+    EXPECT_EQ(pool.borrow_workspace()->get<std::shared_ptr<int>>(), nullptr);
+  }
 }
 
 TEST(ThreadPoolTest, RacingCallersEachSeeEveryTaskRunOnce) {

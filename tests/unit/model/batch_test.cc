@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "kernels/put_off.h"
 #include "model/layers.h"
 #include "model/presets.h"
 #include "model/reference.h"
@@ -311,7 +312,7 @@ TEST_P(BatchTest, ThreadsShareOneRowsLongContext) {
   EXPECT_EQ(shared, checksum_on(nullptr));
 }
 
-// By panels and groups of rows, and with the scratch that all leaders share.
+// By panels and groups of rows, and with the scratch that the pool lends.
 TEST_P(BatchTest, ThreadsShareLargeMatrices) {
   ModelConfig large = *find_preset("full");
   large.layers = 1;
@@ -325,7 +326,7 @@ TEST_P(BatchTest, ThreadsShareLargeMatrices) {
   expect_reference(text, cache, 0, 17, 16, &pool);
 }
 
-// Threads split such a layer's rows and take whole experts, where they split a wider layer's products.
+// Threads split such a layer's rows, where they split a wider layer's products.
 TEST_P(BatchTest, ThreadsShareAMediumLayersPromptsAndDecodingRows) {
   ModelConfig medium = *find_preset("medium");
   medium.layers = 2;
@@ -356,6 +357,25 @@ TEST_P(BatchTest, ThreadsShareAMediumLayersPromptsAndDecodingRows) {
       for (size_t row = 0; row < batch.rows(); ++row)
         ASSERT_EQ(hidden_checksum(batch.hidden(row)), expected[row]) << threads << " threads";
     }
+  }
+}
+
+TEST_P(BatchTest, ThreadsThatStallAtRandomPointsChangeNothing) {
+  ModelConfig shape = *find_preset("scale");
+  shape.layers = 3;
+  shape.experts = 9;
+  shape.vocabulary = 259;
+  use(shape);
+  constexpr uint32_t kLength = 60;
+  const Text text(source_, kLength, 6);
+  for (uint32_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    ThreadPool pool(2 + random() % 11);
+    const std::jthread host =
+        put_off_at_random(pool, 0.3, std::chrono::microseconds(100 + random() % 900), seed);
+    SpanCache cache = make_cache(kLength);
+    expect_reference(text, cache, 0, kLength, 1 + random() % 40, &pool);
   }
 }
 
