@@ -16,20 +16,27 @@ class Round:
     streams: float
     prompt_rows: float
     context: float
-    runners: int
+    runners: float
 
 
 @dataclass(frozen=True)
 class Roofline:
-    """A round's seconds. Reading can hide behind arithmetic, but a layer waits for its exchange."""
+    """A round's seconds. Reading can hide behind arithmetic, but a batch waits for each layer's exchange.
+
+    Of two micro-batches one can work while the other waits, but both read the experts.
+    """
 
     arithmetic: float
     reading: float
     round_trips: float
+    reading_in_two: float
 
     @property
     def seconds(self) -> float:
-        return max(self.arithmetic, self.reading) + self.round_trips
+        in_two = max(self.arithmetic, self.reading_in_two)
+        return min(
+            max(self.arithmetic, self.reading) + self.round_trips, max(in_two, in_two / 2 + self.round_trips)
+        )
 
 
 def loopback_round_trip_s() -> float:
@@ -90,9 +97,11 @@ def needs(config: dict[str, Any], work: Round) -> Needs:
 def roofline(config: dict[str, Any], work: Round, limits: dict[str, Any], round_trip_s: float) -> Roofline:
     """`limits` is what `machine_limits` prints."""
     needed = needs(config, work)
+    half = Round(work.streams / 2, work.prompt_rows / 2, work.context, work.runners / 2)
     expert_rate = limits["four_bit_multiply_adds" if config.get("expert_bits") == 4 else "multiply_adds"]
     return Roofline(
         needed.dense_multiply_adds / limits["multiply_adds"] + needed.expert_multiply_adds / expert_rate,
         needed.bytes_read / limits["bytes"],
         config["num_hidden_layers"] * round_trip_s,
+        2 * needs(config, half).bytes_read / limits["bytes"],
     )

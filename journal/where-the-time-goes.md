@@ -58,7 +58,7 @@ The machines mostly waited, so it is their coordination that must change. Quicke
 - **A layer is two barriers, and nothing overlaps them.** Of its 34 ms, the median machine computes for 8 on the critical path. The wait for the slowest runner takes 9, the calls' travel 6, and the slowest owner with the replies' travel 10.
   A second micro-batch could fill that time.
 - **Only 9 of the 15 workers were runners.** The planner's table gave every worker the span, and all loaded it. Within a second six dropped it, and took more shards instead. They then idled for three quarters of the time,
-  while the runners' links carried most of the bytes. No run on one machine shows this, since memory is not tight there. The cause is not traced.
+  while the runners' links carried most of the bytes. No run on one machine shows this, since memory is not tight there. The cause was [traced later](bugs/workers-stay-out-of-their-team.md).
 - **Replies are two thirds of the bytes,** so compact ones help most where links are slow.
 - **A slow machine must lose its streams and prompts,** not only its experts.
 
