@@ -1,12 +1,12 @@
 #include "admin/plan_report.h"
 
+#include <map>
 #include <set>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "admin/text_table.h"
-#include "kernels/isa.h"
 #include "plan/cost_model.h"
 #include "plan/planner.h"
 
@@ -15,39 +15,62 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// Multiply-adds and bytes a microsecond, for a virtual machine's thread while all are at work.
-constexpr std::pair<uint32_t, uint32_t> kZen3Core{64'000, 4000};
-constexpr std::pair<uint32_t, uint32_t> kZen5Core{250'000, 10'000};
-
-// The default rates choose the layout, which every machine must work out alike. But few cores are that quick
-// with large experts, so until preflight's rates are set, speeds are for the usual core of this instruction
-// set.
-ClusterConfig with_likely_cores(ClusterConfig config, const ModelConfig& model) {
-  const Settings defaults;
-  auto rates = std::tie(config.settings.core_multiply_adds_per_us, config.settings.core_bytes_per_us);
-  if (has_large_experts(model) &&
-      rates == std::tie(defaults.core_multiply_adds_per_us, defaults.core_bytes_per_us))
-    rates = active_isa() >= Isa::kAvx512 ? kZen5Core : kZen3Core;
-  return config;
+// The quickest first. Small experts' speed depends on the placement, and that on the order of the workers.
+std::vector<WorkerSeat> seats_to_predict_for(const ClusterConfig& config, const ModelConfig& model,
+                                             const Layout& layout) {
+  ClusterConfig sorted = config;
+  std::ranges::stable_sort(sorted.nodes, std::greater(),
+                           [](const NodeConfig& it) { return std::tuple(it.threads, it.speed, it.memory); });
+  const Result<std::vector<WorkerSeat>> seats = place_group(sorted, config.groups().front(), model, layout);
+  return seats ? *seats : *place_group(config, config.groups().front(), model, layout);
 }
 
 // `config` is settled. The prediction is for its first group.
 Json speed_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
-  const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
+  const std::vector<WorkerSeat> seats = seats_to_predict_for(config, model, layout);
   Json loads = Json::array();
+  std::set<std::string> left_out;
   for (const uint32_t streams : std::set<uint32_t>{1, 32, config.settings.planned_streams}) {
-    const Prediction prediction = predict(with_likely_cores(config, model), model, layout, seats, streams);
+    const Prediction prediction = predict(config, model, layout, seats, streams);
     loads.push_back({{"streams", streams},
                      {"tokens_per_second", kSecond / prediction.token_us},
+                     {"p99_gap_us", prediction.slow_token_us > 0 ? Json(prediction.slow_token_us) : Json()},
+                     {"first_token_us", prediction.first_token_us},
                      {"wire_us", prediction.wire_us},
                      {"link_bytes_per_token", prediction.link_bytes_per_token},
+                     {"micro_batches", prediction.micro_batches},
                      {"bottleneck", prediction.bottleneck}});
+    for (const NodeId worker : prediction.left_out) left_out.insert(config.find(worker)->name);
   }
   return {{"layout", layout_name(layout.kind)},
           {"spans", layout.spans.size()},
           {"shards_per_layer", config.cut.shards_per_layer},
           {"round_trips_per_token", round_trips_per_token(layout, model)},
-          {"predictions", loads}};
+          {"predictions", loads},
+          {"left_out", left_out}};
+}
+
+// What the predictions take the first group's hardware to be.
+Json assumptions_of(const ClusterConfig& config, const ModelConfig& model) {
+  const Settings& settings = config.settings;
+  const MachineCosts costs = costs_of(settings);
+  const double multiply_adds_per_us =
+      has_large_experts(model) ? costs.large_multiply_adds_per_us : costs.multiply_adds_per_us;
+  std::map<std::pair<uint32_t, uint32_t>, uint32_t, std::greater<>> counts;
+  for (const NodeConfig* worker : config.workers(config.groups().front()))
+    ++counts[{worker->threads, worker->speed}];
+  Json workers = Json::array();
+  for (const auto& [kind, count] : counts) {
+    const double cores = cores_of({.threads = kind.first, .speed = kind.second});
+    workers.push_back({{"count", count},
+                       {"threads", kind.first},
+                       {"multiply_adds_per_second", cores * multiply_adds_per_us * kSecond},
+                       {"bytes_per_second", cores * costs.memory_bytes_per_us * kSecond}});
+  }
+  return {{"workers", workers},
+          {"round_trip_us", config.rtt_ms * kMillisecond + settings.network_round_trip_us},
+          {"network_mbit_s", settings.network_mbit_s},
+          {"prompt_tokens", planned_prompt_rows(settings, model)}};
 }
 
 Json placement_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
@@ -77,6 +100,34 @@ Json placement_of(const ClusterConfig& config, const ModelConfig& model, const L
   return workers;
 }
 
+std::string milliseconds(const Json& us) {
+  return us.is_null() ? "-" : fmt::format("{:.0f} ms", us.get<double>() / kMillisecond);
+}
+
+std::string describe_assumptions(const Json& report) {
+  const Json& assumed = report["assumed"];
+  std::string text = "That assumes:\n";
+  for (const Json& kind : assumed["workers"]) {
+    text += fmt::format(
+        "  {} x a worker with threads={}, each a core of its own: {:.3g} T multiply-adds/s, and {}/s from "
+        "memory\n",
+        kind.value("count", 0), kind.value("threads", 0), kind.value("multiply_adds_per_second", 0.0) / 1e12,
+        format_bytes(kind["bytes_per_second"]));
+  }
+  text += fmt::format(
+      "  links of {:g} Gbit/s, and round trips of {:g} ms\n  prompts of {} tokens, and answers twice as "
+      "long\n",
+      assumed.value("network_mbit_s", 0) / 1e3, assumed.value("round_trip_us", 0.0) / kMillisecond,
+      assumed.value("prompt_tokens", 0));
+  if (const std::vector<std::string> left_out = report["left_out"]; !left_out.empty())
+    text += fmt::format("  that these are removed or made spares, since they would hold the others up: {}\n",
+                        fmt::join(left_out, " "));
+  return text + fmt::format(
+                    "A core has core_multiply_adds_per_us={} and core_bytes_per_us={}. `moehub preflight` "
+                    "measures yours.\n",
+                    report.value("core_multiply_adds_per_us", 0), report.value("core_bytes_per_us", 0));
+}
+
 void add_speed_rows(const Json& option, const char* note, std::vector<TableRow>& rows) {
   const std::string kind = option["layout"];
   if (option.contains("refused")) return rows.push_back({kind, "does not fit"});
@@ -87,6 +138,7 @@ void add_speed_rows(const Json& option, const char* note, std::vector<TableRow>&
                     first ? fmt::to_string(option["round_trips_per_token"].get<double>()) : "",
                     load["streams"].dump(), fmt::format("{:.{}f}", rate, rate < 10 ? 2 : 0),
                     fmt::format("{:.0f}", rate * load["streams"].get<double>()),
+                    milliseconds(load["p99_gap_us"]), milliseconds(load["first_token_us"]),
                     format_bytes(load["link_bytes_per_token"]), load["bottleneck"]});
   }
 }
@@ -98,9 +150,9 @@ Result<Json> plan_report(const ClusterConfig& config, const ModelConfig& model) 
   return settle_layout(chosen, model).map([&](const Layout& layout) {
     Json report{{"model", model.name}};
     report.update(speed_of(chosen, model, layout));
-    const Settings cores = with_likely_cores(config, model).settings;
-    report["core_multiply_adds_per_us"] = cores.core_multiply_adds_per_us;
-    report["core_bytes_per_us"] = cores.core_bytes_per_us;
+    report["assumed"] = assumptions_of(config, model);
+    report["core_multiply_adds_per_us"] = config.settings.core_multiply_adds_per_us;
+    report["core_bytes_per_us"] = config.settings.core_bytes_per_us;
     report["coordinator_bytes"] = coordinator_bytes(layout, model, config.settings);
     report["workers"] = placement_of(chosen, model, layout);
     for (const LayoutKind kind : {LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}) {
@@ -128,19 +180,16 @@ std::string describe_plan(const Json& report) {
          format_bytes(worker["memory_bytes"]),
          worker["parts"].empty() ? "none fits" : format_layers(worker["layers"].get<LayerRanges>())});
   }
-  std::vector<TableRow> speeds{
-      {"LAYOUT", "ROUND TRIPS", "STREAMS", "TOKENS/S EACH", "IN ALL", "SENT A TOKEN", "MOST TIME IN"}};
+  std::vector<TableRow> speeds{{"LAYOUT", "ROUND TRIPS", "STREAMS", "TOKENS/S EACH", "IN ALL", "P99 GAP",
+                                "FIRST TOKEN", "SENT A TOKEN", "MOST TIME IN"}};
   add_speed_rows(report, " (chosen)", speeds);
   for (const Json& option : report["alternatives"]) add_speed_rows(option, "", speeds);
   return fmt::format(
       "Model {}, {} layout: {} spans, {} shards a layer. Each coordinator holds {}.\n\n{}\n"
-      "Predicted for one group, with a core for every thread:\n{}"
-      "That is with core_multiply_adds_per_us={} and core_bytes_per_us={}. `moehub preflight` measures "
-      "yours.\n",
+      "Predicted for one group:\n{}{}",
       report.value("model", ""), report.value("layout", ""), report.value("spans", 0),
       report.value("shards_per_layer", 0), format_bytes(report["coordinator_bytes"]), format_table(workers),
-      format_table(speeds), report.value("core_multiply_adds_per_us", 0),
-      report.value("core_bytes_per_us", 0));
+      format_table(speeds), describe_assumptions(report));
 }
 
 }  // namespace moehub

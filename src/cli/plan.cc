@@ -22,10 +22,13 @@
 namespace moehub {
 namespace {
 
+constexpr uint64_t kServerMemory = uint64_t{256} << 30;
+constexpr uint32_t kServerThreads = 64;
+
 struct PlanArguments {
   std::string config;
   std::string preset;
-  uint32_t expert_bits = 8;
+  std::optional<uint32_t> expert_bits;
   std::string model;
   std::string checkpoint;
   uint32_t workers = 15;
@@ -40,21 +43,28 @@ Result<ModelConfig> model_for(const PlanArguments& arguments, ClusterConfig conf
   for (const std::string& assignment : arguments.overrides) std::ignore = apply_override(config, assignment);
   const std::string listed = std::filesystem::path(arguments.config).parent_path() / config.model_of(group);
   const std::string& folder = arguments.model.empty() ? listed : arguments.model;
-  if (!arguments.preset.empty()) return find_preset(arguments.preset, 0, arguments.expert_bits);
+  if (!arguments.preset.empty()) return find_preset(arguments.preset, 0, arguments.expert_bits.value_or(8));
   if (!arguments.checkpoint.empty())
-    return read_architecture(arguments.checkpoint).map([](const Architecture& read) { return read.config; });
+    return read_architecture(arguments.checkpoint, {.expert_bits = arguments.expert_bits})
+        .map([](const Architecture& read) { return read.config; });
   if (folder.empty()) return find_preset("fernhollow");
   return open_model(folder).map([](const ModelFolder& model) { return model.config; });
 }
 
-std::vector<NodeConfig> stand_in_nodes(const ModelConfig& model, uint32_t workers) {
+// As `up` makes them. But a checkpoint is sized for real servers, whose experts only their memory limits.
+std::vector<NodeConfig> stand_in_nodes(const PlanArguments& arguments, const ModelConfig& model) {
+  const uint32_t workers = arguments.workers;
+  const NodeConfig usual = arguments.checkpoint.empty()
+                               ? NodeConfig{.max_expert_share = stand_in_expert_share(model, workers)}
+                               : NodeConfig{.memory = kServerMemory, .threads = kServerThreads};
   std::vector<NodeConfig> nodes;
   nodes.reserve(3 + workers);
-  for (int i = 0; i < 3; ++i) nodes.push_back({.name = fmt::format("c{}", i), .role = Role::kCoordinator});
-  for (uint32_t i = 0; i < workers; ++i) {
-    nodes.push_back(
-        {.name = fmt::format("w{}", i), .max_expert_share = stand_in_expert_share(model, workers)});
-  }
+  for (int i = 0; i < 3; ++i)
+    nodes.push_back({.name = fmt::format("c{}", i),
+                     .role = Role::kCoordinator,
+                     .memory = usual.memory,
+                     .threads = usual.threads});
+  for (uint32_t i = 0; i < workers; ++i) nodes.emplace_back(usual).name = fmt::format("w{}", i);
   return nodes;
 }
 
@@ -95,7 +105,7 @@ Result<> show_plan(const PlanArguments& arguments) {
       arguments.config.empty() ? 0 : arguments.group.value_or(one_group_of_each_pool(*config).front());
   const Result<ModelConfig> model = model_for(arguments, *config, group);
   if (!model) return tl::unexpected(model.error());
-  if (arguments.config.empty()) config->nodes = stand_in_nodes(*model, arguments.workers);
+  if (arguments.config.empty()) config->nodes = stand_in_nodes(arguments, *model);
   return apply_overrides_to_settled(*config, *model, arguments.overrides)
       .and_then([&]() -> Result<nlohmann::ordered_json> {
         if (config->workers(group).empty()) return fail(fmt::format("group {} has no workers", group));
@@ -113,12 +123,13 @@ CommandAction declare(CLI::App& app) {
                                 "A cluster file [$MOEHUB_CONFIG, unless a model or --workers is given; else "
                                 "the cluster that `up` makes]");
   auto* preset = app.add_option("--preset", arguments->preset, "A synthetic model [fernhollow]");
-  app.add_option("--expert-bits", arguments->expert_bits, "Of the preset's experts [8]")
-      ->check(CLI::IsMember({4, 8}))
-      ->needs(preset);
+  app.add_option("--expert-bits", arguments->expert_bits,
+                 "Of a preset's or a checkpoint's experts [as for synth or import]")
+      ->check(CLI::IsMember({4, 8}));
   auto* model = app.add_option("--model", arguments->model, "A model folder")->excludes(preset);
   auto* checkpoint =
-      app.add_option("--checkpoint", arguments->checkpoint, "A Hugging Face folder with just its config.json")
+      app.add_option("--checkpoint", arguments->checkpoint,
+                     "A Hugging Face folder with just its config.json; nodes get 64 threads and 256GiB")
           ->excludes(preset)
           ->excludes(model);
   auto* workers = app.add_option("--workers", arguments->workers, "In one group [15]")
@@ -137,6 +148,8 @@ CommandAction declare(CLI::App& app) {
     if (usual != nullptr && !*config && !describes_another) arguments->config = usual;
     if (arguments->config.empty() && (arguments->write || arguments->group))
       return fail("--write and --group need a cluster file: give --config");
+    if (arguments->expert_bits && !*preset && !*checkpoint)
+      return fail("--expert-bits requires --preset or --checkpoint");
     return show_plan(*arguments);
   };
 }

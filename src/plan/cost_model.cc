@@ -183,6 +183,10 @@ MachineCosts costs_of(const Settings& settings) {
   return costs;
 }
 
+uint32_t planned_prompt_rows(const Settings& settings, const ModelConfig& model) {
+  return std::max(1U, std::min(settings.planned_context, model.context_limit) / 3);
+}
+
 double cores_of(const NodeConfig& node) { return node.threads * node.speed / 100.0; }
 double cache_row_bytes(const ModelConfig& model) { return 2.0 * model.kv_heads * (model.head_size + 2); }
 double expert_read_bytes(const ModelConfig& model) {
@@ -281,6 +285,13 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
     prediction.bottleneck = bottleneck(prediction.wire_us, hubs, workers);
   }
   prediction.token_us = high;
+  // A prompt's pieces follow each other through the spans.
+  const double prompt = planned_prompt_rows(config.settings, model);
+  const double pieces = std::ceil(prompt / prompt_rows_in_a_pass(model));
+  const double row_us = part_work_us(costs_of(config.settings), {.spans = {{0, model.layers}}}, 0, model) /
+                        cores_of(*config.find(seats.front().node));
+  prediction.first_token_us =
+      high + prompt * row_us * (pieces + layout.spans.size() - 1) / (pieces * layout.spans.size());
   return prediction;
 }
 

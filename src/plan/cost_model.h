@@ -31,11 +31,18 @@ constexpr MachineCosts kMachineCosts;
 // With the rates that `moehub preflight` has measured, and the planned context.
 MachineCosts costs_of(const Settings& settings);
 
+// An answer fills the last two thirds of its context.
+uint32_t planned_prompt_rows(const Settings& settings, const ModelConfig& model);
+
 struct Prediction {
-  double token_us = 0;  // between two tokens of one stream
-  double wire_us = 0;   // of which in flight
+  double token_us = 0;        // between two tokens of one stream
+  double slow_token_us = 0;   // the slowest 1% of those, with prompts; 0 with small experts
+  double first_token_us = 0;  // of a prompt of planned_prompt_rows()
+  double wire_us = 0;         // of token_us, in flight
   double link_bytes_per_token = 0;
-  std::string bottleneck;  // where a token spends the most time: "round trips", "workers" or "hubs"
+  uint32_t micro_batches = 1;
+  std::string bottleneck;        // where a token spends the most time: "round trips", "workers" or "hubs"
+  std::vector<NodeId> left_out;  // workers that would only hold the others up
 };
 
 // Reading the weights costs more than the arithmetic, and a pass is long enough to share among threads.

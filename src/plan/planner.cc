@@ -17,7 +17,6 @@ namespace {
 
 // A finer cut must promise this much more speed: the cost model is not sharper than that.
 constexpr double kWorthwhileGain = 1.05;
-constexpr double kQuietHoursWeight = 0.25;
 // Past the coarsest cuts that fit, finer ones only add round trips.
 constexpr uint32_t kCutsCompared = 6;
 // Unless they keep in step, the runners of a mixed layout stay few, since each has links to every shard's
@@ -123,16 +122,12 @@ Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const Model
                   layout_name(layout.kind))};
 }
 
-// Lower is better. Large experts' layouts differ so much between loads that a quiet hour counts too.
+// Lower is better. With large experts a piece of a prompt can take several times as long as a token, so the
+// slowest gaps count.
 double badness_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
   const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
-  const auto token_us = [&](uint32_t streams) {
-    return predict(config, model, layout, seats, streams).token_us;
-  };
-  const double planned_us = token_us(config.settings.planned_streams);
-  if (!has_large_experts(model)) return planned_us;
-  const double quiet_us = token_us(divide_up(config.settings.planned_streams, 12));
-  return planned_us * std::pow(quiet_us / planned_us, kQuietHoursWeight);
+  const Prediction planned = predict(config, model, layout, seats, config.settings.planned_streams);
+  return has_large_experts(model) ? planned.slow_token_us : planned.token_us;
 }
 
 // The predicted fastest cut that fits every group, or else the smallest shortfall.

@@ -24,27 +24,52 @@ def test_4_bit_experts_are_read_sooner():
 
 def test_a_split_head_costs_its_round_trips():
     def more_for_a_slower_network(preset):
-        near, far = (token_ms("--preset", preset, "--rtt-ms", rtt, "--workers", 15) for rtt in (1, 2))
+        options = ("--preset", preset, "--set", "spans=5", "--set", "planned_streams=1", "--layout", "spans")
+        near, far = (token_ms(*options, "--rtt-ms", rtt, load=0) for rtt in (1, 2))
         return far - near
 
     assert round(more_for_a_slower_network("scale") - more_for_a_slower_network("full")) == 3
 
 
 @pytest.mark.parametrize(
-    ("preset", "workers", "threads", "streams", "measured"),
-    [("scale", 15, 2, 400, 1500), ("slice", 2, 15, 54, 165)],
+    ("preset", "workers", "threads", "streams", "rtt_ms", "measured"),
+    [("scale", 15, 2, 400, 0.3, 1573), ("scale", 15, 2, 400, 2.4, 1078), ("slice", 2, 15, 54, 0.3, 218)],
 )
-def test_the_default_rates_predict_the_runs_in_the_manual(
-    monkeypatch, preset, workers, threads, streams, measured
-):
-    monkeypatch.setenv("MOEHUB_ISA", "portable")
+def test_measured_rates_predict_the_runs_in_the_manual(preset, workers, threads, streams, rtt_ms, measured):
     settings = [
         f"workers.threads={threads}",
         f"planned_streams={streams}",
         "planned_context=800",
         "workers.max_expert_share=1/1",
+        "core_multiply_adds_per_us=145000",
+        "core_bytes_per_us=4400",
     ]
-    gap = token_ms(
-        "--preset", preset, "--workers", workers, "--rtt-ms", 0.3, *(f"--set={it}" for it in settings)
-    )
-    assert 1000 * streams / gap == pytest.approx(measured, rel=0.3)
+    options = ("--preset", preset, "--expert-bits", 4, "--workers", workers, "--rtt-ms", rtt_ms)
+    gap = token_ms(*options, *(f"--set={it}" for it in settings))
+    assert 1000 * streams / gap == pytest.approx(measured, rel=0.25)
+
+
+def test_a_checkpoint_is_sized_for_servers_and_the_plan_says_which(tmp_path):
+    sizes = {"hidden_size": 2048, "moe_intermediate_size": 768, "num_hidden_layers": 48, "head_dim": 128}
+    counts = {
+        "num_attention_heads": 32,
+        "num_key_value_heads": 4,
+        "num_experts": 128,
+        "num_experts_per_tok": 8,
+    }
+    rest = {
+        "model_type": "qwen3_moe",
+        "vocab_size": 151936,
+        "max_position_embeddings": 4096,
+        "eos_token_id": 2,
+    }
+    usual = {"rope_theta": 1e6, "rms_norm_eps": 1e-6, "norm_topk_prob": True, "hidden_act": "silu"}
+    (tmp_path / "config.json").write_text(json.dumps(sizes | counts | rest | usual))
+    said = moehub("plan", "--checkpoint", tmp_path, "--expert-bits", 4).stdout
+    assert "15 x a worker with threads=64" in said
+
+
+def test_the_usual_cluster_file_is_planned_unless_another_cluster_is_described(shared_cluster, monkeypatch):
+    monkeypatch.setenv("MOEHUB_CONFIG", str(shared_cluster.dir / "cluster.toml"))
+    assert len(json.loads(moehub("plan", "--json").stdout)["workers"]) == len(shared_cluster.workers)
+    assert len(json.loads(moehub("plan", "--json", "--workers", 9).stdout)["workers"]) == 9

@@ -28,11 +28,11 @@ ClusterConfig eleven_machines(uint32_t streams, const std::string& layout = "aut
 }
 
 // What `init` writes for the machines of docs/full-model.md, with the settings that preflight then advises.
-ClusterConfig advised_on_sixteen_machines(uint32_t streams) {
+ClusterConfig advised_on_sixteen_machines(uint32_t streams, const std::string& layout = "auto") {
   Deployment deployment{.model = "/model",
                         .machine_memory = uint64_t{32} << 30,
                         .threads = 8,
-                        .overrides = {"planned_streams=" + std::to_string(streams)}};
+                        .overrides = {"layout=" + layout, "planned_streams=" + std::to_string(streams)}};
   for (int i = 1; i <= 16; ++i) deployment.hosts.push_back({"10.0.0." + std::to_string(i)});
   ClusterConfig config = design_deployment(deployment, full()).value();
   const std::vector<uint32_t> speeds{137, 67, 96, 167, 125, 110, 71, 139, 100, 57, 81, 116, 97, 76, 115};
@@ -50,16 +50,16 @@ ClusterConfig advised_on_sixteen_machines(uint32_t streams) {
   return config;
 }
 
-// At 32 streams `spans` was 1.5 times as fast as the next layout. At 400 it made 0.79 to 1.06 of one stage,
-// and more than any other.
-TEST(Deployment, PreflightLeadsToSpansOnTheMeasuredMachines) {
-  EXPECT_EQ(eleven_machines(32).cut, (Cut{LayoutKind::kSpans, 5, 0}));
-  for (const uint32_t streams : {32, 400})
-    EXPECT_EQ(advised_on_sixteen_machines(streams).cut, (Cut{LayoutKind::kSpans, 5, 0})) << streams;
+// With few streams `spans` was much quicker than the next layout. At 400 it made 0.79 to 1.06 of one stage,
+// whose gaps are far more even.
+TEST(Deployment, PreflightLeadsToSpansOnTheMeasuredMachinesOnlyForFewStreams) {
+  EXPECT_EQ(eleven_machines(2).cut, (Cut{LayoutKind::kSpans, 5, 0}));
+  EXPECT_EQ(advised_on_sixteen_machines(2).cut, (Cut{LayoutKind::kSpans, 5, 0}));
+  EXPECT_EQ(advised_on_sixteen_machines(400).cut, (Cut{LayoutKind::kMixed, 1, 30}));
 }
 
 TEST(Deployment, PreflightsAdviceGivesEverySpanQuickAndSlowWorkers) {
-  const ClusterConfig config = advised_on_sixteen_machines(400);
+  const ClusterConfig config = advised_on_sixteen_machines(2, "mixed");
   const Layout layout = make_layout(config.cut, full());
   std::vector<double> speed_for_a_layer(layout.spans.size());
   const std::vector<WorkerSeat> seats = place_group(config, 0, full(), layout).value();

@@ -10,6 +10,7 @@
 #include "model/presets.h"
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
+#include "plan/pools.h"
 #include "support/cluster_configs.h"
 
 namespace moehub {
@@ -94,7 +95,78 @@ TEST(Planner, LargeExpertsGoInOneStageUnlessLinksAreSlow) {
   const ClusterConfig cloud =
       with(sixteen_machines(), {"core_multiply_adds_per_us=180000", "network_round_trip_us=2200",
                                 "network_spread_us=1100", "network_mbit_s=1450"});
-  EXPECT_EQ(Planned(cloud, preset("full")).config.cut, (Cut{LayoutKind::kSpans, 5, 0}));
+  EXPECT_EQ(Planned(with(cloud, {"planned_streams=2"}), preset("full")).config.cut,
+            (Cut{LayoutKind::kSpans, 5, 0}));
+}
+
+// There `spans` has the shorter mean gap at a light load, but every prompt holds its streams up.
+TEST(Planner, TheJobInSlowMotionGoesInOneStage) {
+  const ClusterConfig wire = with(cluster_of(15), {"workers.threads=2", "rtt_ms=2.4", "planned_context=800"});
+  const ModelConfig scale = find_preset("scale", 0, 4).value();
+  const Cut one_stage{LayoutKind::kMixed, 1, 15};
+  EXPECT_EQ(Planned(wire, scale).config.cut, one_stage);
+  EXPECT_EQ(
+      Planned(with(wire, {"core_multiply_adds_per_us=64000", "core_bytes_per_us=4000"}), scale).config.cut,
+      one_stage);
+}
+
+NodeConfig& draw_hardware(NodeConfig& worker, std::mt19937& random) {
+  worker.threads = 1 << random() % 8;
+  worker.speed = 50 + random() % 100;
+  worker.memory = uint64_t{64} << 30;
+  return worker;
+}
+
+ClusterConfig draw_unequal_servers(std::mt19937& random) {
+  ClusterConfig config = cluster_of(4 + random() % 12);
+  for (NodeConfig& node : config.nodes) draw_hardware(node, random);
+  config.rtt_ms = random() % 20 / 10.0;
+  config.settings.network_mbit_s = 1000 << random() % 8;
+  config.settings.planned_streams = 1 << random() % 10;
+  return config;
+}
+
+ModelConfig eight_large_layers() {
+  ModelConfig model = preset("full");
+  model.layers = 8;
+  return model;
+}
+
+TEST(Planner, TheOrderOfTheWorkersChangesNothing) {
+  const ModelConfig model = eight_large_layers();
+  for (uint32_t seed = 0; seed < 30; ++seed) {
+    std::mt19937 random(seed);
+    ClusterConfig config = draw_unequal_servers(random);
+    const Planned listed(config, model);
+    std::ranges::shuffle(config.nodes, random);
+    const Planned shuffled(config, model);
+    EXPECT_EQ(shuffled.config.cut, listed.config.cut) << seed;
+    EXPECT_DOUBLE_EQ(shuffled.token_us, listed.token_us) << seed;
+  }
+}
+
+TEST(Planner, AnotherWorkerNeverLowersTheRate) {
+  const ModelConfig model = eight_large_layers();
+  const auto token_us = [&](const ClusterConfig& config) {
+    const Planned plan(config, model);
+    return predict(plan.config, model, plan.layout, plan.seats, config.settings.planned_streams).token_us;
+  };
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    ClusterConfig config = draw_unequal_servers(random);
+    config.cut = {static_cast<LayoutKind>(random() % 3), static_cast<uint32_t>(1 + random() % 2), 4};
+    const double before = token_us(config);
+    draw_hardware(add_node(config, "another", Role::kWorker), random);
+    EXPECT_LE(token_us(config), before * (1 + 1e-9)) << seed;
+  }
+}
+
+// Releases choose differently, and a group's nodes must agree.
+TEST(Planner, ANodeChoosesNoCutForLargeExperts) {
+  ClusterConfig open = with(sixteen_machines(), {"layout=mixed", "spans=1"});
+  EXPECT_THAT(settle_pool(open, preset("full")).error().message, HasSubstr("--write"));
+  ClusterConfig written = with(sixteen_machines(), {"layout=spans", "spans=7"});
+  EXPECT_EQ(settle_pool(written, preset("full")).value().spans.size(), 7);
 }
 
 TEST(Planner, EachWorkerOfAStageRunsItsSpanAndHoldsAFairShareOfEachLayer) {
@@ -243,8 +315,8 @@ TEST(CostModel, RanksTheFullModelsLayoutsAsRealMachinesDid) {
                             "coordinators.memory=9GiB", "coordinators.threads=8", "coordinators.speed=80",
                             "rtt_ms=0", "network_round_trip_us=2000", "network_mbit_s=2600"});
   const auto token_us = [&](const char* layout, const char* streams) {
-    return planned_token_us(Planned(with(machines, {layout, streams}), preset("full")).config,
-                            preset("full"));
+    const Planned plan(with(machines, {layout, streams}), preset("full"));
+    return predict(plan.config, preset("full"), plan.layout, plan.seats, 32).token_us;
   };
   EXPECT_GT(token_us("layout=per-layer", "planned_streams=32"),
             1.08 * token_us("layout=spans", "planned_streams=32"));
