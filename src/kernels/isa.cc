@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <cstdlib>
 #include <string>
@@ -56,7 +55,7 @@ bool is_amd_processor() {
 }
 
 Result<Isa> choose_isa(std::string_view name, std::span<const Isa> supported) {
-  if (name.empty()) return std::min(supported.back(), Isa::kAvx512);
+  if (name.empty()) return supported.back();
   std::string names;
   for (const Isa isa : supported) {
     if (isa_name(isa) == name) return isa;

@@ -6,8 +6,7 @@
 
 namespace moehub {
 
-// The one of `supported` that is named. Without a name it is the fastest whose kernels have been tested on a
-// real processor, which AMX's have not.
+// The one of `supported` that is named, or without a name the fastest.
 Result<Isa> choose_isa(std::string_view name, std::span<const Isa> supported);
 
 }  // namespace moehub

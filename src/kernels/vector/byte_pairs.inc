@@ -49,18 +49,25 @@ class SplitInputs {
   }
 
   // Of the Length inputs from `at`, which were `values`. `weights_of(v)` points to a vector of the weights, plus
-  // kUnsignedOffset, for the first four. `each_line(number)` is called for each cache line of them.
+  // kUnsignedOffset, for the first four. `each_line(number)` is called for each cache line of them, and
+  // `read(0, pointer)` loads each vector.
   template <size_t Length, bool TriesLongSums, size_t Vectors>
   MOEHUB_INLINE void add_products(size_t at, const int8_t* values, const auto& weights_of, size_t quad_bytes,
-                                  Vec (&sums)[Vectors], const auto& each_line) const {
+                                  Vec (&sums)[Vectors], const auto& each_line, const auto& read) const {
+    const auto add_left_out = [&]() __attribute__((always_inline)) {
+      for_each_left_out<Length>(at, [&](size_t input) __attribute__((always_inline)) {
+        add_alone(input, values, weights_of, quad_bytes, sums);
+      });
+    };
+    // They are 3% quicker at the end, but a reader that checks the weights must be their last.
+    constexpr bool kChecks = !std::is_same_v<decltype(read), const RowReader&>;
+    if (kChecks) add_left_out();
     if (TriesLongSums && has_long_sums_[at / sizeof(Vec)]) {
-      add_kept<Length, 4>(at, weights_of, quad_bytes, sums, each_line, load);
+      add_kept<Length, 4>(at, weights_of, quad_bytes, sums, each_line, read);
     } else {
-      add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_line, load);
+      add_kept<Length, 2>(at, weights_of, quad_bytes, sums, each_line, read);
     }
-    for_each_left_out<Length>(at, [&](size_t input) __attribute__((always_inline)) {
-      add_alone(input, values, weights_of, quad_bytes, sums);
-    });
+    if (!kChecks) add_left_out();
   }
 
   // Calls `take(its place among the Length inputs from at)`.
@@ -73,7 +80,7 @@ class SplitInputs {
     }
   }
 
-  // The products of the other inputs, in sums over so many quads. `read(pointer)` loads weights.
+  // The products of the other inputs, in sums over so many quads.
   template <size_t Length, size_t Quads, size_t Vectors>
   MOEHUB_INLINE void add_kept(size_t at, const auto& weights_of, size_t quad_bytes, Vec (&sums)[Vectors],
                               const auto& each_line, const auto& read) const {
@@ -91,7 +98,7 @@ class SplitInputs {
           MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) {
             const size_t offset = (input / 4 * Vectors + v * Quads + i) * sizeof(Vec);
             if (offset % kCacheLine == 0) each_line(offset / kCacheLine);
-            pairs = dot_bytes(pairs, read(weights + i * quad_bytes), quads[i]);
+            pairs = dot_bytes(pairs, read(0, weights + i * quad_bytes), quads[i]);
           }
           sums[v] = add_widened(sums[v], pairs);
         }

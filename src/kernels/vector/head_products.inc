@@ -23,7 +23,7 @@ class Queries {
       const auto keys_of = [&](size_t, size_t v) { return tiles.keys(v); };
       inputs_.multiply<Size>(head * Size, &corrections_[head], keys_of, 4 * kTile, sums, [&](size_t line) __attribute__((always_inline)) {
         if (line % (Heads / kAtOnce * fetcher.kLinesReadInAStep) == 0) fetcher.step();
-      });
+      }, RowReader());
     };
     PanelProducts sums[kAtOnce];
     // While all heads' sums are made, no registers are left for the steps.

@@ -73,6 +73,9 @@ struct LookedUpWeights {
 struct Larger {
   static MOEHUB_INLINE Vec of(Vec a, Vec b) { return max(a, b); }
 };
+struct Xor {
+  static MOEHUB_INLINE Vec of(Vec a, Vec b) { return a ^ b; }
+};
 struct Sum {
   static MOEHUB_INLINE Vec of(Vec a, Vec b) { return a + b; }
 };

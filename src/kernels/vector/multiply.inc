@@ -184,7 +184,8 @@ MOEHUB_INLINE void multiply_short_panel(const ShortInputs& inputs, const Product
     const BlockScale scale = *product.rows[row].blocks;
     const auto weights_of = [&](size_t, size_t v) { return strip.weights + v * sizeof(Vec); };
     Vec sums[1][Outputs / kLanes];
-    inputs.multiply<kBlockSize>(row * kBlockSize, &scale.correction, weights_of, 4 * Outputs, sums, [](size_t) {});
+    inputs.multiply<kBlockSize>(row * kBlockSize, &scale.correction, weights_of, 4 * Outputs, sums, [](size_t) {},
+                                RowReader());
     int32_t* const out = product.out + row * product.out_stride;
     MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v)
         store(rescale(sums[0][v], strip, v, scale.exponent, 0), out + v * kLanes);
@@ -195,6 +196,8 @@ MOEHUB_INLINE void multiply_short_panel(const ShortInputs& inputs, const Product
 __attribute__((flatten)) inline void multiply_short(const Product& product, const uint8_t* upcoming) {
   constexpr size_t kRows = 4;
   const Lookahead lookahead(product.matrix, upcoming, kPrefetchBytes);
+  // A test for each of such small panels would take as long as reading it again.
+  PanelCheck check(product.matrix.data, MatrixForm::kByBlocks);
   for (size_t row = 0; row < product.row_count; row += kRows) {
     const size_t count = std::min(product.row_count - row, kRows);
     ShortInputs inputs;
@@ -206,9 +209,10 @@ __attribute__((flatten)) inline void multiply_short(const Product& product, cons
       const Fetcher fetcher = row == 0 ? lookahead.while_reading(panel.data, panel.bytes()) : Fetcher();
       panel.outputs == kPanelOutputs ? multiply_short_panel<kPanelOutputs>(inputs, part, fetcher)
                                      : multiply_short_panel<kPanelOutputs / 2>(inputs, part, fetcher);
-      if (row + count == product.row_count) check_panel(panel);
+      if (row + count == product.row_count) check.add(panel.data, panel.bytes());
     }
   }
+  check.test();
 }
 
 void multiply_in_place(const Product& product, const uint8_t* upcoming) {

@@ -1,6 +1,7 @@
 // Reading 4-bit panels.
 
 constexpr size_t kFourBitBlockBytes = PackedMatrix::kFourBitBlockBytes;
+constexpr size_t kFactorBytes = 2 * kPanelOutputs;  // at the start of each block
 // Codes are looked up plus this, which makes them unsigned.
 constexpr int32_t kCodeOffset = 15;
 
@@ -8,7 +9,7 @@ constexpr int32_t kCodeOffset = 15;
 class Nibbles {
  public:
   MOEHUB_INLINE Nibbles(const uint8_t* block, size_t vector)
-      : factors_(block + vector * 2 * kLanes), nibbles_(block + 2 * kPanelOutputs + vector * sizeof(Vec)) {}
+      : factors_(block + vector * 2 * kLanes), nibbles_(block + kFactorBytes + vector * sizeof(Vec)) {}
 
   // Each int16 is that of the two codes in its place.
   MOEHUB_INLINE Halves factors() const { return halves(load_pairs(factors_)); }
@@ -25,21 +26,10 @@ class Nibbles {
   const uint8_t* nibbles_;
 };
 
-// After the last use of a run's factors.
-MOEHUB_INLINE void check_factors(const BlockRun& run) {
-  finish_reads();
-  Vec parity{};
-  for (size_t block = 0; block < run.count; ++block) {
-    MOEHUB_UNROLL for (size_t i = 0; i < 2 * kPanelOutputs; i += sizeof(Vec)) parity ^=
-        load(run.weights + block * kFourBitBlockBytes + i);
-  }
-  run.check->add(parity);
-}
-
 MOEHUB_INLINE bool has_fractions(const uint8_t* block) {
   using SignedBytes = int8_t __attribute__((vector_size(sizeof(Vec))));
   SignedBytes largest{};
-  MOEHUB_UNROLL for (size_t i = 0; i < 2 * kPanelOutputs; i += sizeof(Vec)) {
+  MOEHUB_UNROLL for (size_t i = 0; i < kFactorBytes; i += sizeof(Vec)) {
     const auto factors = reinterpret_cast<SignedBytes>(load(block + i));
     largest = factors > largest ? factors : largest;
   }

@@ -13,10 +13,11 @@ class PairInputs {
 
   template <size_t Length, size_t Vectors>
   MOEHUB_INLINE void multiply(size_t at, const int32_t* /*corrections*/, const auto& weights_of,
-                              size_t quad_bytes, Vec (&sums)[1][Vectors], const auto& each_line) const {
+                              size_t quad_bytes, Vec (&sums)[1][Vectors], const auto& each_line,
+                              const auto& read) const {
     MOEHUB_UNROLL for (Vec& sum : sums[0]) sum = Vec{};
     const auto own_weights = [&](size_t v) { return weights_of(0, v); };
-    split_.add_products<Length, false>(at, bytes_ + at, own_weights, quad_bytes, sums[0], each_line);
+    split_.add_products<Length, false>(at, bytes_ + at, own_weights, quad_bytes, sums[0], each_line, read);
   }
 
  private:

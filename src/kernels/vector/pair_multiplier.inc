@@ -50,12 +50,25 @@ class PairMultiplier {
     const size_t count = group.count;
     const SplitBlock* const split = split_blocks(group);
     const int8_t* const bytes = group.bytes[0];
+    // A lone row waits for memory, which should not rest during a check.
+    if (count == 1 && lookahead && check) {
+      Vec parity{};
+      const auto read = [&](size_t, const uint8_t* from) __attribute__((always_inline)) { return load_checked(from, parity); };
+      for (size_t block = 0; block < blocks; ++block, weights += kBlockBytes) {
+        Fetcher fetcher = lookahead->while_reading(weights, kBlockBytes).in_steps(kBlockBytes / kCacheLine);
+        PanelSums sums = {};
+        add_block(split[block], bytes + block * kBlockSize, weights, sums,
+                  [&](size_t) __attribute__((always_inline)) { fetcher.short_step(); }, read);
+        take(block, 0, sums);
+      }
+      return check->add(parity);
+    }
     for (size_t place = 0; place < blocks * count; weights += kBlockBytes) {
       Fetcher fetcher = lookahead ? lookahead->while_reading(weights, kBlockBytes).in_steps(count) : Fetcher();
       for (size_t row = 0; row < count; ++row, ++place) {
         fetcher.step();
         PanelSums sums = {};
-        add_block(split[place], bytes + place * kBlockSize, weights, sums);
+        add_block(split[place], bytes + place * kBlockSize, weights, sums, [](size_t) {}, RowReader());
         take(place, row, sums);
       }
       if (check) check->add(weights, kBlockBytes);
@@ -104,7 +117,7 @@ class PairMultiplier {
       if (line % Lines == 0) fetcher.short_step();
     };
     Vec parity{};
-    const auto read = [&](const uint8_t* from) __attribute__((always_inline)) { return load_weights<Checks>(from, parity); };
+    const auto read = [&](size_t, const uint8_t* from) __attribute__((always_inline)) { return load_weights<Checks>(from, parity); };
     for (size_t row = first; row < end; ++row) {
       PanelSums sums;
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[v] = totals[row][v];
@@ -122,8 +135,8 @@ class PairMultiplier {
   }
 
   static MOEHUB_INLINE void add_block(const SplitBlock& split, const int8_t* bytes, const uint8_t* weights,
-                                      PanelSums& sums) {
+                                      PanelSums& sums, const auto& each_line, const auto& read) {
     const auto weights_of = [&](size_t v) { return weights + v * sizeof(Vec); };
-    split.add_products<kBlockSize, true>(0, bytes, weights_of, kQuadBytes, sums, [](size_t) {});
+    split.add_products<kBlockSize, true>(0, bytes, weights_of, kQuadBytes, sums, each_line, read);
   }
 };

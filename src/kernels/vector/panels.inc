@@ -9,6 +9,7 @@
 //   multiply_codes()          those of a run of 4-bit blocks, with the extras
 //   multiply_each_block()     those of a whole panel, block by block, if it ever beats_quads()
 //   add_codes()               those of one vector of outputs of one 4-bit block, without
+// Each multiply does its own fetching, and adds its weights, but not their factors, to the panel's check.
 
 constexpr size_t kPanelOutputs = PackedMatrix::kPanelOutputs;
 constexpr size_t kPanelVectors = kPanelOutputs / kLanes;
@@ -68,7 +69,7 @@ class Lookahead {
 
   MOEHUB_INLINE Fetcher while_reading(const uint8_t* from, uint32_t bytes) const {
     const uintptr_t next = reinterpret_cast<uintptr_t>(from) + distance_;
-    if (next + bytes <= end_) return {next, bytes};
+    if (next + bytes <= end_ || upcoming_ == end_) return {next, bytes};
     if (next >= end_) return {upcoming_ + (next - end_), bytes};
     const uint32_t left = end_ - next;
     Fetcher(next, left).step();
@@ -106,8 +107,20 @@ template <bool Checks>
 MOEHUB_INLINE Vec load_weights(const uint8_t* from, Vec& parity) {
   return Checks ? load_checked(from, parity) : load(from);
 }
+// Loads a row's weights with no check.
+struct RowReader {
+  MOEHUB_INLINE Vec operator()(size_t /*row*/, const uint8_t* from) const { return load(from); }
+};
 // Keeps the compiler from moving a use of weights past their check.
 MOEHUB_INLINE void finish_reads() { asm volatile("" ::: "memory"); }
+
+template <size_t Bytes>
+MOEHUB_INLINE Vec parity_after_reads(const uint8_t* from) {
+  finish_reads();
+  Vec parity{};
+  MOEHUB_UNROLL for (size_t i = 0; i < Bytes; i += sizeof(Vec)) parity ^= load(from + i);
+  return parity;
+}
 
 // Reports a flipped bit in a panel, whose parity must be 0. Every product adds each byte of the weights once, with
 // its last use or after it. To miss one is to raise a false alarm.
@@ -133,26 +146,18 @@ class PanelCheck {
   // After the last use of the header.
   MOEHUB_INLINE void finish() {
     add(panel_, PackedMatrix::header_bytes(form_));
+    test();
+  }
+  // Instead, if the header has been added too.
+  MOEHUB_INLINE void test() const {
     if (across<Xor>(parity_)[0] != 0) [[unlikely]] report_flipped_weights(panel_, form_);
   }
 
  private:
-  struct Xor {
-    static MOEHUB_INLINE Vec of(Vec a, Vec b) { return a ^ b; }
-  };
-
   Vec parity_{};
   const uint8_t* panel_;
   MatrixForm form_;
 };
-
-// All at once, for a panel that is so small that none of it has left the first-level cache.
-MOEHUB_INLINE void check_panel(const PackedMatrix& panel) {
-  const size_t header = PackedMatrix::header_bytes(panel.form);
-  PanelCheck check(panel.data, panel.form);
-  check.add(panel.data + header, panel.bytes() - header);
-  check.finish();
-}
 
 // Consecutive blocks of one panel.
 struct BlockRun {

@@ -19,10 +19,10 @@ class QuadInputs {
   // Of consecutive rows from `at`. `weights_of(row, v)` points to a vector of the weights, plus
   // kUnsignedOffset, for the first four inputs; those for the next four are `quad_bytes` further on.
   // `each_line(number)` is called for each cache line of a row's weights. The numbers may begin anew after kInputsInAStep
-  // inputs.
+  // inputs. `read(row, pointer)` loads each vector once, for each row in turn.
   template <size_t Length, size_t Rows, size_t Vectors>
   MOEHUB_INLINE void multiply(size_t at, const int32_t* corrections, const auto& weights_of, size_t quad_bytes,
-                              Vec (&sums)[Rows][Vectors], const auto& each_line) const {
+                              Vec (&sums)[Rows][Vectors], const auto& each_line, const auto& read) const {
     MOEHUB_UNROLL for (size_t row = 0; row < Rows; ++row) {
       MOEHUB_UNROLL for (Vec& sum : sums[row]) sum = splat(corrections[row]);
     }
@@ -35,7 +35,7 @@ class QuadInputs {
         MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
           if (v * sizeof(Vec) % kCacheLine == 0) each_line((quad * Vectors + v) * sizeof(Vec) / kCacheLine);
           MOEHUB_UNROLL for (size_t row = 0; row < Rows; ++row) {
-            sums[row][v] = add_quads_in_place(sums[row][v], unsigned_quads(load(weights_of(row, v) + (step + quad) * quad_bytes)),
+            sums[row][v] = add_quads_in_place(sums[row][v], unsigned_quads(read(row, weights_of(row, v) + (step + quad) * quad_bytes)),
                                               signed_quads(splat_bytes(bytes + row * Length + 4 * (step + quad))));
           }
         }

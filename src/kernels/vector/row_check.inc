@@ -41,10 +41,6 @@ class RowCheck {
   static constexpr size_t kPlanes = Shape.planes();
   using TileBytes __attribute__((vector_size(kTile), aligned(1), may_alias)) = int32_t;
 
-  struct Xor {
-    static MOEHUB_INLINE Vec of(Vec a, Vec b) { return a ^ b; }
-  };
-
   template <int Parts, size_t Slots>
   MOEHUB_INLINE void add(CacheTile first) {
     MOEHUB_UNROLL for (size_t plane = 0; plane < kPlanes; ++plane) {

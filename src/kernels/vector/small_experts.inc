@@ -25,13 +25,14 @@ struct RowAndPanel {
   const int8_t* inputs;
   BlockScale scale;
   const uint8_t* panel;
+  bool is_last_use;
 };
 
 // The first `count` of `factors_of(i)`, while the fetcher advances by a panel. `deliver(i, values)` takes the
-// results.
+// results. It adds to `parity` the panels that it is the last to use.
 template <uint32_t Outputs, uint32_t Inputs>
 MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher,
-                                 const auto& deliver) {
+                                 Vec& parity, const auto& deliver) {
   constexpr size_t kRows = ShortInputs::kRowsAtOnce;
   fetcher.step<kBlockHeaderBytes>();
   ShortInputs inputs;
@@ -45,14 +46,20 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
       corrections[i] = factors[i].scale.correction;
     }
     Vec sums[kRows][Outputs / kLanes];
+    Vec parities[kRows] = {};
     const auto multiply = [&](bool are_the_same) __attribute__((always_inline)) {
+      Vec weights{};
+      const auto read = [&](size_t i, const uint8_t* from) __attribute__((always_inline)) {
+        return are_the_same && i > 0 ? weights : weights = load_checked(from, parities[i]);
+      };
       const auto weights_of = [&](size_t i, size_t v) {
         return factors[are_the_same ? 0 : i].panel + kBlockHeaderBytes + v * sizeof(Vec);
       };
       inputs.multiply<Inputs>(first * Inputs, corrections, weights_of, 4 * Outputs, sums, [&](size_t line) __attribute__((always_inline)) {
         constexpr size_t kBytes = ShortInputs::kInputsInAStep * Outputs;
         if (line * kCacheLine % kBytes == 0) fetcher.step<kRows * kBytes / kVisitsAtOnce>();
-      });
+      }, read);
+      for (size_t i = 1; are_the_same && i < kRows; ++i) parities[i] = parities[0];
     };
     // Loads are the limit, and the same weights need half as many.
     factors[0].panel == factors[kRows - 1].panel ? multiply(true) : multiply(false);
@@ -62,6 +69,12 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
           rescale(sums[i][v], strip, v, factors[i].scale.exponent, 0);
       if (first + i < count) deliver(first + i, sums[i]);
     }
+    MOEHUB_UNROLL for (size_t i = 0; i < kRows; ++i) {
+      parities[i] ^= parity_after_reads<kBlockHeaderBytes>(factors[i].panel);
+      // Rows past the end repeat the last, and read after it.
+      const bool is_repeated = i + 1 < kRows && first + i + 1 >= count;
+      parity ^= parities[i] & -int32_t{factors[i].is_last_use && !is_repeated};
+    }
   }
 }
 
@@ -69,15 +82,19 @@ using GatesAndUps = int32_t[kVisitsAtOnce][2 * SmallExperts::kWidth];
 
 template <uint32_t Hidden>
 MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> visits, ExpertFetcher fetcher,
-                              GatesAndUps& gate_up) {
+                              GatesAndUps& gate_up, Vec& parity) {
   constexpr uint32_t kWidth = SmallExperts::kWidth;
+  const auto is_last_use = [&](size_t i) {
+    const Visit* const next = &visits[i] + 1;
+    return next == std::to_address(job.visits.end()) || next->expert != visits[i].expert;
+  };
   multiply_each<2 * kWidth, Hidden>(
       visits.size(),
       [&](size_t i) {
         const QuantizedRow& input = job.inputs[visits[i].row];
-        return RowAndPanel{input.values, *input.blocks, job.experts[visits[i].expert]};
+        return RowAndPanel{input.values, *input.blocks, job.experts[visits[i].expert], is_last_use(i)};
       },
-      fetcher,
+      fetcher, parity,
       [&](size_t i, const auto& values) {
         MOEHUB_UNROLL for (size_t v = 0; v < 2 * kWidth / kLanes; ++v)
             store(values[v], gate_up[i] + v * kLanes);
@@ -91,9 +108,9 @@ MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> vi
       [&](size_t i) {
         return RowAndPanel{activations[i],
                            {scales.exponents[i], scales.corrections[i]},
-                           job.experts[visits[i].expert] + PackedMatrix::bytes_for(2 * kWidth, Hidden)};
+                           job.experts[visits[i].expert] + PackedMatrix::bytes_for(2 * kWidth, Hidden), is_last_use(i)};
       },
-      fetcher,
+      fetcher, parity,
       [&](size_t i, const auto& values) {
         int32_t* total = job.totals + size_t{visits[i].row} * Hidden;
         const Vec weight = splat(visits[i].weight);
@@ -104,11 +121,15 @@ MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> vi
       });
 }
 
-template <uint32_t Hidden>
-MOEHUB_INLINE void check_expert(const uint8_t* expert) {
-  const PackedMatrix gate_up{expert, 2 * SmallExperts::kWidth, Hidden};
-  check_panel(gate_up);
-  check_panel({expert + gate_up.bytes(), Hidden, SmallExperts::kWidth});
+// Names the first panel without its parity. A bit that was only read wrongly leaves none, and so the last.
+[[gnu::cold]] __attribute__((noinline)) inline void report_flipped_expert(const SmallExperts& job) {
+  const size_t gate_up_bytes = PackedMatrix::bytes_for(2 * SmallExperts::kWidth, job.hidden);
+  const uint8_t* panel = nullptr;
+  for (const uint8_t* const expert : job.experts) {
+    if (parity_of(panel = expert, gate_up_bytes) != 0) break;
+    if (parity_of(panel += gate_up_bytes, PackedMatrix::bytes_for(job.hidden, SmallExperts::kWidth)) != 0) break;
+  }
+  report_flipped_weights(panel, MatrixForm::kByBlocks);
 }
 
 template <uint32_t Hidden>
@@ -118,7 +139,7 @@ __attribute__((flatten)) void visit_experts(const SmallExperts job) {
   const size_t experts_per_visit = (job.experts.size() << 16) / count;
   alignas(kCacheLine) GatesAndUps gate_up = {};
   size_t fetched = 1;
-  size_t checked = 0;
+  Vec parity{};
   for (size_t first = 0; first < count; first += kVisitsAtOnce) {
     // What the next visits need, and no less than an even share, so that memory is read all the time.
     const size_t next_end = std::min(first + 2 * kVisitsAtOnce, count);
@@ -127,10 +148,9 @@ __attribute__((flatten)) void visit_experts(const SmallExperts job) {
     const ExpertFetcher fetcher{job.experts.data() + fetched, std::min<size_t>(due - fetched, kVisitsAtOnce)};
     fetched += fetcher.count;
     visit_some<Hidden>(job, job.visits.subspan(first, std::min<size_t>(count - first, kVisitsAtOnce)),
-                       fetcher, gate_up);
-    const size_t finished = first + kVisitsAtOnce < count ? job.visits[first + kVisitsAtOnce].expert : job.experts.size();
-    for (; checked < finished; ++checked) check_expert<Hidden>(job.experts[checked]);
+                       fetcher, gate_up, parity);
   }
+  if (across<Xor>(parity)[0] != 0) [[unlikely]] report_flipped_expert(job);
 }
 
 void run_small_experts(const SmallExperts& job) {

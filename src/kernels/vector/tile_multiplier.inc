@@ -15,7 +15,7 @@ class TileMultiplier : public QuadMultiplier {
 
   // With fewer rows, vectors keep up with memory too.
   static constexpr bool beats_quads(uint32_t inputs, size_t rows) {
-    return inputs >= 2 * kBlockSize && rows >= 7;
+    return inputs >= 2 * kBlockSize && rows >= 8;
   }
 
   explicit TileMultiplier(const StagedRows& rows)

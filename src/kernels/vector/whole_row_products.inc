@@ -99,8 +99,8 @@ __attribute__((noinline)) void add_fractions(const FractionBlocks& blocks, size_
       const Halves factors = (depths & 1) != 0 ? coarse >> 1 : coarse;
       Vec codes[kBlockQuads];
       Vec unchecked{};
-      MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; quad += 2)
-          std::ranges::copy(blocks.nibbles(i, vector).decode(table, quad, unchecked), codes + quad);
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; ++quad) codes[quad] =
+          blocks.nibbles(i, vector).decode(table, quad, unchecked)[quad % 2];
       Multiplier::add_codes(codes, factors, group, blocks.number(i), &sums[0][vector]);
       for (const Extra& extra : group.extras[blocks.number(i)]) {
         Vec& sum = sums[extra.row][vector];
@@ -121,7 +121,10 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
   constexpr size_t kStoredBytes = kFourBits ? kFourBitBlockBytes : kBlockBytes;
   const auto& header = *reinterpret_cast<const PackedMatrix::Codes*>(panel + sizeof(PackedMatrix::Scales));
   const uint8_t* const weights = panel + PackedMatrix::header_bytes(Form);
-  for (size_t row = 0; row < group.count; ++row) std::ranges::fill(sums[row], splat(group.scales[row].correction));
+  for (size_t row = 0; row < group.count; ++row) {
+    const Vec correction = splat(group.scales[row].correction);
+    MOEHUB_UNROLL for (Vec& sum : sums[row]) sum = correction;
+  }
   const uint64_t outputs_with_fractions = kFourBits ? header.outputs_with_fractions : 0;
   const Vec table = kFourBits ? raised_codes(header) : Vec{};
   FractionBlocks fractions;
@@ -131,7 +134,8 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
     if constexpr (kFourBits) {
       if (outputs_with_fractions != 0) fractions.copy_from(run, blocks);
       multiplier.multiply_codes(run, table, group, sums);
-      if (check) check_factors(run);
+      for (size_t block = 0; check && block < count; ++block)
+        check->add(parity_after_reads<kFactorBytes>(run.weights + block * kStoredBytes));
     } else {
       multiplier.multiply(run, group, sums);
     }
