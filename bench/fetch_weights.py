@@ -2,7 +2,7 @@
 """Times a worker that returns with an empty disk: on an idle cluster, and by what it costs running streams.
 
 Five hosts are network namespaces on one switch, each with a link of --mbit in both directions and a model
-folder of its own. Only the first begins with the model. It needs `ip`, `tc` and user namespaces.
+folder of its own. It needs `ip`, `tc` and user namespaces.
 """
 
 import argparse
@@ -57,6 +57,8 @@ class Cluster:
         self.config, self.model = folder / "cluster/cluster.toml", folder / HOSTS[0]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         run(options.program, "synth", "--preset", options.preset, "--out", self.model)
+        for host in HOSTS[1:]:
+            shutil.copytree(self.model, folder / host, copy_function=os.link)
         (folder / "hosts").write_text("\n".join(HOSTS))
         settings = [f"layout={options.layout}", "restore_after_s=3600", f"planned_streams={options.users}"]
         said = run(
@@ -94,7 +96,7 @@ class Cluster:
             self.kill(name)
 
     def wait_for(self, name: str) -> None:
-        run(self.options.program, "wait", name)
+        subprocess.run([self.options.program, "wait", name], capture_output=True, check=True)
 
     def take_away_the_worker(self) -> None:
         self.kill(RETURNING)

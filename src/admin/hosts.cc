@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include <fmt/format.h>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/files.h"
 
@@ -24,8 +25,12 @@ struct HostCensus {
 }  // namespace
 
 Result<std::vector<Host>> parse_hosts(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) return fail("the hosts file is UTF-16; save it as UTF-8");
+  std::string unix_text(without_bom(text));
+  if (unix_text.find('\n') == std::string::npos) std::ranges::replace(unix_text, '\r', '\n');
   std::vector<Host> hosts;
-  std::istringstream lines{std::string(without_bom(text))};
+  std::map<std::string, std::string> spellings;  // by lower case
+  std::istringstream lines(unix_text);
   size_t number = 0;
   for (std::string line; std::getline(lines, line);) {
     ++number;
@@ -41,6 +46,10 @@ Result<std::vector<Host>> parse_hosts(std::string_view text) {
           name.find_first_of("=,;\"'") != std::string::npos)
         return fail(fmt::format("line {} of the hosts file has {:?}: write HOST [rack=NAME] [site=NAME]",
                                 number, word));
+      const std::string& first = spellings.try_emplace(boost::to_lower_copy(word), word).first->second;
+      if (first != word)
+        return fail(fmt::format("line {} of the hosts file has {}, and an earlier one {}: spell them alike",
+                                number, word, first));
       *label = name;
     }
     if (!hosts.empty() && host.site.empty() != hosts.front().site.empty())

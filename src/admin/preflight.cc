@@ -27,6 +27,7 @@
 #include "node/descriptor_budget.h"
 #include "node/early_supply.h"
 #include "node/flip_log.h"
+#include "node/link_port.h"
 #include "node/link_setup.h"
 #include "node/takeovers.h"
 #include "plan/offers.h"
@@ -68,8 +69,8 @@ class Preflight {
       check_other_models(wait);
     }
     early_supply_.reset();
-    const bool port_free = check_port("link port", self_.link);
-    if (self_.api.port != 0) check_port("api port", self_.api);
+    const bool port_free = check_port("link port", self_.bound_link());
+    if (self_.api.port != 0) check_port("api port", self_.bound_api());
     if (planned && secret && wait > 0) check_peers(*secret, port_free, wait);
     return findings_;
   }
@@ -249,19 +250,20 @@ class Preflight {
       if (const Result<> trusted = check_authority(config); !trusted)
         findings_.push_back({Level::kWarning, "tls", trusted.error().message});
       check_private("tls", config.tls_key, readable(read_file(config.tls_key)));
-    } else if (!self_.api.is_loopback()) {
+    } else if (!self_.bound_api().is_loopback()) {
       findings_.push_back(
           {Level::kWarning, "tls", "not set, so keys and prompts cross the network in the clear"});
     }
   }
 
   bool check_port(const char* topic, const Endpoint& endpoint) {
+    const auto is_loopback = [](const std::string& address) { return Endpoint{address}.is_loopback(); };
     // Debian's /etc/hosts gives a machine's own name a loopback address.
     const Result<ApiEndpoint> resolved = resolve_endpoint("http://" + endpoint.to_string());
-    if (resolved && !endpoint.is_loopback() && Endpoint{resolved->address}.is_loopback()) {
+    if (resolved && !endpoint.is_loopback() && std::ranges::all_of(resolved->addresses, is_loopback)) {
       return note(topic,
                   Result<>(fail(fmt::format("{} is {} here, where no other machine can reach it",
-                                            endpoint.host, resolved->address))),
+                                            endpoint.host, resolved->addresses.front()))),
                   "");
     }
     const NetworkOptions options{.identity = {.name = self_.name},
@@ -288,12 +290,12 @@ class Preflight {
       if (measures && peer->role == Role::kWorker) plan.workers.push_back(peer->id());
     }
 
-    NetworkOptions options{identity_of(spec_), secret, self_.link.host, self_.link.port};
-    if (!port_free) {
+    NetworkOptions options{identity_of(spec_), secret};
+    if (port_free) {
+      bind_as(self_, options);
+    } else {
       // The node may be running; its links must not be taken over.
       options.identity.name = fmt::format("(preflight of {})", self_.name);
-      options.host = Endpoint().host;
-      options.port = 0;
     }
     const Result<Soundings> soundings = take_soundings(options, config, plan);
     if (!soundings) return void(note("link", soundings, ""));

@@ -28,6 +28,7 @@ struct HttpLimits {
             .reader_grace = settings.reader_grace,
             .deadline = settings.deadline,
             .retention = settings.retention,
+            .unstored_retention = settings.unstored_retention,
             .queued_for_slots = settings.max_queued_streams,
             .queued_flex = settings.max_queued_flex,
             .queue_timeout = settings.queue_timeout};
@@ -48,6 +49,7 @@ struct HttpLimits {
   Micros reader_grace = Settings().reader_grace;
   Micros deadline = Settings().deadline;
   Micros retention = Settings().retention;
+  Micros unstored_retention = Settings().unstored_retention;
   // The requests of one key that may wait at a node.
   uint32_t queued_for_slots = Settings().max_queued_streams;
   uint32_t queued_flex = Settings().max_queued_flex;

@@ -149,6 +149,10 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
                 {.body = json_text({{"object", "response.input_tokens"}, {"input_tokens", count}})});
           }
           add_what_the_body_lacks(order, ordering->reading.caller->holder(), ordering->request);
+          for (Submission& choice : order.choices) {
+            if (choice.request.retention != kNever)
+              choice.request.retention = front_->options.listen.limits.unstored_retention;
+          }
           // Only a response has sources, and it has one choice.
           Submission& only = order.choices.at(0);
           const ApiResult<> submitted =

@@ -24,7 +24,7 @@ void read_folder(const fs::path& folder, CgroupLimits& limits) {
   std::ifstream(folder / "cpu.cfs_quota_us") >> quota;
   std::ifstream(folder / "cpu.cfs_period_us") >> period;
   if (quota > 0 && period > 0) tighten(limits.cores, quota / period);
-  for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+  for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
     if (uint64_t bytes = 0; std::ifstream(folder / name) >> bytes) tighten(limits.memory_bytes, bytes);
   }
 }

@@ -163,17 +163,21 @@ bool ClientConnection::succeeded(const error_code& error) {
 }
 
 asio::awaitable<void> ClientConnection::connect(const ApiEndpoint& endpoint) {
-  const asio::ip::tcp::endpoint peer(asio::ip::make_address(endpoint.address), endpoint.port);
   error_code error;
   tls_.reset();
   input_.clear();
-  co_await socket_.async_connect(peer, into(error));
+  for (const std::string& address : endpoint.addresses) {
+    const asio::ip::tcp::endpoint peer(asio::ip::make_address(address), endpoint.port);
+    std::ignore = socket_.close(error);
+    co_await socket_.async_connect(peer, into(error));
+    if (!error || failure_ != Failure::kNone) break;
+  }
   if (!succeeded(error) || !succeeded(socket_.set_option(asio::ip::tcp::no_delay(true), error))) co_return;
   probe_while_idle(socket_.native_handle(), kIdleProbes);
   if (endpoint.tls) {
     tls_.emplace(socket_, loop_.tls_context());
     tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint.host));
-    if (endpoint.host != endpoint.address)
+    if (endpoint.host != endpoint.addresses.front())
       SSL_set_tlsext_host_name(tls_->native_handle(), endpoint.host.c_str());
     co_await tls_->async_handshake(asio::ssl::stream_base::client, into(error));
   }

@@ -42,12 +42,10 @@ Result<ApiEndpoint> resolve_endpoint(const std::string& url) {
   boost::system::error_code error;
   const auto found = asio::ip::tcp::resolver(io).resolve(endpoint.host, "", error);
   if (error) return fail(fmt::format("{}: {}", url, error.message()));
+  for (const auto& entry : found) endpoint.addresses.push_back(entry.endpoint().address().to_string());
   // IPv4 first, because a local cluster listens on 127.0.0.1 and "localhost" is also ::1.
-  for (const auto& entry : found) {
-    const auto address = entry.endpoint().address();
-    if (endpoint.address.empty() || address.is_v4()) endpoint.address = address.to_string();
-    if (address.is_v4()) break;
-  }
+  std::ranges::stable_partition(
+      endpoint.addresses, [](const std::string& address) { return address.find(':') == std::string::npos; });
   return endpoint;
 }
 

@@ -18,7 +18,7 @@ struct ApiEndpoint {
   std::string url;
   bool tls = false;
   std::string host;
-  std::string address;  // resolved once
+  std::vector<std::string> addresses;  // resolved once, and tried in turn
   uint16_t port = 0;
 };
 Result<ApiEndpoint> resolve_endpoint(const std::string& url);

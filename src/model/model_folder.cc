@@ -4,6 +4,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/byte_text.h"
 #include "base/files.h"
 #include "base/parallel.h"
 #include "model/checksum.h"
@@ -138,6 +139,14 @@ Result<> write_weights(const TensorSource& source, const fs::path& dir, const Wr
   const auto files = tensors_by_file(source.config());
   uint64_t bytes_total = 0;
   for (const auto& tensors : files) bytes_total += total_bytes(tensors);
+  uint64_t needed = 0;
+  for (const auto& tensors : files)
+    needed += is_absent(dir / weight_file_name(tensors.front().group)) ? total_bytes(tensors) : 0;
+  std::error_code unknown;
+  if (const uint64_t free = fs::space(dir, unknown).available; !unknown && free < needed) {
+    return fail(fmt::format("the disk of {} is too small: it has {} free, and the weights need {}",
+                            dir.string(), format_bytes(free), format_bytes(needed)));
+  }
   std::mutex mutex;
   uint64_t bytes_done = 0;
   return run_in_parallel(files.size(), [&](size_t index) {

@@ -17,6 +17,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "net/acceptors.h"
 #include "protocol/supply.h"
 
 namespace moehub {
@@ -86,21 +87,21 @@ class AsioDoor final : public Door {
 
   Result<> bind() {
     if (options_.gateway) return {};
-    try {
-      const auto found =
-          tcp::resolver(io_).resolve(options_.host, std::to_string(options_.port), tcp::resolver::passive);
-      acceptor_ = tcp::acceptor(io_, found->endpoint());
-      port_ = acceptor_.local_endpoint().port();
-      options_.identity.address = acceptor_.local_endpoint().address().to_string();
-      return {};
-    } catch (const boost::system::system_error& error) {
-      return fail(
-          fmt::format("cannot listen on {}:{}: {}", options_.host, options_.port, error.code().message()));
-    }
+    return listen_at(io_, options_.host, options_.port).map([this](Acceptors acceptors) {
+      acceptors_ = std::move(acceptors);
+      port_ = acceptors_.front().local_endpoint().port();
+      std::string& address = options_.identity.address;
+      error_code unknown;
+      if (address.empty()) {
+        address = acceptors_.front().local_endpoint().address().to_string();
+      } else if (const auto found = tcp::resolver(io_).resolve(address, "0", unknown); !unknown) {
+        address = found->endpoint().address().to_string();
+      }
+    });
   }
 
   void start() override {
-    if (!options_.gateway) accept();
+    for (tcp::acceptor& acceptor : acceptors_) accept(acceptor);
     thread_ = std::thread([this] {
       const auto keep_running = asio::make_work_guard(io_);
       pthread_setname_np(pthread_self(), "door");
@@ -112,7 +113,7 @@ class AsioDoor final : public Door {
     io_.stop();
     if (thread_.joinable()) thread_.join();
     error_code ignored;
-    std::ignore = acceptor_.close(ignored);
+    for (tcp::acceptor& acceptor : acceptors_) std::ignore = acceptor.close(ignored);
   }
 
   void dial(Lane from, Address to) override {
@@ -127,12 +128,12 @@ class AsioDoor final : public Door {
   uint16_t port() const override { return port_; }
 
  private:
-  void accept() {
-    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+  void accept(tcp::acceptor& acceptor) {
+    acceptor.async_accept([this, &acceptor](error_code error, tcp::socket socket) {
       if (error) {
         log_.warn("cannot accept a link: " + error.message());
-        accept_pause_.expires_after(100ms);
-        accept_pause_.async_wait([this](error_code) { accept(); });
+        const auto pause = std::make_shared<asio::steady_timer>(io_, 100ms);
+        pause->async_wait([this, &acceptor, pause](error_code) { accept(acceptor); });
         return;
       }
       auto attempt = std::make_shared<Attempt>(io_);
@@ -143,7 +144,7 @@ class AsioDoor final : public Door {
       } else {
         shake_hands(attempt);
       }
-      accept();
+      accept(acceptor);
     });
   }
 
@@ -319,9 +320,8 @@ class AsioDoor final : public Door {
   const Handler handler_;
   const TlsContext tls_;
   asio::io_context io_{1};
-  tcp::acceptor acceptor_{io_};
+  Acceptors acceptors_;
   std::map<HostAndPort, LookUp> look_ups_;
-  asio::steady_timer accept_pause_{io_};
   uint16_t port_ = 0;
   Directory directory_;
   std::map<tcp::endpoint, std::string> answering_addresses_;  // which differ behind a proxy

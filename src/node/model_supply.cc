@@ -10,7 +10,7 @@ namespace moehub {
 namespace {
 
 constexpr int kNiceness = 10;
-constexpr size_t kDiskThreads = 8;
+constexpr size_t kDiskThreads = 24;
 
 }  // namespace
 

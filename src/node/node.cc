@@ -11,6 +11,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/byte_text.h"
+#include "base/cgroup.h"
 #include "base/files.h"
 #include "base/flipped_bit.h"
 #include "base/parallel.h"
@@ -26,6 +28,7 @@
 #include "node/key_holders.h"
 #include "node/link_port.h"
 #include "node/link_setup.h"
+#include "node/memory_limit.h"
 #include "node/process.h"
 #include "node/roles.h"
 #include "node/supplied_weights.h"
@@ -162,6 +165,19 @@ class Node {
     return *fixed;
   }
 
+  // A worker reports the memory that it goes by, and is given only parts that fit.
+  Result<> keep_within_memory_limit() {
+    NodeConfig& self = *std::ranges::find(spec_.config.nodes, spec_.name, &NodeConfig::name);
+    const uint64_t limit = read_cgroup_limits().memory_bytes.value_or(UINT64_MAX);
+    return memory_within(limit, self, spec_.model, spec_.layout, spec_.config.settings)
+        .map([&](uint64_t memory) {
+          if (memory == self.memory) return;
+          spdlog::warn("using {} of memory, not {}, since its container or unit has a limit of {}",
+                       format_bytes(memory), format_bytes(self.memory), format_bytes(limit));
+          self.memory = memory;
+        });
+  }
+
   Result<> open_with(const ModelFolder& model) {
     spec_.model = model.config;
     spec_.model_fingerprint = model.fingerprint;
@@ -172,8 +188,9 @@ class Node {
         .and_then([&](Layout layout) {
           spec_.config = as_run_by(self, spec_.config, pool);
           spec_.layout = std::move(layout);
-          return DataDirLock::take(self);
+          return keep_within_memory_limit();
         })
+        .and_then([&] { return DataDirLock::take(self); })
         .and_then([&](DataDirLock lock) {
           lock_ = std::move(lock);
           count_flipped_bits(FlipLog(self.data_dir));

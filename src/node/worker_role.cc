@@ -142,7 +142,9 @@ Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec,
                                               Network& network, const DataDirLock& data_dir) {
   place_on_this_machine(spec.self().threads);
   auto role = std::make_unique<WorkerRole>(spec, std::move(weights), network, data_dir);
-  return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
+  return role->open_monitor(spec.self().bound_api()).map([&] {
+    return std::unique_ptr<NodeRole>(std::move(role));
+  });
 }
 
 }  // namespace moehub

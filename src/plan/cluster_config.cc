@@ -66,6 +66,15 @@ std::optional<Share> Share::parse(std::string_view text) {
   return share;
 }
 
+Endpoint NodeConfig::bound_link() const {
+  return listen.host.empty() ? link : Endpoint{listen.host, listen.port != 0 ? listen.port : link.port};
+}
+
+// An API that has a host of its own, such as loopback, is not opened any wider.
+Endpoint NodeConfig::bound_api() const {
+  return api.host == link.host ? Endpoint{bound_link().host, api.port} : api;
+}
+
 std::string NodeConfig::machine_name() const {
   if (!machine.empty()) return machine;
   return link.is_loopback() ? name : link.host;

@@ -119,7 +119,8 @@ class ConfigReader {
     claim("link", on_its_host(fmt::to_string(node.link.port)));
     if (node.api.port != 0) claim("api", on_its_host(fmt::to_string(node.api.port)));
     claim("data_dir", on_its_host(node.data_dir));
-    if (node.role == Role::kCoordinator && !node.api.is_loopback() && config_.keys_file.empty()) {
+    if (node.role == Role::kCoordinator && !(node.api.is_loopback() && node.bound_api().is_loopback()) &&
+        config_.keys_file.empty()) {
       complain(table, "api", "is not on loopback, so keys_file must be set");
     }
   }

@@ -114,6 +114,17 @@ ConfigKey<NodeConfig> endpoint_key(const std::string& name, Endpoint NodeConfig:
                                 std::mem_fn(&Endpoint::to_string));
 }
 
+std::optional<Endpoint> parse_listen(std::string_view text) {
+  if (text.empty()) return Endpoint{""};
+  if (text.find_first_not_of("0123456789") == std::string_view::npos) return {};
+  if (std::optional<Endpoint> with_port = Endpoint::parse(text)) return with_port;
+  for (const std::string& spelling : {fmt::format("{}:1", text), fmt::format("[{}]:1", text)}) {
+    const bool is_ambiguous = std::ranges::count(text, ':') == 1;
+    if (const auto bare = Endpoint::parse(spelling); bare && !is_ambiguous) return Endpoint{bare->host};
+  }
+  return {};
+}
+
 template <typename Owner>
 ConfigKey<Owner> flag_key(const std::string& name, bool Owner::* field) {
   return key<Owner>(
@@ -178,6 +189,8 @@ const std::vector<ConfigKey<NodeConfig>>& node_keys() {
       text_key("site", &N::site),
       endpoint_key("link", &N::link),
       endpoint_key("api", &N::api),
+      worded_key<N>("listen", R"("host" or "host:port", such as "0.0.0.0")", &N::listen, &parse_listen,
+                    [](const Endpoint& bound) { return bound.port != 0 ? bound.to_string() : bound.host; }),
       text_key("data_dir", &N::data_dir),
       worded_key<N>("memory", R"(a size such as "32GiB")", &N::memory, &parse_byte_size, format_size),
       worded_key<N>("max_expert_share", R"(a fraction such as "10/48")", &N::max_expert_share, &Share::parse,

@@ -74,6 +74,11 @@ Result<> Depot::prepare_for(const std::vector<OfferedFile>& files) const {
   return make_folders(drafts_).and_then([&]() -> Result<> {
     if (access(drafts_.c_str(), W_OK) != 0 || access(folder_.c_str(), W_OK) != 0)
       return fail_to("write in", folder_);
+    std::error_code ignored;
+    for (const auto& draft : fs::directory_iterator(drafts_, ignored)) {
+      if (std::ranges::count(files, draft.path().filename().string(), &OfferedFile::name) == 0)
+        fs::remove(draft, ignored);
+    }
     uint64_t needed = 0;
     for (const OfferedFile& file : files)
       needed += file.bytes - std::min(file.bytes, allocated_bytes(drafts_ / file.name));
@@ -188,12 +193,13 @@ Result<> Depot::keep_aside(const std::string& name) const {
   return {};
 }
 
+// The folder is not synced: a name that a power cut takes back is only fetched again.
 Result<> Depot::place(const std::string& name) const {
   const fs::path path = drafts_ / name;
   const Descriptor draft(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!draft || fsync(draft.get()) != 0 || rename(path.c_str(), (folder_ / name).c_str()) != 0)
     return fail_to("write", folder_ / name);
-  return sync_folder(folder_);
+  return {};
 }
 
 // `.fetching` stays, since another node may be about to make its folder there.

@@ -28,7 +28,7 @@ class Depot {
   // `reads_them`. With a `fingerprint`, a folder of another model is an error.
   Result<Needs> find_needs(uint64_t fingerprint, const std::vector<std::string>& names,
                            bool reads_them) const;
-  // Fails if the folder cannot be written, or has no room for the files.
+  // Frees the room of other drafts. Fails if the folder cannot be written, or has no room for the files.
   Result<> prepare_for(const std::vector<OfferedFile>& files) const;
 
   // Makes the draft if there is none, and returns what it lacks. If that is nothing, the file is now in

@@ -114,7 +114,6 @@ void Fetcher::end_transfer(const Supplied<>& outcome) {
                transfers_description_ ? "configuration and tokenizer" : "weights", order_.folder,
                (context_.clock.now() - transfer_began_) / kMillisecond);
   has_fetched_description_ = true;
-  // Drafts of weights may be left from before the description was lost, and those resume.
   if (transfers_description_ && !order_.files.empty()) return look_at_folder();
   context_.errands.run(
       [&depot = *depot_] {

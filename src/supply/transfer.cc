@@ -8,7 +8,8 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kMostOpenFiles = 16;
+// Small files spend most of their time in fsync.
+constexpr size_t kMostOpenFiles = 64;
 // Enough for 25 Gbit/s through a round trip and a disk's wait of 2 ms together.
 constexpr uint64_t kBytesFromEachHolder = 8 << 20;
 constexpr uint64_t kBytesOnTheWay = 32 << 20;

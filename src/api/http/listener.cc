@@ -5,7 +5,6 @@
 #include <thread>
 #include <vector>
 
-#include <fmt/format.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -14,6 +13,7 @@
 #include "api/http/server_tls.h"
 #include "base/probe.h"
 #include "base/sockets.h"
+#include "net/acceptors.h"
 
 namespace moehub {
 namespace {
@@ -30,16 +30,21 @@ constexpr auto kPauseWhenCrowded = std::chrono::milliseconds(2);
 class TcpListener final : public Listener {
  public:
   TcpListener(const ListenOptions& options, std::shared_ptr<asio::ssl::context> tls)
-      : site_(std::make_shared<Site>(options, std::move(tls))) {
-    const tcp::endpoint wanted =
-        *tcp::resolver(io_).resolve(options.host, std::to_string(options.port)).begin();
-    acceptor_ = tcp::acceptor(io_, wanted);
-    endpoint_ = acceptor_.local_endpoint();
-  }
+      : site_(std::make_shared<Site>(options, std::move(tls))) {}
   ~TcpListener() override { stop(); }
 
-  uint16_t port() const override { return endpoint_.port(); }
-  bool is_loopback() const override { return endpoint_.address().is_loopback(); }
+  Result<> bind(const ListenOptions& options) {
+    return listen_at(io_, options.host, options.port).map([this](Acceptors acceptors) {
+      acceptors_ = std::move(acceptors);
+      for (const tcp::acceptor& acceptor : acceptors_) {
+        port_ = acceptor.local_endpoint().port();
+        is_loopback_ &= acceptor.local_endpoint().address().is_loopback();
+      }
+    });
+  }
+
+  uint16_t port() const override { return port_; }
+  bool is_loopback() const override { return is_loopback_; }
   uint32_t connections() const override { return site_->serving; }
   bool holds_bodies() const override { return site_->bodies->is_in_use(); }
 
@@ -48,11 +53,11 @@ class TcpListener final : public Listener {
   }
 
   void start() override {
-    accept_next();
+    for (tcp::acceptor& acceptor : acceptors_) accept_next(acceptor);
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "http-accept");
       io_.run();
-      acceptor_.close();
+      for (tcp::acceptor& acceptor : acceptors_) acceptor.close();
       // The aborted accept holds a socket of another io_context, which may be destroyed before ours.
       io_.restart();
       io_.poll();
@@ -71,27 +76,27 @@ class TcpListener final : public Listener {
     asio::io_context* io;
   };
 
-  void accept_after(std::chrono::milliseconds pause) {
-    pause_.expires_after(pause);
-    pause_.async_wait([this](error_code) {
-      if (acceptor_.is_open()) accept_next();
+  void accept_after(tcp::acceptor& acceptor, std::chrono::milliseconds pause) {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, pause);
+    timer->async_wait([this, &acceptor, timer](error_code) {
+      if (acceptor.is_open()) accept_next(acceptor);
     });
   }
 
-  void accept_next() {
-    if (site_->crowded()) return accept_after(kPauseWhenCrowded);
+  void accept_next(tcp::acceptor& acceptor) {
+    if (site_->crowded()) return accept_after(acceptor, kPauseWhenCrowded);
     const Seat seat = seats_[accepted_++ % seats_.size()];
-    acceptor_.async_accept(*seat.io, [this, seat](error_code error, HttpSocket socket) {
-      if (!acceptor_.is_open()) return;
+    acceptor.async_accept(*seat.io, [this, &acceptor, seat](error_code error, HttpSocket socket) {
+      if (!acceptor.is_open()) return;
       if (error) {
         MOEHUB_PROBE("api.accept_failed");
-        return accept_after(kPauseWhenOutOfDescriptors);
+        return accept_after(acceptor, kPauseWhenOutOfDescriptors);
       }
       tune(socket.native_handle());
       asio::post(*seat.io, [socket = std::move(socket), ticket = ConnectionTicket(site_), seat]() mutable {
         serve_connection(std::move(socket), std::move(ticket), *seat.handler);
       });
-      accept_next();
+      accept_next(acceptor);
     });
   }
 
@@ -105,9 +110,9 @@ class TcpListener final : public Listener {
 
   std::shared_ptr<Site> site_;
   asio::io_context io_;
-  tcp::acceptor acceptor_{io_};
-  asio::steady_timer pause_{io_};
-  tcp::endpoint endpoint_;
+  Acceptors acceptors_;
+  uint16_t port_ = 0;
+  bool is_loopback_ = true;
   std::vector<Seat> seats_;
   size_t accepted_ = 0;
   std::thread thread_;
@@ -119,12 +124,8 @@ Result<std::unique_ptr<Listener>> Listener::open(const ListenOptions& options) {
   const bool plain = options.tls_certificate.empty() && options.tls_key.empty();
   auto tls = plain ? nullptr : load_server_tls(options.tls_certificate, options.tls_key);
   if (!tls) return tl::unexpected(tls.error());
-  try {
-    return std::make_unique<TcpListener>(options, std::move(*tls));
-  } catch (const boost::system::system_error& error) {
-    return fail(
-        fmt::format("cannot listen on {}:{}: {}", options.host, options.port, error.code().message()));
-  }
+  auto listener = std::make_unique<TcpListener>(options, std::move(*tls));
+  return listener->bind(options).map([&] { return std::unique_ptr<Listener>(std::move(listener)); });
 }
 
 }  // namespace moehub

@@ -22,7 +22,8 @@ using nlohmann::json;
 constexpr size_t kMaxMetadataBytes = 16 << 10;
 // No context limits what /tokenize is given, and SentencePiece takes 250 bytes for each.
 constexpr size_t kMaxTokenizedBytes = 4 << 20;
-// With `store` false: long enough for a client to resume after a coordinator's failure.
+// With `store` false. A keyed request's id is hashed from this, and only then does it get the setting's
+// value.
 constexpr Micros kUnstoredRetention = 60 * kSecond;
 
 ApiError bad_request(const RequestError& error) { return {400, error.code, error.message, error.field}; }

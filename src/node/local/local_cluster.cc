@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/keys.h"
+#include "base/byte_text.h"
 #include "base/cgroup.h"
 #include "base/files.h"
 #include "base/parallel.h"
@@ -13,6 +14,7 @@
 #include "model/tensors.h"
 #include "node/link_setup.h"
 #include "node/local/relocation.h"
+#include "node/memory_limit.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
 #include "plan/cut_overrides.h"
@@ -307,6 +309,28 @@ Result<> choose_cut(bool as_saved, const ModelConfig& model, ClusterConfig& pool
   return {};
 }
 
+// Each node knows only its own needs, and here they share one limit.
+Result<> check_memory(const LocalCluster& cluster) {
+  MemoryNeed all;
+  for (const GroupId group : one_group_of_each_pool(cluster.config)) {
+    const ClusterConfig pool = pool_of(cluster.config, group);
+    const MemoryNeed need = memory_need_of(pool, cluster.models.at(pool.model).config);
+    all = {all.at_rest + need.at_rest, all.caches + need.caches};
+  }
+  const uint64_t present = available_memory();
+  if (all.at_rest > present) {
+    return fail(
+        fmt::format("the nodes and their weights need {} of memory, but there is {} to use here; "
+                    "start fewer --workers, or give them less with --set workers.memory=",
+                    format_bytes(all.at_rest), format_bytes(present)));
+  }
+  if (all.at_rest + all.caches > present) {
+    fmt::print(stderr, "the planned streams would need {} of memory, but there is {} to use here\n",
+               format_bytes(all.at_rest + all.caches), format_bytes(present));
+  }
+  return {};
+}
+
 // API ports count up from --port. Any other port stays as it is if it is free, and is otherwise picked.
 Result<> assign_ports(std::optional<uint16_t> first_api_port, LocalCluster& cluster) {
   std::vector<Endpoint*> open;
@@ -413,6 +437,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
       .and_then([&] { return assign_ports(port, cluster); })
       .and_then([&] { return options.gateway ? place_gateway(cluster) : Result<>(); })
       .and_then([&] { return change_each_pool(cluster, std::bind_front(choose_cut, as_saved)); })
+      .and_then([&] { return check_memory(cluster); })
       .and_then([&] { return provide_key(options, cluster); })
       // Read back before it is saved, so that a mistake cannot stay in the folder.
       .and_then(

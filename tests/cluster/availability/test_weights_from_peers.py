@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import completion, moehub, wait_until
+from containers import in_container, needs_mounts, run_in_container
+from harness import MOEHUB, completion, moehub, wait_until
 
 from availability.test_operations import Clients, await_state, entry, operate
 
@@ -26,10 +27,6 @@ int rename(const char* from, const char* to) {
   return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 """
-
-needs_mounts = pytest.mark.skipif(
-    moehub("-Urm", "true", program="unshare", check=False).returncode != 0, reason="no user namespaces"
-)
 
 
 def weights_in(folder):
@@ -149,6 +146,33 @@ def test_a_sources_files_are_damaged(start_cluster, tmp_path):
     assert "is damaged on c1" in log_of(replacement.cluster, "w0")
 
 
+def test_a_spare_with_an_empty_disk_stands_in(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, spares=1, set="restore_after_s=0")
+    use_folder(cluster, cluster.node("s0"), tmp_path / "model")
+    cluster.node("s0").restart()
+    cluster.node("w0").kill()
+    await_state(cluster, "s0", "up")
+    cluster.node("w1").kill()
+    response = wait_until(lambda: (it := cluster.coordinators[0].stream(completion(1))).status == 200 and it)
+    assert cluster.finish(response) == cluster.expected(completion(1))
+    assert weights_in(tmp_path / "model")
+
+
+def test_among_the_last_release_it_waits_until_a_holder_is_upgraded(start_cluster, last_program, tmp_path):
+    cluster = start_cluster(program=last_program, coordinators=1)
+    worker, coordinator = cluster.node("w0"), cluster.node("c0")
+    worker.argv[0] = coordinator.argv[0] = MOEHUB
+    use_folder(cluster, worker, tmp_path / "model")
+    worker.restart()
+    wait_until(
+        lambda: "no answer from c0, w1, w2, w3" in log_of(cluster, "w0"), "w0 to say what it waits for"
+    )
+    assert cluster.finish(coordinator.stream(completion(1))) == cluster.expected(completion(1))
+    coordinator.restart()
+    cluster.wait_calm()
+    assert weights_in(tmp_path / "model")
+
+
 @pytest.mark.parametrize(("layout", "holder"), [("spans", "c0"), ("per-layer", "w3"), ("mixed", "c2")])
 def test_a_new_cluster_needs_its_model_on_one_host(start_cluster, tmp_path, layout, holder):
     cluster = start_cluster(layout=layout)
@@ -200,8 +224,7 @@ def test_a_running_coordinator_fetches_a_model_that_an_edit_lists(cluster, tmp_p
     moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "only-on-c0")
     new.mkdir()
     first = cluster.node("c0")
-    mount = f'mount --bind {tmp_path / "only-on-c0"} {new} && exec "$@"'
-    first.argv = ["unshare", "-Urm", "sh", "-c", mount, "-", *first.argv]
+    first.argv = in_container(f"mount --bind {tmp_path}/only-on-c0 {new}", *first.argv)
     first.restart()
     cluster.wait_calm()
     with (cluster.dir / "cluster.toml").open("a") as file:
@@ -219,10 +242,10 @@ def test_a_disk_that_cannot_take_the_model_is_named(cluster, tmp_path, options, 
     worker = cluster.node("w0")
     worker.kill()
     config = use_folder(cluster, worker, tmp_path / "model")
-    mount = f'mount -t tmpfs -o {options} none {tmp_path} && exec "$@"'
     for command in (["node"], ["preflight", "--wait", 60]):
-        argv = ("-Urm", "sh", "-c", mount, "-", worker.argv[0], *command, "--config", config, "--name", "w0")
-        done = moehub(*argv, program="unshare", check=False)
+        done = run_in_container(
+            f"mount -t tmpfs -o {options} none {tmp_path}", *command, "--config", config, "--name", "w0"
+        )
         assert done.returncode == 1 and complaint in done.stdout + done.stderr
 
 

@@ -29,6 +29,16 @@ TEST(Hosts, ALineThatCouldBeMisreadIsRefusedByNumber) {
     EXPECT_THAT(parse_hosts(std::string("a\n") + line).error().message, HasSubstr("line 2")) << line;
 }
 
+TEST(Hosts, OtherSystemsFilesAreReadOrNamed) {
+  EXPECT_THAT(parse_hosts("# ours\ra\rb\r").value(), ElementsAre(Host{"a"}, Host{"b"}));
+  EXPECT_THAT(parse_hosts({"\xFF\xFE\x61\0\n\0", 6}).error().message, HasSubstr("UTF-16"));
+}
+
+TEST(Hosts, PlacesThatDifferOnlyInCaseAreRefused) {
+  for (const char* text : {"a site=north\nb site=North", "a rack=A1\nb rack=a1"})
+    EXPECT_THAT(parse_hosts(text).error().message, HasSubstr("line 2")) << text;
+}
+
 ClusterConfig deployed(const char* unit, const std::vector<int>& sizes, uint32_t groups) {
   std::string text;
   for (size_t place = 0; place < sizes.size(); ++place) {

@@ -155,6 +155,10 @@ TEST_F(FetchingFromTwo, ResumesFromItsDraft) {
   ASSERT_EQ(cluster_.fetch("w0", {}), "");
   const std::string& head = right_.at(kHead);
   put_file(folder_ / ".fetching/w0" / kHead, head.substr(0, head.size() * 3 / 4));
+  put_file(folder_ / ".fetching/w0" / kLayer, "of a part that has gone elsewhere");
+  cluster_.after_errand = [&](const auto& /*process*/) {
+    EXPECT_FALSE(fs::exists(folder_ / kHead) && fs::exists(folder_ / ".fetching/w0" / kLayer));
+  };
   const uint64_t before = sent_bytes();
   ASSERT_EQ(cluster_.fetch("w0", {.files = {kHead}}), "");
   EXPECT_LT(sent_bytes() - before, head.size() * 0.6);
