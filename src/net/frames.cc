@@ -34,8 +34,12 @@ std::span<uint8_t> FrameReader::room(size_t bytes) {
   if (begin_ == end_ && buffer_.use_count() == 1) begin_ = end_ = 0;
   if (end_ + bytes > buffer_->size()) {
     const size_t needed = unread().size() + bytes;
-    if (spare_.use_count() != 1 || spare_->size() < needed) spare_ = std::make_shared<Bytes>(2 * needed);
-    std::ranges::copy(unread(), spare_->begin());
+    // They grow until one holds all that a turn reads, or each large frame would take new memory.
+    constexpr size_t kRoomForATurn = 4 << 20;
+    if (spare_.use_count() != 1 || spare_->size() < needed)
+      spare_ = std::make_shared<Bytes>(std::max(2 * needed, std::min(2 * buffer_->size(), kRoomForATurn)));
+    // GCC 12 makes a loop over bytes of std::ranges::copy.
+    std::copy_n(unread().data(), unread().size(), spare_->data());
     end_ -= std::exchange(begin_, 0);
     buffer_.swap(spare_);
   }

@@ -14,8 +14,8 @@ constexpr size_t kMostOpenFiles = 64;
 constexpr uint64_t kBytesFromEachHolder = 8 << 20;
 constexpr uint64_t kBytesOnTheWay = 32 << 20;
 // Beside streams, a step may queue behind whatever is on the wire. So a busy holder is asked for one small
-// chunk at a time, and then rests for as long as that took. A busy fetcher has two on the way in all.
-constexpr uint64_t kGentleChunk = 128 << 10;
+// chunk at a time, and then rests for twice as long as that took. A busy fetcher has two on the way in all.
+constexpr uint64_t kGentleChunk = 64 << 10;
 constexpr uint64_t kGentleBytesOnTheWay = 2 * kGentleChunk;
 // A holder with nothing else to send is then asked for the chunk too.
 constexpr Micros kOverdue = kSecond;
@@ -66,7 +66,7 @@ void Transfer::on_chunk(NodeId node, Holder& holder, Chunk& chunk) {
   holder.requested_bytes -= bytes;
   holder.waiting_since = now;
   holder.is_busy = chunk.is_busy;
-  if (holder.is_busy) holder.rests_until = now + std::min(now - request.sent_at, kOverdue);
+  if (holder.is_busy) holder.rests_until = now + std::min(2 * (now - request.sent_at), kOverdue);
   if (chunk.contents.size() != bytes) {
     file.failed_holders.insert(node);
     return take_back(node, request);

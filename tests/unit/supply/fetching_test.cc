@@ -175,7 +175,7 @@ TEST_F(FetchingFromTwo, ABusyHolderHasOneSmallChunkOnTheWay) {
     on_the_way -= envelope.kind == Chunk::kKind;
     envelope.handle<SendChunk>([&](const SendChunk& request) {
       EXPECT_EQ(++on_the_way, 1);
-      EXPECT_LE(request.bytes, 128 << 10);
+      EXPECT_LE(request.bytes, 64 << 10);
     });
   };
   EXPECT_EQ(cluster_.fetch("w0"), "");
