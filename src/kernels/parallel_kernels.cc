@@ -21,7 +21,7 @@ constexpr size_t kLeastSharedWork = size_t{1} << 21;
 constexpr size_t kMostTaskWork = size_t{1} << 23;
 // The last thread ends about half a task after the mean one.
 constexpr size_t kTasksPerThread = 12;
-constexpr size_t kLeastRowsInAGroup = 16;
+constexpr size_t kLeastRowsInAGroup = 32;
 
 constexpr size_t divide_up(size_t value, size_t parts) { return (value + parts - 1) / parts; }
 

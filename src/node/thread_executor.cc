@@ -13,6 +13,7 @@ struct Slice {
   const Job* job = nullptr;
   uint32_t team_jobs_seen = 0;
   Micros interrupted_us = 0;
+  uint8_t interruptions = 0;
 };
 
 // The innermost one that this thread is running.
@@ -61,10 +62,12 @@ bool ThreadExecutor::would_interrupt() const {
 void ThreadExecutor::interrupt() {
   for (;;) {
     std::unique_lock lock(mutex_);
-    Job* job = queue_.take_interrupting(*this_slice.job);
+    const bool must_end = this_slice.interruptions >= Ranking::kMostTimesPassed;
+    Job* job = must_end ? nullptr : queue_.take_interrupting(*this_slice.job);
     this_slice.team_jobs_seen = team_jobs_started_;
     lock.unlock();
     if (!job) return;
+    ++this_slice.interruptions;
     run_slice_of(*job);
   }
 }

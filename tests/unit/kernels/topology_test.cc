@@ -25,9 +25,8 @@ std::vector<unsigned> first_cores(unsigned count) {
 
 // The first core of each seat's group.
 std::vector<unsigned> seating(const Placement& placement) {
-  std::vector<unsigned> cores;
-  for (size_t seat = 0; seat < placement.threads(); ++seat)
-    cores.push_back(placement.group_of(seat).cores[0]);
+  std::vector<unsigned> cores(placement.threads());
+  for (size_t seat = 0; seat < cores.size(); ++seat) cores[seat] = placement.group_of(seat).cores[0];
   return cores;
 }
 

@@ -1,0 +1,87 @@
+# One schedule without a leader
+
+## The problem
+
+A worker's share of a real layer was about 21 [rounds with a leader](one-team.md). Only the leader could overtake a stalled thread, a lone stream's attention had
+eight tasks on 30 threads, and a short job waited for the whole slice of a long one. A prototype on a Zen 4 had gained 1.21 from a new schedule alone, and 1.7 to 1.9
+with products cut to almost nothing.
+
+All figures are from 32 virtual cores of an Intel Emerald Rapids, whose cores multiply like about 20 whole ones, and whose memory gives 140 to 170 GB/s. Variants were
+separate processes with pinned threads, which took turns every 20 to 100 ms, and a gain is the median of the turns' ratios. All gave the same bits. **Equal variants differed
+by 3% with a quiet host, and by 10% or more while it stole 2 to 7% of the time**, so smaller gains below are not established. "Old" is 0.13.1, which has no parity checks. "Cut" is `layer_bench`
+with every product replaced by one with 64 inputs, while its rows are still staged whole.
+
+## The design
+
+[The manual](../docs/threads.md) describes it. `Schedule` runs stages of steps, `Chain` lists steps that follow each other, and `ThreadPool` lends both their memory.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| The job's thread lists the steps, and each thread derives only its own runs | Every thread lists them | A late thread would need the job's rows to do that. Listing and reading the list cost 9 to 20 us a schedule, which is a loss that remains |
+| A thread marks itself as inside a schedule, which is not reused until all have left | Counting visitors | 30 changes of one counter take microseconds |
+| A product computes in its own memory and then delivers | Writing in place | A late thread's stores would land in the next job. Delivering adds the attention's output and the shared expert to the residual, so two steps are gone. It is still 41 us of a cut layer |
+| Each thread stages rows for itself | Staging once | The kernels merge outliers across a group's rows, so no thread can stage one row alone. It is 35 us of a cut layer, much of it the reading that each thread needs anyway |
+| `Chain` runs a small step at once | A second path for small models | The order of a layer's steps is written once, and a small model pays for no schedule |
+| Experts of any size have their own gates | Whole experts as tasks for `medium` | `medium` on two threads was level (0.99), so that path is gone |
+| A short job runs nested in the long job's thread | Waking the stand-in; slicing expert jobs | A worker of two threads has no free core, and a wake takes longer than a task. Its gain in a cluster was not timed alone |
+| Threads are bound to a cache, and only in large teams | Binding to cores | Workers on one machine need not know of each other |
+| Huge pages are interleaved over nodes, and tasks sorted by address | Each matrix split by first touch | Loading needs no knowledge of teams. It relies on Linux interleaving by address, and **never ran on two sockets** |
+
+## Each change by itself
+
+| Change | Layer | Cut layer | Granite, a token |
+|---|---|---|---|
+| The first schedule, with the old kernels, against old | 1.00 | 1.00 | 1.13 |
+| All that follows, still with the old kernels, against old | 1.12 | 1.06 to 1.09 | 1.13 to 1.21 |
+| A seat's only task is left to it at first | | 1.06 | 1.08 |
+| A counter for each six seats, and a flag on another line; the counters alone | | 1.04 | |
+| Waiting 3 us before looking at far seats | | 1.03 | |
+| The router as a product of its own | 70 us became 51 | 1.03 | |
+| Version 4's expert inputs are read where they arrive | | 21 us less | |
+| Fetching weights while waiting | 0.99 | | 1.00 to 1.07 in five runs |
+| Groups of 32 rows instead of 16, with AMX; of 64 | 0.99; 1.03 and 1.09 | | |
+
+Groups of 64 were not taken, because they leave 40 tasks for 30 threads where AVX2 is limited by arithmetic. That was not measured.
+
+**What failed:**
+
+| Trial | Result |
+|---|---|
+| Fetching a row step's inputs and claiming its outputs in bursts ([patch](one-schedule.hints.patch), against a draft) | 0.98 |
+| `cldemote` after writing | 0.90 |
+| Eight more `pause` instructions in each poll; huge pages for the heap; 4 or 24 tasks a thread | Within 3% |
+| A product fetches its thread's true next task, across stages ([patch](one-schedule.upcoming.patch), against a draft) | 0.98; 1.02 for Granite |
+| Writing keys and values by heads instead of rows (the same patch) | About 2 us of Granite's 190 a layer. Not timed alone for a batch |
+
+## Why the cut layer gains so little
+
+The first guess was that counting at gates cost 5 us a stage. A trace of every task showed otherwise: a stage's tasks begin 1.1 to 2.7 us after the last one's end. The second guess was that
+steps on rows wait for lines from other cores, but fetching them changed nothing. On one thread the cut layer takes 4.8 ms, which on this machine's cores is about 250 us however it is shared.
+
+| us of a cut layer of 515 | |
+|---|---|
+| The mean thread inside tasks | about 300 |
+| Listing steps, and reading the list | about 40 |
+| 20 gates | about 25 |
+| Threads that wait for a stage's last task | about 150 |
+
+Most of that waiting has two causes. Six stages have 40 rows for 30 threads, at 5 to 11 us a row, so they take two rows' time. And a thread that steals from another expert must stage its rows, which
+makes a task of 3 us one of 20. The prototype had neither staging nor today's quantizing. To go further, rows must be staged once, a row's SwiGLU must be cut or fused into its product, and a single
+expert's output must be packed by its product.
+
+A lone Granite layer takes about 190 us, of which memory needs 110. Steps on its one row take 27, listing the experts and starting on them 16, and the ends of stages the rest.
+
+## A crowded host
+
+| With the new kernels | Old | New |
+|---|---|---|
+| A layer on 15 threads, each stopped for 3 ms a twentieth of the time, mean ms | 4.72 | 4.09 |
+| A Granite token on eight threads that share eight cores with eight busy processes, median ms | 29.5 | 27.6 |
+
+The collapse to 5 tokens/s that was once seen did not occur in either.
+
+## Tests
+
+`ScheduleTest.ThreadsThatStallAtRandomPointsChangeNoResult` runs random graphs of steps while signals stop threads, and `BatchTest.ThreadsThatStallAtRandomPointsChangeNothing` does so for layers.
+The kernels' tests failed or hung with each of five planted faults: reusing a schedule with a thread inside, letting a late thread write, stealing before a gate opens, forgetting
+what an overtaken thread had done, and keeping old runs when the number of a use wraps. ThreadSanitizer passed them and the layers' tests, with the vector kernels not instrumented.
