@@ -47,7 +47,7 @@ The experts' kernels alone needed 59 ms for one batch on those cores. No worker 
 | The experts' kernels, with weights from memory and uneven rows | 2.3 to 2.4 T | 5.7 | **Chosen.** It is measured apart from the program under test, and is the same for every program of a run |
 | All of a round's kernels, from the zones | About 1.4 T | About 9 | The design study's way. It flatters: slower attention would lengthen the stretch, and so hide itself. Older releases have no zones |
 
-So this figure is stricter than the study's 33 to 41 ms. With the round of 0.13.1, gpt-oss-120b's proportions gave a p99 gap of 55.7 ms, in one run of 5 s.
+So this figure is stricter than the study's 33 to 41 ms. With the round of 0.13.1, gpt-oss-120b's proportions gave a p99 gap of 55.7 ms, in one run of 5 s. With two micro-batches and runners that draw, another run gave 58.9 ms.
 
 ## The simulator
 

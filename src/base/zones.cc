@@ -55,7 +55,7 @@ TimedZone::TimedZone(Zone zone, ZoneWork work) : work(work), zone_(zone) {
   ++book().open[static_cast<size_t>(zone)];
 }
 
-TimedZone::~TimedZone() {
+TimedZone::~TimedZone() {  // NOLINT(bugprone-exception-escape): the constructor has made the book
   if (began_ns_ == 0) return;
   const std::lock_guard lock(book().mutex);
   const int64_t length_ns = book().settle() - began_ns_;

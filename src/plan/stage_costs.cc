@@ -63,6 +63,13 @@ double row_us_in_a_layer(const MachineCosts& costs, const ModelConfig& model) {
          model.layers;
 }
 
+// A slice's rows share their reading of the cache.
+double prompt_row_us_in_a_layer(MachineCosts costs, const ModelConfig& model, uint32_t prompt_rows) {
+  costs.context = prompt_rows / 2 + 1;
+  costs.memory_bytes_per_us *= kRowsOfAPrompt;
+  return dense_row_us(costs, model, {0, model.layers}) / model.layers;
+}
+
 class Stages {
  public:
   Stages(const ClusterConfig& config, GroupId group, const ModelConfig& model, const Layout& layout)
@@ -72,7 +79,9 @@ class Stages {
         costs_(costs_of(config.settings)),
         coordinators_(config.coordinators(group)),
         stages_(layout.spans.size()),
-        dense_row_us_(row_us_in_a_layer(costs_, model)) {}
+        dense_row_us_(row_us_in_a_layer(costs_, model)),
+        prompt_row_us_(prompt_row_us_in_a_layer(costs_, model, planned_prompt_rows(config.settings, model))) {
+  }
 
   Prediction predict(const Workers& workers, double streams) const {
     const double prompt_rows = (streams - 1) * costs_.prompt_rows;
@@ -208,7 +217,13 @@ class Stages {
                             own_rows * dense_row_us_ / runners.mean_cores();
     const double shared_expert_us = dense_us * 3 * model_.hidden * model_.shared_width_in(model_.layers - 1) /
                                     LayerWeights::bytes_for(model_);
-    const double attention_us = kJobUs + slowest * (dense_us - shared_expert_us);
+    // All wait for the attention of the runner that has a prompt's slice.
+    const double prompt_rows = (rows - 1) * costs_.prompt_rows / (1 + costs_.prompt_rows);
+    const double more_rows =
+        std::max(0.0, std::min(prompt_rows, kRowsOfAPrompt) - prompt_rows / runners.count);
+    const double attention_us = kJobUs + slowest *
+                                             (dense_us + more_rows * prompt_row_us_ / runners.mean_cores()) *
+                                             (1 - shared_expert_us / dense_us);
     const auto owner_us = [&](double batch) {
       const double experts = experts_reached(model_, batch);
       // Owners have equal shares of all the experts, but not of those that a small batch reaches.
@@ -260,7 +275,8 @@ class Stages {
   const MachineCosts costs_;
   const std::vector<const NodeConfig*> coordinators_;
   const double stages_;
-  const double dense_row_us_;  // for one core, in the mean layer
+  const double dense_row_us_;
+  const double prompt_row_us_;
 };
 
 // The quickest first, and otherwise the roomiest.

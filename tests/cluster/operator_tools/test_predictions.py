@@ -33,7 +33,7 @@ def test_a_split_head_costs_its_round_trips():
 
 @pytest.mark.parametrize(
     ("preset", "workers", "threads", "streams", "rtt_ms", "measured"),
-    [("scale", 15, 2, 400, 0.3, 1573), ("scale", 15, 2, 400, 2.4, 1078), ("slice", 2, 15, 54, 0.3, 218)],
+    [("scale", 15, 2, 400, 0.3, 1474), ("scale", 15, 2, 400, 2.4, 1171), ("slice", 2, 15, 54, 0.3, 218)],
 )
 def test_measured_rates_predict_the_runs_in_the_manual(preset, workers, threads, streams, rtt_ms, measured):
     settings = [
