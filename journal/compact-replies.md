@@ -35,4 +35,4 @@ These are the bytes that all workers sent for 400 answers of 40 tokens. The mode
 | For each row and layer, with the head, mirrors, framing and TLS | 11,804 | 7,868 | **0.67** |
 | Calls and replies alone, by arithmetic | about 10,900 | about 7,100 | 0.65 |
 
-Packing takes 0.2% of the workers' time, and adding 0.3%. The rate on one machine moved by less than its noise, since loopback has no limit of bytes.
+Packing takes 0.2% of the workers' time, and adding 0.3%. The gain in rate was not measured by itself. The prototype gave 0.92 to 1.12 on one machine, whose loopback has no limit of bytes.

@@ -22,6 +22,6 @@ The old coordinator then refuses it too, and names the two versions in its statu
 
 ## Tests
 
-Three tests start 0.13.1 with large 4-bit experts, under clients that never retry. One changes the workers together, there and back. One restarts them singly, so that both releases hold part
+A unit test tries every pair of roles and lanes. Three tests start 0.13.1 with large 4-bit experts, under clients that never retry. One changes the workers together, there and back. One restarts them singly, so that both releases hold part
 of the model. One rolls `spans`, which needs no rule. All answers must equal the reference, and usage must equal what the clients got.
 With a model of two layers the streams paused for 1.1 s. A real model's pause is the time to load its weights, and was not measured.
