@@ -82,7 +82,30 @@ One worker had one thread, and the five clusters ran side by side on the otherwi
 | The prompt of 2,000, s | 7.6 | 7.0 | 5.4 | 21.8 | 20.9 |
 
 **The aim of 1.25 times for a lone stream is missed on this processor, and cannot be met on it.** The worker reads its weights at about 10 GB/s, where a bare loop read 10.7.
-The aim came from a Zen 4, where the old bursts cost a third. No Zen 4 was at hand. A prompt with AVX2 misses its aim of 1.1 too.
+The aim came from a Zen 4, where the old bursts cost a third. No Zen 4 was at hand.
+
+On the Zen 3, the program also had the schedule without a leader. These are all three runs of each. The builds ran side by side on one thread, and in turn on 30, with 0.13.1 first.
+
+| | 0.13.1, one thread | Now | 0.13.1, 30 threads | Now |
+|---|---|---|---|---|
+| Tokens/s after 30 tokens | 26.6, 26.8, 26.1 | 29.7, 30.0, 28.6 | 113, 125, 115 | 139, 143, 125 |
+| After 2,000 | 24.1, 26.9, 24.4 | 25.5, 31.0, 26.4 | 100, 107, 84 | 127, 122, 109 |
+| The prompt of 2,000, s | 13.3, 13.1, 13.2 | 13.1, 13.2, 13.5 | 1.18, 1.06, 1.17 | 1.09, 1.09, 1.24 |
+
+So with AVX2 a lone stream gains 1.11 on one thread and about 1.2 on 30, where the aim was 1.15. **A prompt gains nothing, and misses its aim of 1.1.** No answer was compared in these runs, and llama.cpp was not timed.
+
+## AMX in a whole worker
+
+These are on the idle Xeon with 30 threads, and with the schedule without a leader. Only `layer_bench` ran twice.
+
+| | 0.13.1 | AVX-512 | AMX | 0.13.1, AVX2 | AVX2 |
+|---|---|---|---|---|---|
+| `layer_bench`, 4 bits, ms | | 2.87, 2.37 | 1.85, 1.88 | | |
+| Granite's lone stream, tokens/s after 30 tokens; after 2,000 | 181; 134 | 193; 168 | 207; 182 | 147; 120 | 182; 144 |
+| Its prompt of 2,000, s | 0.65 | 0.64 | 0.52 | 1.48 | 1.44 |
+| A cluster of `scale` cut to 12 layers: tokens/s; p99 gap, ms | | 5,246; 89 | 5,248; 101 | | |
+
+The last line is one run of 3 s for each, with different seeds. It shows no gain from AMX.
 
 ## What was not kept
 
