@@ -83,22 +83,22 @@ class Share {
 
  private:
   size_t rows() const { return options_.streams + options_.prompt_rows; }
-  // That a row attends to in the mean layer.
-  double positions() const {
+  double mean_of_layers(const auto& amount) const {
     double sum = 0;
-    for (uint32_t layer = 0; layer < config_.layers; ++layer)
-      sum += config_.attends_to_all(layer) ? options_.context : std::min(options_.context, config_.window);
+    for (uint32_t layer = 0; layer < config_.layers; ++layer) sum += amount(LayerShape(config_, layer));
     return sum / config_.layers;
   }
   double multiply_adds() const {
-    const double outputs =
-        2.0 * (config_.query_heads + config_.kv_heads) * config_.head_size + config_.experts;
-    return rows() * (outputs * config_.hidden + 2 * positions() * config_.query_heads * config_.head_size) +
+    const double attention = mean_of_layers(
+        [&](const LayerShape& layer) { return layer.weights() + layer.multiply_adds(options_.context); });
+    return rows() * (attention + 1.0 * config_.experts * config_.hidden) +
            1.0 * (rows() + options_.visits) * config_.expert_weights();
   }
   double bytes() const {
-    return LayerWeights::bytes_for(config_) + ExpertWeights::bytes_for(config_, options_.experts) +
-           caches_.size() * positions() * config_.kv_heads * head_row_bytes(config_);
+    return 1.0 * LayerWeights::bytes_for(config_, 0, config_.layers) / config_.layers +
+           ExpertWeights::bytes_for(config_, options_.experts) +
+           caches_.size() *
+               mean_of_layers([&](const LayerShape& layer) { return layer.bytes_read(options_.context); });
   }
 
   // A second, if each thread takes whole experts' products with the mean rows, and never waits for another.
@@ -198,6 +198,7 @@ void run(const Options& options) {
   ModelConfig config = find_preset(options.preset).value();
   if (options.expert_bits == 4) config = with_four_bit_experts(config).value();
   config.layers = options.layers;
+  config.dense_layers = 0;
   // Weights are placed once, so only for the largest team.
   place_on_this_machine(std::ranges::max(options.threads));
   Share share(config, options);

@@ -32,12 +32,12 @@ Result<std::vector<Token>> read_tokens(const ModelConfig& config) {
 Result<> write_logits(const ModelFolder& model) {
   const Result<std::vector<Token>> tokens = read_tokens(model.config);
   if (!tokens) return tl::unexpected(tokens.error());
-  const Result<HeadWeights> head = HeadWeights::load(*model.weights);
-  if (!head) return tl::unexpected(head.error());
   ThreadPool pool(available_cores());
-  const Result<Trial> trial = try_text(*model.weights, *head, *tokens, pool);
+  const Result<Trial> trial = try_text(*model.weights, *tokens, pool);
   if (!trial) return tl::unexpected(trial.error());
   fmt::print(stderr, "{}\n", trial->verdict());
+  const Result<HeadWeights> head = HeadWeights::load(*model.weights);
+  if (!head) return tl::unexpected(head.error());
   const size_t row_bytes = hidden_bytes(model.config);
   Rows<int32_t> logits;
   for (ByteView rest = trial->hidden; !rest.empty();) {

@@ -11,15 +11,21 @@
 
 namespace moehub {
 
-// Prints once a second.
-inline auto progress_printer() {
-  return [next_report = SystemClock().now() + kSecond](uint64_t done, uint64_t total) mutable {
+// Passes on one report of progress a second.
+auto once_a_second(auto print) {
+  return [print, next_report = SystemClock().now() + kSecond](uint64_t done, uint64_t total) mutable {
     const Micros now = SystemClock().now();
     if (now < next_report) return;
     next_report = now + kSecond;
+    print(done, total);
+  };
+}
+
+inline auto progress_printer() {
+  return once_a_second([](uint64_t done, uint64_t total) {
     fmt::print(stderr, "writing weights: {} of {} MB ({}%)\n", done / 1'000'000, total / 1'000'000,
                100 * done / total);
-  };
+  });
 }
 
 inline Result<> print_written(const std::string& dir) {

@@ -25,9 +25,10 @@ constexpr uint32_t kLargestCrew = 16;
 
 // A row's multiply-adds in attention, over those of its projections. Every layer waits for both.
 inline double attention_at(const ModelConfig& model, uint32_t position) {
-  const double queries = 2.0 * model.query_heads * model.head_size;
-  const double matrices = model.hidden * (queries + 2.0 * model.kv_heads * model.head_size + model.experts);
-  return queries * position / model.full_attention_period / matrices;
+  // The last layer of a period attends to everything.
+  const LayerShape layer(model, model.full_attention_period - 1);
+  return layer.multiply_adds(position) / model.full_attention_period /
+         (layer.weights() + 1.0 * model.hidden * model.experts);
 }
 
 // A decoding row's time for both, over that of one without a context.

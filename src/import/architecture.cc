@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
+
+#include <fmt/format.h>
 
 #include "base/files.h"
 #include "base/json_text.h"
 #include "import/checkpoint_settings.h"
 #include "import/rope_settings.h"
 #include "import/row_encoding.h"
+#include "kernels/latent.h"
 #include "model/tensors.h"
 
 namespace moehub {
@@ -81,25 +85,112 @@ void read_qwen3(CheckpointSettings& settings, Family& family) {
   family.expert_names = {{"mlp.gate"}, fused_experts("mlp.gate")};
 }
 
-void read_glm(CheckpointSettings& settings, Family& family) {
+// GLM and DeepSeek have the same kind of experts. The arguments are the family's defaults.
+void read_sigmoid_experts(CheckpointSettings& settings, Family& family, uint32_t dense_layers,
+                          double routed_multiplier, ExpertGroups groups = {}) {
   ModelConfig& config = family.config;
   config.arithmetic = Arithmetic::kWholeRow;
   config.expert_width = settings.count("moe_intermediate_size");
-  config.kv_heads = settings.count("num_key_value_heads", 8);
-  config.head_norms = settings.flag("use_qk_norm", false);
   config.shared_width =
       std::min<uint64_t>(uint64_t{config.expert_width} * settings.count("n_shared_experts", 1), UINT32_MAX);
-  config.dense_layers = settings.count("first_k_dense_replace", 1);
+  config.dense_layers = settings.count("first_k_dense_replace", dense_layers);
   config.dense_width = config.dense_layers > 0 ? settings.count("intermediate_size") : 0;
   config.sigmoid_router = true;
+  groups = {settings.count("n_group", groups.count), settings.count("topk_group", groups.chosen)};
+  if (groups.chosen > groups.count) settings.refuse("topk_group", groups.chosen, "at most `n_group`");
+  if (groups.chosen < groups.count) config.expert_groups = groups;
   settings.expect("norm_topk_prob", true);
-  settings.expect("topk_group", settings.get("n_group", 1), 1);
   family.expert_names = {{"mlp.gate"}, fused_experts("mlp.gate")};
-  family.attention_input_biases = settings.flag("attention_bias", false);
   family.draft_layers = settings.count("num_nextn_predict_layers", settings.get("num_mtp_layers", 1));
-  family.routed_multiplier = settings.positive("routed_scaling_factor", 1);
+  family.routed_multiplier = settings.positive("routed_scaling_factor", routed_multiplier);
+}
+
+void read_glm(CheckpointSettings& settings, Family& family) {
+  read_sigmoid_experts(settings, family, 1, 1);
+  family.config.kv_heads = settings.count("num_key_value_heads", 8);
+  family.config.head_norms = settings.flag("use_qk_norm", false);
+  family.attention_input_biases = settings.flag("attention_bias", false);
   family.rope.turned_share = 0.5;
   family.epsilon = 1e-5;
+}
+
+// One name for each layer.
+json for_each_layer(const ModelConfig& config, const auto& name_of) {
+  json names = json::array();
+  for (uint32_t layer = 0; layer < std::min(config.layers, 1024U); ++layer) names.push_back(name_of(layer));
+  return names;
+}
+
+// After the experts.
+void read_latent_attention(CheckpointSettings& settings, Family& family) {
+  ModelConfig& config = family.config;
+  config.latent = {.query = settings.count("q_lora_rank"),
+                   .cached = settings.count("kv_lora_rank"),
+                   .plain_key = settings.count("qk_nope_head_dim"),
+                   .value = settings.count("v_head_dim")};
+  // These families' `head_dim` means nothing.
+  config.head_size = settings.count("qk_rope_head_dim");
+  config.kv_heads = 1;
+  config.key_bits = latent::kRotatedBits;
+  family.rope.is_latent = true;
+  settings.expect("num_key_value_heads", config.query_heads);
+  settings.expect("rope_interleave", true);
+  settings.expect("attention_bias", false);
+  settings.expect("mlp_bias", false);
+  // The makers' own code reads these, and transformers assumes them.
+  settings.expect("scoring_func", "sigmoid");
+  settings.expect("topk_method", "noaux_tc");
+  settings.expect("moe_layer_freq", 1);
+  settings.expect("mlp_layer_types", for_each_layer(config, [&](uint32_t layer) {
+                    return config.is_dense(layer) ? "dense" : "sparse";
+                  }));
+}
+
+// `types` says for each layer whether it has an index.
+void read_index(CheckpointSettings& settings, const json& types, ModelConfig& config) {
+  config.index = {.heads = settings.count("index_n_heads"), .count = settings.count("index_topk")};
+  for (uint32_t layer = 0; types.is_array() && layer < types.size(); ++layer) {
+    if (types[layer] == "full") config.index.layers.push_back(layer);
+  }
+  if (types !=
+      for_each_layer(config, [&](uint32_t layer) { return config.has_index(layer) ? "full" : "shared"; }))
+    settings.refuse("indexer_types", types, R"("full" or "shared" for each layer)");
+  settings.expect("index_head_dim", latent::kIndexSize);
+}
+
+void read_glm_lite(CheckpointSettings& settings, Family& family) {
+  read_sigmoid_experts(settings, family, 1, 1.8);
+  read_latent_attention(settings, family);
+  family.epsilon = 1e-5;
+}
+
+void read_glm_5(CheckpointSettings& settings, Family& family) {
+  read_sigmoid_experts(settings, family, 3, 2.5);
+  read_latent_attention(settings, family);
+  family.epsilon = 1e-5;
+  settings.expect("indexer_rope_interleave", true);
+  json types = settings.get("indexer_types");
+  if (types.is_null()) {
+    settings.expect("index_topk_pattern", nullptr);
+    const uint32_t period = std::max(settings.count("index_topk_freq", 1), 1U);
+    const uint32_t offset = settings.count("index_skip_topk_offset", 2);
+    types = for_each_layer(family.config, [&](uint32_t layer) {
+      return layer < offset || (layer + 1 - offset) % period == 0 ? "full" : "shared";
+    });
+  }
+  read_index(settings, types, family.config);
+}
+
+void read_deepseek(CheckpointSettings& settings, Family& family) {
+  read_sigmoid_experts(settings, family, 3, 2.5, {8, 4});
+  read_latent_attention(settings, family);
+}
+
+void read_deepseek_with_index(CheckpointSettings& settings, Family& family) {
+  read_deepseek(settings, family);
+  read_index(settings, for_each_layer(family.config, [](uint32_t /*layer*/) { return "full"; }),
+             family.config);
+  family.index_pairs_halves = true;
 }
 
 void read_gpt_oss(CheckpointSettings& settings, Family& family) {
@@ -110,9 +201,9 @@ void read_gpt_oss(CheckpointSettings& settings, Family& family) {
   config.head_size = settings.count("head_dim", 64);
   config.window = settings.count("sliding_window", 128);
   config.full_attention_period = 2;
-  json layer_types = json::array();
-  for (uint32_t layer = 0; layer < std::min(config.layers, 1024U); ++layer)
-    layer_types.push_back(config.attends_to_all(layer) ? "full_attention" : "sliding_attention");
+  const json layer_types = for_each_layer(config, [&](uint32_t layer) {
+    return config.attends_to_all(layer) ? "full_attention" : "sliding_attention";
+  });
   if (const json given = settings.get("layer_types", layer_types); given != layer_types)
     settings.refuse("layer_types", given, "sliding and full attention by turns");
   if (settings.get("rope_scaling", settings.get("rope_parameters")).is_null())
@@ -133,10 +224,15 @@ void read_gpt_oss(CheckpointSettings& settings, Family& family) {
   family.residual_scale = 1.0 / 16;
 }
 
-const std::map<std::string, void (*)(CheckpointSettings&, Family&)> kFamilies = {{"granitemoe", read_granite},
-                                                                                 {"qwen3_moe", read_qwen3},
-                                                                                 {"glm4_moe", read_glm},
-                                                                                 {"gpt_oss", read_gpt_oss}};
+const std::map<std::string, void (*)(CheckpointSettings&, Family&)> kFamilies = {
+    {"granitemoe", read_granite},
+    {"qwen3_moe", read_qwen3},
+    {"glm4_moe", read_glm},
+    {"glm4_moe_lite", read_glm_lite},
+    {"glm_moe_dsa", read_glm_5},
+    {"deepseek_v3", read_deepseek},
+    {"deepseek_v32", read_deepseek_with_index},
+    {"gpt_oss", read_gpt_oss}};
 
 ModelConfig read_common(CheckpointSettings& settings) {
   settings.expect("transformers_weights", nullptr);
@@ -193,6 +289,7 @@ void settle_arithmetic(CheckpointSettings& settings, const Encoding& encoding, F
   family.residual_multiplier *= family.residual_scale;
   family.turned_pairs = rope.turned_pairs(config.head_size);
   family.turned_multiplier = rope.strength;
+  family.query_multiplier *= rope.score_strength;
 
   if (!config.is_whole_row()) {
     config.rope_base = rope.base;
@@ -223,9 +320,11 @@ Result<Architecture> architecture_from_json(std::string_view text, const Encodin
     read_quantization(settings, family);
     settle_arithmetic(settings, encoding, family);
     if (encoding.arithmetic_version != 4 && family.config.is_whole_row())
-      return fail("needs version 4 of the arithmetic, as gpt-oss, GLM, YaRN and 4-bit experts all do");
+      return fail(
+          "needs version 4 of the arithmetic, as gpt-oss, GLM, DeepSeek, YaRN and 4-bit experts all do");
   } else {
-    settings.refuse("model_type", type, R"("granitemoe", "qwen3_moe", "glm4_moe" or "gpt_oss")");
+    settings.refuse("model_type", type,
+                    fmt::format("one of {}", fmt::join(std::views::keys(kFamilies), ", ")));
   }
   return check(settings, family.config).map([&]() -> Architecture { return family; });
 }

@@ -37,8 +37,9 @@ struct Architecture {
   // The router and the experts have biases, gates and ups alternate, and unpacked experts are transposed.
   bool gpt_oss_experts = false;
   bool mxfp4 = false;
-  uint32_t draft_layers = 0;  // after the last. They only guess tokens ahead, and change no answer
-  uint32_t turned_pairs = 0;  // of a head, by RoPE
+  bool index_pairs_halves = false;  // for RoPE, whereas latent attention pairs neighbours
+  uint32_t draft_layers = 0;        // after the last. They only guess tokens ahead, and change no answer
+  uint32_t turned_pairs = 0;        // of a head, by RoPE
   double turned_multiplier = 1;
   double embedding_multiplier = 1;
   double query_multiplier = 1;  // beyond the usual 1 / sqrt(head size)

@@ -53,8 +53,7 @@ Result<std::unique_ptr<ConvertedWeights>> ConvertedWeights::open(const std::file
   Result<Checkpoint> checkpoint = Checkpoint::open(dir);
   if (!checkpoint) return tl::unexpected(checkpoint.error());
   return recipes_for(*architecture, *checkpoint).map([&](Recipes recipes) {
-    return std::make_unique<ConvertedWeights>(architecture->config, std::move(*checkpoint),
-                                              std::move(recipes));
+    return std::make_unique<ConvertedWeights>(*architecture, std::move(*checkpoint), std::move(recipes));
   });
 }
 
@@ -107,11 +106,14 @@ Result<ConvertedWeights::SplitGains> ConvertedWeights::split_gains(const NormSha
 
 Result<> ConvertedWeights::convert_rows(const Recipe& recipe,
                                         const std::function<bool(const WeightRow&)>& convert) const {
+  const auto blaming = [&](const Ingredient& ingredient) {
+    return [&](const WeightRow& row) { return convert(row) ? Result<>() : too_large(ingredient.tensor); };
+  };
+  if (recipe.latent_part)
+    return latent_converter_.for_each_row_of(*recipe.latent_part, blaming(recipe.ingredients[0]));
   for (const Ingredient& ingredient : recipe.ingredients) {
-    Result<> converted = balancer_.for_each_balanced_row(ingredient, [&](const WeightRow& row) {
-      return convert(row) ? Result<>() : too_large(ingredient.tensor);
-    });
-    if (!converted) return converted;
+    if (Result<> converted = balancer_.for_each_balanced_row(ingredient, blaming(ingredient)); !converted)
+      return converted;
   }
   return {};
 }
@@ -122,16 +124,15 @@ Result<ConvertedWeights::Numbers> ConvertedWeights::convert_vector(const Recipe&
   double mean = 0;
   Numbers numbers;
   const auto add_to_mean = [&](const WeightRow& row) {
-    if (recipe.kind == Kind::kCentredVector)
-      mean += row.weights[0] * row.multiplier / static_cast<double>(count);
+    mean += row.weights[0] * row.multiplier / static_cast<double>(count);
     return true;
   };
   const auto add = [&](const WeightRow& row) {
     return add_rounded(row.weights[0] * row.multiplier - mean, limit, numbers);
   };
-  return convert_rows(recipe, add_to_mean).and_then([&] { return convert_rows(recipe, add); }).map([&] {
-    return std::move(numbers);
-  });
+  const Result<> centred =
+      recipe.kind == Kind::kCentredVector ? convert_rows(recipe, add_to_mean) : Result<>();
+  return centred.and_then([&] { return convert_rows(recipe, add); }).map([&] { return std::move(numbers); });
 }
 
 Result<> ConvertedWeights::convert_compact_rows(const Recipe& recipe, std::span<uint8_t> out) const {

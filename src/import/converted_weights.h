@@ -22,13 +22,15 @@ namespace moehub {
 // floating-point operations that IEEE 754 rounds exactly, so every machine gives the same bytes.
 class ConvertedWeights final : public TensorSource {
  public:
-  // Reads config.json and the shards' headers. An empty `name` means the checkpoint's model_type, and
+  // Reads config.json and the shards' headers. An empty `name` means the checkpoint's model_type.
   static Result<std::unique_ptr<ConvertedWeights>> open(const std::filesystem::path& dir,
                                                         const TextFiles& files, const std::string& name,
                                                         const Encoding& encoding);
 
-  ConvertedWeights(ModelConfig config, Checkpoint checkpoint, Recipes recipes)
-      : config_(std::move(config)), checkpoint_(std::move(checkpoint)), recipes_(std::move(recipes)) {}
+  ConvertedWeights(Architecture architecture, Checkpoint checkpoint, Recipes recipes)
+      : architecture_(std::move(architecture)),
+        checkpoint_(std::move(checkpoint)),
+        recipes_(std::move(recipes)) {}
 
   const ModelConfig& config() const override { return config_; }
   // A matrix's other tensors can be read once, after its weights.
@@ -51,10 +53,12 @@ class ConvertedWeights final : public TensorSource {
   // Stops at the first row for which `convert` is false, as one with weights that are too large.
   Result<> convert_rows(const Recipe& recipe, const std::function<bool(const WeightRow&)>& convert) const;
 
-  ModelConfig config_;
+  Architecture architecture_;
+  const ModelConfig& config_ = architecture_.config;
   Checkpoint checkpoint_;
   Recipes recipes_;
   Balancer balancer_{checkpoint_, recipes_};
+  LatentConverter latent_converter_{architecture_, checkpoint_};
   mutable std::mutex mutex_;
   mutable std::map<std::string, Numbers> unread_;
   mutable RoundingLoss loss_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/core.h>
+
 namespace moehub {
 namespace {
 
@@ -39,6 +41,19 @@ class SliceReader {
 };
 
 }  // namespace
+
+std::string layer_prefix(uint32_t layer) { return fmt::format("model.layers.{}.", layer); }
+
+Ingredient linear(const std::string& name, uint64_t rows, uint64_t columns, bool has_bias) {
+  return {.tensor = name + ".weight",
+          .shape = {rows, columns},
+          .rows = rows,
+          .bias = has_bias ? name + ".bias" : ""};
+}
+
+Ingredient numbers(std::string tensor, uint64_t count, double unit) {
+  return {.tensor = std::move(tensor), .shape = {count}, .rows = count, .multiplier = unit};
+}
 
 Result<> for_each_row(const Checkpoint& checkpoint, const Ingredient& ingredient, const RowVisitor& visit) {
   const size_t columns = ingredient.columns();

@@ -52,6 +52,12 @@ struct Ingredient {
   uint64_t rows_of_a_slice() const { return shape[shape.size() == 3 ? 1 : 0]; }
 };
 
+// "model.layers.7."
+std::string layer_prefix(uint32_t layer);
+// All of the matrix `name`.weight.
+Ingredient linear(const std::string& name, uint64_t rows, uint64_t columns, bool has_bias = false);
+Ingredient numbers(std::string tensor, uint64_t count, double unit = 1);
+
 // Its output is multiplier * dot(weights, input) + bias.
 struct WeightRow {
   size_t number = 0;  // within its ingredient

@@ -17,19 +17,6 @@ constexpr const char* kHead = "lm_head";
 constexpr double kSinkUnit = 256 * std::numbers::log2e;
 constexpr double kPreferenceUnit = 1 << 24;
 
-std::string layer_prefix(uint32_t layer) { return fmt::format("model.layers.{}.", layer); }
-
-Ingredient linear(const std::string& name, uint64_t rows, uint64_t columns, bool has_bias = false) {
-  return {.tensor = name + ".weight",
-          .shape = {rows, columns},
-          .rows = rows,
-          .bias = has_bias ? name + ".bias" : ""};
-}
-
-Ingredient numbers(std::string tensor, uint64_t count, double unit) {
-  return {.tensor = std::move(tensor), .shape = {count}, .rows = count, .multiplier = unit};
-}
-
 Ingredient times(double multiplier, Ingredient ingredient) {
   ingredient.multiplier *= multiplier;
   return ingredient;
@@ -57,7 +44,7 @@ class RecipeWriter {
   Recipes write() && {
     add_head();
     for (uint32_t layer = 0; layer < config_.layers; ++layer) {
-      add_attention(layer);
+      config_.is_latent() ? add_latent_attention(layer) : add_attention(layer);
       add_experts(layer);
     }
     return std::move(recipes_);
@@ -137,6 +124,36 @@ class RecipeWriter {
     if (!spec.sinks) return;
     Recipe& sinks = recipes_[spec.sinks->name] = {Kind::kVector};
     if (architecture_.sinks) sinks.ingredients = {numbers(at + "sinks", config_.query_heads, kSinkUnit)};
+  }
+
+  void add_latent_attention(uint32_t layer) {
+    const LayerSpec spec = layer_spec(config_, layer);
+    const LatentSpec& latent = spec.latent.value();
+    const LatentIngredients from(architecture_, layer);
+    const auto add_vector = [&](const TensorSpec& vector, const Ingredient& ingredient,
+                                LatentPart::Tensor tensor) {
+      recipes_[vector.name] = {
+          .kind = Kind::kVector, .ingredients = {ingredient}, .latent_part = {{layer, tensor}}};
+    };
+    const auto add_part = [&](const MatrixSpec& matrix, std::vector<Ingredient> ingredients,
+                              LatentPart::Tensor tensor) -> Recipe& {
+      Recipe& recipe = add_matrix(matrix, std::move(ingredients));
+      recipe.latent_part = {layer, tensor};
+      return recipe;
+    };
+    Recipe& latents = add_part(spec.qkv, {from.q_a_proj, from.kv_a_proj_with_mqa}, LatentPart::kLatents);
+    latents.norm = add_norm(spec.attention_norm, {from.input_layernorm.tensor});
+    add_vector(latent.query_norm, from.q_a_layernorm, LatentPart::kQueryNorm);
+    add_vector(latent.latent_norm, from.kv_a_layernorm, LatentPart::kLatentNorm);
+    Recipe& queries = add_part(latent.queries, {from.q_b_proj}, LatentPart::kQueries);
+    add_part(latent.fold, {from.kv_b_proj}, LatentPart::kFold);
+    add_part(latent.unfold, {from.kv_b_proj}, LatentPart::kUnfold).mixed_heads = config_.latent.cached;
+    add_part(spec.attention_output, {from.o_proj}, LatentPart::kOutput);
+    if (!latent.index_norm || !latent.index_bias) return;
+    latents.ingredients.insert(latents.ingredients.end(), {from.wk, from.weights_proj});
+    queries.ingredients.push_back(from.wq_b);
+    add_vector(*latent.index_norm, from.k_norm, LatentPart::kIndexNorm);
+    add_vector(*latent.index_bias, from.k_norm_bias, LatentPart::kIndexBias);
   }
 
   ExpertIngredients separate_expert(const std::string& at, uint64_t width) const {

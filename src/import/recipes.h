@@ -9,6 +9,7 @@
 
 #include "import/architecture.h"
 #include "import/ingredient.h"
+#include "import/latent_conversion.h"
 #include "model/tensors.h"
 
 namespace moehub {
@@ -34,7 +35,8 @@ struct Recipe {
   std::vector<Ingredient> ingredients;
   NormShare norm;  // this one, or the one before this matrix
   MatrixSpec matrix;
-  uint32_t mixed_heads = 0;  // the size of the heads that its input arrives mixed by, if it does
+  uint32_t mixed_heads = 0;               // the size of the heads that its input arrives mixed by, if it does
+  std::optional<LatentPart> latent_part;  // gives the rows, instead of the ingredients themselves
 };
 
 // By the name of the first tensor that each makes.

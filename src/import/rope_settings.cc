@@ -44,8 +44,30 @@ void read_yarn(CheckpointSettings& settings, json& given, RopeSettings& rope) {
       .slow_turns = number("beta_slow", 1),
       .truncates = take(given, "truncate", true) != false};
   if (yarn.factor < 1) settings.refuse("factor", yarn.factor, "1 or more");
-  rope.strength = number("attention_factor", 1 + 0.1 * std::log(yarn.factor));
   rope.yarn = yarn;
+  const auto strength_at = [&](double rate) { return 1 + 0.1 * rate * std::log(yarn.factor); };
+  double strength = strength_at(1);
+  if (rope.is_latent && given.contains("mscale") && given.contains("mscale_all_dim")) {
+    const double of_all = strength_at(number("mscale_all_dim", nullptr));
+    strength = strength_at(number("mscale", nullptr)) / of_all;
+    rope.score_strength = of_all * of_all;
+  }
+  rope.strength = number("attention_factor", strength);
+}
+
+// LongRoPE changes from one list of factors to another at some length, which no cache can follow. With equal
+// lists it only gives each pair a speed of its own.
+void read_slowdowns(CheckpointSettings& settings, json& given, RopeSettings& rope) {
+  const json factors = take(given, "short_factor", nullptr);
+  if (const json later = take(given, "long_factor", nullptr); later != factors)
+    settings.refuse("long_factor", later, "it to equal `short_factor`");
+  if (!factors.is_array() || factors.size() != settings.count("qk_rope_head_dim") / 2)
+    return settings.refuse("short_factor", factors, "one for each pair");
+  for (const json& factor : factors) rope.slowdowns.push_back(settings.above_zero("short_factor", factor));
+  rope.strength = settings.above_zero("attention_factor", take(given, "attention_factor", nullptr));
+  // They only decide when the lists change, and the default of `attention_factor`.
+  given.erase("factor");
+  given.erase("original_max_position_embeddings");
 }
 
 }  // namespace
@@ -56,8 +78,9 @@ std::vector<uint32_t> RopeSettings::turns(uint32_t head_size) const {
   std::vector<uint32_t> table(head_size / 2);
   for (uint32_t pair = 0; pair < pairs; ++pair) {
     const double slowed = yarn ? slowed_share(*yarn, base, pairs, pair) * (1 - 1 / yarn->factor) : 0;
-    const double radians = std::pow(base, -1.0 * pair / pairs) * (1 - slowed);
-    table[pair] = static_cast<uint32_t>(std::rint(std::ldexp(radians / kTurn, 32)));
+    const double radians =
+        std::pow(base, -1.0 * pair / pairs) * (1 - slowed) / (slowdowns.empty() ? 1 : slowdowns[pair]);
+    table[pair] = std::llrint(std::ldexp(std::fmod(radians / kTurn, 1), 32));
   }
   return table;
 }
@@ -75,7 +98,9 @@ RopeSettings read_rope(CheckpointSettings& settings, RopeSettings defaults) {
       share = take(given, "partial_rotary_factor", share);
       const json type = take(given, "rope_type", take(given, "type", "default"));
       if (type == "yarn") read_yarn(settings, given, rope);
-      if (given.empty() && (type == "yarn" || type == "default")) continue;
+      const bool has_slowdowns = type == "longrope" && rope.is_latent;
+      if (has_slowdowns) read_slowdowns(settings, given, rope);
+      if (given.empty() && (type == "yarn" || type == "default" || has_slowdowns)) continue;
     }
     settings.refuse(key, settings.get(key), "RoPE without scaling, or with plain YaRN");
   }

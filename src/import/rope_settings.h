@@ -23,6 +23,10 @@ struct RopeSettings {
   double turned_share = 1;  // of a head's dimensions
   double strength = 1;      // multiplies those, in queries and in keys
   std::optional<Yarn> yarn;
+  // Only with latent attention can the last two be set.
+  bool is_latent = false;
+  double score_strength = 1;      // multiplies whole scores
+  std::vector<double> slowdowns;  // one for each pair, or none
 
   uint32_t turned_pairs(uint32_t head_size) const {
     return static_cast<uint32_t>(head_size * turned_share) / 2;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 
@@ -20,11 +21,13 @@ struct Trial {
   std::string verdict() const;
 };
 
-// Holds one layer at a time, so the model need not fit in memory. The tokens must be in the vocabulary.
-Result<Trial> try_text(const TensorSource& weights, const HeadWeights& head, std::span<const Token> tokens,
-                       ThreadPool& pool);
+using LayerProgress = std::function<void(uint64_t layers_done, uint64_t layers)>;
+
+// Holds few weights at a time, so the model need not fit in memory. The tokens must be in the vocabulary.
+Result<Trial> try_text(const TensorSource& weights, std::span<const Token> tokens, ThreadPool& pool,
+                       const LayerProgress& progress = {});
 
 // The verdict on a few tokens from all over the vocabulary.
-Result<std::string> check_saturation(const TensorSource& weights);
+Result<std::string> check_saturation(const TensorSource& weights, const LayerProgress& progress);
 
 }  // namespace moehub

@@ -5,16 +5,12 @@
 #include <optional>
 
 #include "kernels/cloned.h"
+#include "kernels/weighing.h"
 
 namespace moehub::whole_row {
 namespace {
 
 constexpr plain::Steps kWide(Arithmetic::kWide);
-constexpr int32_t kLimit = kWholeRowRanges.value_limit;
-
-inline int32_t saturate(int64_t value) { return std::clamp<int64_t>(value, -kLimit, kLimit); }
-// For any shift from 0 up, of a value under 2^61.
-inline int64_t rounded(int64_t value, int shift) { return round_shift(value, std::min(shift, 62)); }
 
 MOEHUB_CLONED Quantized divide(ValueView values, Step by) {
   const uint32_t step = by.mantissa << by.exponent;
@@ -24,16 +20,6 @@ MOEHUB_CLONED Quantized divide(ValueView values, Step by) {
   const double raised = step * (kOffset + 0.5);
   for (size_t i = 0; i < values.size(); ++i)
     out.values[i] = static_cast<int32_t>((values[i] + raised) / step) - kOffset;
-  return out;
-}
-
-MOEHUB_CLONED Quantized quantize_mixed(ValueView values, int32_t limit) {
-  const int cut = excess_bits(plain::largest_magnitude(values), 30 - MixStages(values.size()).count());
-  Values mixed(values.size());
-  for (size_t i = 0; i < mixed.size(); ++i) mixed[i] = values[i] >> cut;
-  mix(std::span(mixed));
-  Quantized out = divide(mixed, Step::to_reach(plain::largest_magnitude(mixed), limit));
-  out.step.exponent += cut;
   return out;
 }
 
@@ -92,19 +78,6 @@ inline int32_t rescale(int32_t sum, Step step, int32_t scale, int32_t bias) {
   return saturate((std::clamp<int64_t>(product, INT32_MIN, INT32_MAX) << std::min(-shift, 31)) + bias);
 }
 
-// Sums in units of 2^top.
-struct Tally {
-  std::vector<int64_t> sums;
-  int top = 0;
-
-  void fold(ValueView later, int later_top) {
-    const int both = std::max(top, later_top);
-    for (size_t i = 0; i < later.size(); ++i)
-      sums[i] = rounded(sums[i], both - top) + rounded(later[i], both - later_top);
-    top = both;
-  }
-};
-
 struct Chunk {
   std::vector<int16_t> keys;
   std::vector<int8_t> values;
@@ -131,40 +104,22 @@ MOEHUB_CLONED Chunk read_chunk(ByteView rows, HeadShape shape) {
   return chunk;
 }
 
-// One query's softmax, part of the way through its chunks.
-struct Softmax {
-  Quantized query;
-  Tally total;
-  Tally weighted;
-};
-
-MOEHUB_CLONED void add_chunk(const Chunk& chunk, HeadShape shape, Softmax& softmax) {
+MOEHUB_CLONED void add_chunk(const Chunk& chunk, HeadShape shape, const Quantized& query,
+                             ChunkFolder& folder) {
   const size_t size = shape.size;
-  const Quantized& query = softmax.query;
-  const int drop = 2 * (shape.key_bits - 8);
-  const int shift = 20 + ceil_log2(size) - drop - query.step.exponent;
+  const Scorer score(query.step, size, 2 * (shape.key_bits - 8));
   Values scores(chunk.key_steps.size());
-  int top = INT32_MIN;
-  int high = INT32_MIN;
-  for (size_t t = 0; t < scores.size(); ++t) {
-    const Step key = chunk.key_steps[t];
-    const int32_t product = dot(&chunk.keys[t * size], query.values.data(), size) >> drop;
-    scores[t] = product * query.step.mantissa * key.mantissa >> std::clamp(shift - key.exponent, 0, 31);
-    top = std::max(top, scores[t] >> 8);
-    high = std::max(high, (scores[t] >> 8) + chunk.value_steps[t].exponent);
-  }
-  int32_t total = 0;
+  for (size_t t = 0; t < scores.size(); ++t)
+    scores[t] = score(dot(&chunk.keys[t * size], query.values.data(), size), chunk.key_steps[t]);
+  std::vector<int16_t> weights(scores.size());
+  const ChunkTotal total = weigh_chunk(scores, chunk.value_steps.data(), weights.data());
   Values sums(size);
   for (size_t t = 0; t < scores.size(); ++t) {
-    const Step value = chunk.value_steps[t];
-    const int octave = scores[t] >> 8;
-    total += power(scores[t]) >> std::min(top - octave, 31);
-    const int16_t weight = rounded(power(scores[t]) * value.mantissa, 8 + high - octave - value.exponent);
+    const int16_t weight = weights[t];
     const int8_t* const values = &chunk.values[t * size];
     for (size_t i = 0; i < size; ++i) sums[i] += weight * values[i];
   }
-  softmax.total.fold({&total, 1}, top);
-  softmax.weighted.fold(sums, high);
+  folder.add(total, sums.data());
 }
 
 }  // namespace
@@ -211,6 +166,16 @@ Values swiglu(ValueView gate_up, const Gating& gating) {
   return kWide.swiglu(limited);
 }
 
+MOEHUB_CLONED Quantized quantize_mixed(ValueView values, int32_t limit) {
+  const int cut = excess_bits(plain::largest_magnitude(values), 30 - MixStages(values.size()).count());
+  Values mixed(values.size());
+  for (size_t i = 0; i < mixed.size(); ++i) mixed[i] = values[i] >> cut;
+  mix(std::span(mixed));
+  Quantized out = divide(mixed, Step::to_reach(plain::largest_magnitude(mixed), limit));
+  out.step.exponent += cut;
+  return out;
+}
+
 Quantized quantize(ValueView values, uint32_t outliers) {
   if (outliers == 0) return quantize_mixed(values, kByteLimit);
   Values sizes(values.size());
@@ -238,7 +203,7 @@ MOEHUB_CLONED void multiply(const MatrixView& matrix, std::span<const Quantized>
   const size_t outputs = matrix.scales.size();
   const size_t row_bytes = matrix.weights.size() / outputs;
   const size_t blocks = matrix.factors.size() / outputs;
-  const int32_t limit = output == OutputKind::kLogits ? kLogitLimit : kLimit;
+  const int32_t limit = output == OutputKind::kLogits ? kLogitLimit : kWholeRowRanges.value_limit;
   std::optional<FourBitRow> four_bits;
   if (blocks > 0) four_bits.emplace(matrix.codes, blocks * kFactorBlock);
   for (size_t row = 0; row < outputs; ++row) {
@@ -270,23 +235,18 @@ void make_cache_row(ValueView key, ValueView value, HeadShape shape, uint8_t* ro
 
 Values attend(ValueView queries, ValueView sinks, HeadShape shape, uint32_t first, uint32_t last,
               const CacheRows& rows) {
-  constexpr int kBelowAll = -(1 << 30);
-  std::vector<Softmax> heads(sinks.size());
-  for (size_t head = 0; head < heads.size(); ++head) {
-    heads[head] = {quantize_mixed(queries.subspan(head * shape.size, shape.size), shape.key_limit()),
-                   {{power(sinks[head])}, sinks[head] >> 8},
-                   {std::vector<int64_t>(shape.size), kBelowAll}};
+  std::vector<std::pair<Quantized, ChunkFolder>> heads;
+  for (size_t head = 0; head < sinks.size(); ++head) {
+    heads.emplace_back(quantize_mixed(queries.subspan(head * shape.size, shape.size), shape.key_limit()),
+                       ChunkFolder(shape.size, sinks[head]));
   }
   for (uint32_t start = first / kChunkRows * kChunkRows; start <= last; start += kChunkRows) {
     const Chunk chunk =
         read_chunk(rows(std::max(start, first), std::min(start + kChunkRows, last + 1)), shape);
-    for (Softmax& head : heads) add_chunk(chunk, shape, head);
+    for (auto& [query, folder] : heads) add_chunk(chunk, shape, query, folder);
   }
-  Values out;
-  for (const auto& [query, total, weighted] : heads) {
-    const auto [factor, shift] = attention_rescaling(total.sums[0], total.top, weighted.top);
-    for (const int64_t sum : weighted.sums) out.push_back(saturate(round_shift(sum * factor, shift)));
-  }
+  Values out(queries.size());
+  for (size_t head = 0; head < heads.size(); ++head) heads[head].second.write(&out[head * shape.size]);
   return out;
 }
 

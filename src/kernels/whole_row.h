@@ -16,6 +16,12 @@ namespace moehub::whole_row {
 using plain::Values;
 using plain::ValueView;
 
+inline int32_t saturate(int64_t value) {
+  return std::clamp<int64_t>(value, -kWholeRowRanges.value_limit, kWholeRowRanges.value_limit);
+}
+// For any shift from 0 up, of a value under 2^61.
+inline int64_t rounded(int64_t value, int shift) { return round_shift(value, std::min(shift, 62)); }
+
 // What a quantized value of 1 stands for: mantissa * 2^exponent.
 struct Step {
   int32_t mantissa = 0;  // under 16
@@ -135,6 +141,7 @@ Values rotate(ValueView head, const Rotation& rotation);
 // The first half of `gate_up` gates the second.
 Values swiglu(ValueView gate_up, const Gating& gating);
 
+Quantized quantize_mixed(ValueView values, int32_t limit);
 // Mixes the row if `outliers` is 0. Otherwise that many values may exceed a byte.
 Quantized quantize(ValueView values, uint32_t outliers = 0);
 // quantized_bytes() long.

@@ -14,7 +14,7 @@ Batch::Batch(const ModelConfig& config, ThreadPool* pool)
 void Batch::clear() {
   places_.clear();
   caches_.clear();
-  export_count_ = 0;
+  exports_end_ = {};
 }
 
 void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden) {
@@ -27,36 +27,36 @@ void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, 
   if (earlier < rows()) places_[earlier].alone = false;
   caches_.resize(rows() + count, cache);
   for (uint32_t i = 0; i < count; ++i)
-    places_.push_back({cache, first_position + i, count, export_count_ + i, alone});
-  export_count_ += count * cache->row_bytes(true) / head_row_bytes(config_);
-  if (export_parities_.size() < export_count_) {
-    export_parities_.resize(export_count_);
-    exports_.resize(export_count_ * head_row_bytes(config_));
-  }
+    places_.push_back({cache, first_position + i, count, i, exports_end_, alone});
+  exports_end_.index += count * cache->heads();
+  exports_end_.offset += count * cache->row_bytes(true);
+  if (export_parities_.size() < exports_end_.index) export_parities_.resize(exports_end_.index);
+  if (exports_.size() < exports_end_.offset) exports_.resize(exports_end_.offset);
   rotations_.reshape(rows(), 2);
+  if (config_.index.count == 0) return;
+  if (selections_.size() < rows()) selections_.resize(rows());
+  for (size_t row = rows() - count; row < rows(); ++row) selections_[row].clear();
 }
 
 void Batch::drop_rows_from(size_t first) {
-  export_count_ = places_[first].export_at;
+  exports_end_ = places_[first].run_export;
   places_.resize(first);
   caches_.resize(first);
 }
 
 SealedRows Batch::cache_rows(size_t row) const {
   const size_t next = row + places_[row].run_length;
-  return exported(places_[row].export_at, next < rows() ? places_[next].export_at : export_count_);
+  return exported(places_[row].run_export, next < rows() ? places_[next].run_export : exports_end_);
 }
 
 SealedRows Batch::cache_rows(size_t row, uint32_t layer) const {
   const Place& place = places_[row];
-  const size_t first = place.export_at + place.cache->export_index(layer, 0, place.run_length);
-  return exported(first, first + size_t{place.run_length} * config_.kv_heads);
+  return exported(export_of(place, layer, 0), export_of(place, layer, config_.kv_heads));
 }
 
-SealedRows Batch::exported(size_t first, size_t end) const {
-  const size_t size = head_row_bytes(config_);
-  return {ByteView(exports_).first(end * size).subspan(first * size),
-          byte_parity(parity_of(export_parities_.data() + first, end - first))};
+SealedRows Batch::exported(ExportMark first, ExportMark end) const {
+  return {ByteView(exports_).first(end.offset).subspan(first.offset),
+          byte_parity(parity_of(export_parities_.data() + first.index, end.index - first.index))};
 }
 
 ExpertRows Batch::expert_rows(const QuantizedRows& inputs, size_t first, size_t end) {

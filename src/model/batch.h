@@ -11,6 +11,7 @@
 #include "kernels/rows.h"
 #include "model/experts.h"
 #include "model/hidden.h"
+#include "model/latent_attention.h"
 #include "model/span_cache.h"
 #include "model/weights.h"
 
@@ -76,12 +77,19 @@ class Batch {
   SealedRows cache_rows(size_t row, uint32_t layer) const;
 
  private:
+  // In the exports: so many rows of one head, and their bytes.
+  struct ExportMark {
+    size_t index = 0;
+    size_t offset = 0;
+  };
+
   struct Place {
     SpanCache* cache = nullptr;
     uint32_t position = 0;
     uint32_t run_length = 0;  // of its add_rows()
-    size_t export_at = 0;     // of its first head's row, among those in exports_
-    bool alone = false;       // no other row of the batch has its cache
+    uint32_t within_run = 0;
+    ExportMark run_export;  // where that add_rows() begins
+    bool alone = false;     // no other row of the batch has its cache
     bool has_rotations = false;
   };
 
@@ -101,9 +109,16 @@ class Batch {
     return config_.expert_outliers > 0 ? mixed_inputs_ : expert_inputs_;
   }
   void check_numbers() const;
-  SealedRows exported(size_t first, size_t end) const;
+  static ExportMark export_of(const Place& place, uint32_t layer, uint32_t kv_head) {
+    const SpanCache& cache = *place.cache;
+    return {place.run_export.index + cache.export_index(layer, kv_head, place.run_length) + place.within_run,
+            place.run_export.offset + cache.export_offset(layer, kv_head, place.run_length) +
+                place.within_run * cache.row_shape(layer).head_bytes()};
+  }
+  SealedRows exported(ExportMark first, ExportMark end) const;
   void make_room(const LayerWeights& weights);
   Attention attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const;
+  LatentRow latent_row(const LayerWeights& weights, size_t row, const int32_t* latents);
 
   // It finishes the chain, and leaves check_numbers() to its caller.
   void run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count);
@@ -111,7 +126,7 @@ class Batch {
   void run_dense(Chain& chain, const LayerWeights& weights, RowRun run);
   void share_rows(Chain& chain, const LayerWeights& weights, size_t count);
   void project(Chain& chain, const LayerWeights& weights, RowRun run, int32_t* qkv);
-  RowsView attend(Chain& chain, const LayerWeights& weights, RowRun run, const int32_t* qkv) const;
+  RowsView attend(Chain& chain, const LayerWeights& weights, RowRun run, const int32_t* qkv);
   void route(Chain& chain, const LayerWeights& weights, RowRun run, RowsView attended);
   void compact_rows(Chain& chain);
 
@@ -119,6 +134,7 @@ class Batch {
   void find_heads(const LayerWeights& weights, RowRun run, HeadCache* heads, bool attends_next) const;
   void begin_layer(RowRun run);
   void write_heads(const LayerWeights& weights, RowRun run, const HeadCache* heads, int32_t* qkv);
+  void write_latents(const LayerWeights& weights, RowRun run, const int32_t* latents);
   void normalize_for_experts(const LayerWeights& weights, RowRun run);
 
   ModelConfig config_;
@@ -130,7 +146,8 @@ class Batch {
   Rows<Rotation> rotations_;              // the query's and the key's
   Bytes exports_;                         // never shrinks, since growing clears it
   Bytes export_parities_;                 // one for each head's row
-  size_t export_count_ = 0;
+  ExportMark exports_end_;
+  std::vector<std::vector<uint32_t>> selections_;  // by row, if the model has an index; never shrinks
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;
   Rows<int32_t> projected_;            // by project_from()

@@ -14,6 +14,7 @@ struct Scratch {
   QuantizedRows normalized;
   Rows<int32_t> qkv;
   std::vector<Attention> attentions;
+  std::vector<LatentRow> latent_rows;
   Rows<int32_t> attended;
   QuantizedRows quantized;
   Rows<int32_t> logits;
@@ -162,7 +163,7 @@ void Batch::project(Chain& chain, const LayerWeights& weights, RowRun run, int32
   const bool is_alone = !chain.pool();
   chain.each_row(run.size(), 2 * config_.hidden, [=, this, &weights, &kernel](size_t from, size_t to) {
     const RowRun part = run.part(from, to);
-    find_heads(weights, part, &heads[from * config_.kv_heads], is_alone);
+    if (!config_.is_latent()) find_heads(weights, part, &heads[from * config_.kv_heads], is_alone);
     begin_layer(part);
     kernel.normalize(residuals_.view(part.first, part.size()),
                      {weights.attention_gains_.data(), config_.norm_epsilon}, config_.hidden,
@@ -171,6 +172,8 @@ void Batch::project(Chain& chain, const LayerWeights& weights, RowRun run, int32
   multiply(chain, kernel,
            std::array{Product{weights.qkv_, normalized, run.size(), qkv, weights.qkv_.outputs}});
   chain.each_row(run.size(), weights.qkv_.outputs, [=, this, &weights](size_t from, size_t to) {
+    if (config_.is_latent())
+      return write_latents(weights, run.part(from, to), qkv + from * weights.qkv_.outputs);
     write_heads(weights, run.part(from, to), &heads[from * config_.kv_heads],
                 qkv + from * weights.qkv_.outputs);
   });
@@ -222,19 +225,38 @@ void Batch::write_heads(const LayerWeights& weights, RowRun run, const HeadCache
     }
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head, ++heads) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
-      const size_t index =
-          place.export_at + place.cache->export_index(weights.layer(), kv_head, place.run_length);
-      uint8_t* cache_row = &exports_[index * heads->shape.row_bytes()];
+      const auto [index, offset] = export_of(place, weights.layer(), kv_head);
+      uint8_t* cache_row = &exports_[offset];
       kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], heads->shape, cache_row);
       export_parities_[index] = heads->write(place.position, cache_row);
     }
   }
 }
 
+LatentRow Batch::latent_row(const LayerWeights& weights, size_t row, const int32_t* latents) {
+  return {places_[row].cache->latents(weights.layer()), places_[row].position, latents,
+          config_.index.count > 0 ? &selections_[row] : nullptr};
+}
+
+void Batch::write_latents(const LayerWeights& weights, RowRun run, const int32_t* latents) {
+  for (size_t row = run.first; row < run.end; ++row, latents += weights.qkv_.outputs) {
+    const auto [index, offset] = export_of(places_[row], weights.layer(), 0);
+    export_parities_[index] =
+        remember_latent(config_, weights.latent_, latent_row(weights, row, latents), &exports_[offset]);
+  }
+}
+
 // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
-RowsView Batch::attend(Chain& chain, const LayerWeights& weights, RowRun run, const int32_t* qkv) const {
+RowsView Batch::attend(Chain& chain, const LayerWeights& weights, RowRun run, const int32_t* qkv) {
   Scratch& scratch = chain.scratch<Scratch>();
   scratch.attended.reshape(run.size(), weights.attention_output_.inputs);
+  if (config_.is_latent()) {
+    scratch.latent_rows.clear();
+    for (size_t i = 0; i < run.size(); ++i)
+      scratch.latent_rows.push_back(latent_row(weights, run.first + i, qkv + i * weights.qkv_.outputs));
+    attend_latent(chain, config_, weights.latent_, scratch.latent_rows, scratch.attended[0]);
+    return scratch.attended.view(0, run.size());
+  }
   scratch.attentions.clear();
   for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
     for (size_t i = 0; i < run.size(); ++i) {
@@ -268,7 +290,8 @@ void Batch::route(Chain& chain, const LayerWeights& weights, RowRun run, RowsVie
   const Product logits{weights.router_,   &dense_inputs()[run.first], run.size(),
                        scratch.logits[0], scratch.logits.width(),     OutputKind::kLogits};
   multiply_by_rows(chain, kernel, logits);
-  const Router router{config_.experts, config_.experts_per_token, weights.preferences_.data()};
+  const Router router{config_.experts, config_.experts_per_token, weights.preferences_.data(),
+                      config_.expert_groups};
   chain.each_row(run.size(), 8 * config_.experts, [=, this, &kernel](size_t from, size_t to) {
     kernel.route({logits.out + from * logits.out_stride, to - from, logits.out_stride}, router,
                  choices_[run.first + from]);

@@ -66,6 +66,21 @@ void visit_fields(auto& config, const auto& visit) {
   visit("expert_outliers", config.expert_outliers);
 }
 
+// Calls `visit(key, field, its value if the key is absent)` for each key that only the models which use its
+// mechanism have. So adding one changes no other model's fingerprint.
+void visit_optional_fields(auto& config, const auto& visit) {
+  if (!config.is_whole_row()) return;
+  visit("expert_groups", config.expert_groups.count, 1U);
+  visit("chosen_groups", config.expert_groups.chosen, 1U);
+  visit("query_latent_size", config.latent.query, 0U);
+  visit("latent_size", config.latent.cached, 0U);
+  visit("plain_key_size", config.latent.plain_key, 0U);
+  visit("value_size", config.latent.value, 0U);
+  visit("index_heads", config.index.heads, 0U);
+  visit("index_count", config.index.count, 0U);
+  visit("index_layers", config.index.layers, std::vector<uint32_t>());
+}
+
 template <typename Integer>
 bool holds(const json& value) {
   if (value.is_number_unsigned()) return std::in_range<Integer>(value.get<uint64_t>());
@@ -115,12 +130,16 @@ json object_of(const ModelConfig& config) {
   for (const Dimension& dimension : kDimensions) object[dimension.key] = config.*dimension.member;
   if (config.arithmetic != Arithmetic::kNarrow) object["arithmetic_version"] = config.arithmetic_version();
   visit_fields(config, [&](const char* key, const auto& field) { object[key] = field; });
+  visit_optional_fields(config, [&](const char* key, const auto& field, const auto& if_absent) {
+    if (field != if_absent) object[key] = field;
+  });
   return object;
 }
 
 // A later program may give version 4 another mechanism, under a key that only the models which use it have.
 Result<> refuse_unknown_keys(const json& object, const ModelConfig& config) {
-  const json known = object_of(config);
+  json known = object_of(config);
+  visit_optional_fields(config, [&](const char* key, const auto& field, const auto&) { known[key] = field; });
   for (const auto& [key, value] : object.items()) {
     if (!known.contains(key))
       return fail(fmt::format("has `{:.100}`, which this program does not know", key));
@@ -135,6 +154,9 @@ Result<> read_fields(json& object, ModelConfig& config) {
   };
   for (const auto& [key, member] : kDimensions) read(key, config.*member);
   visit_fields(config, read);
+  visit_optional_fields(config, [&](const char* key, auto& field, const auto&) {
+    if (object.contains(key)) read(key, field);
+  });
   if (!outcome || !config.is_whole_row()) return outcome;
   config.shared_expert = config.shared_width > 0;
   return refuse_unknown_keys(object, config);

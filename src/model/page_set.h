@@ -6,9 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "kernels/layouts.h"
 #include "kernels/page_pool.h"
-#include "model/config.h"
+#include "model/layer_shape.h"
 
 namespace moehub {
 
@@ -20,26 +19,22 @@ uint32_t ring_slack(const ModelConfig& config);
 // Where all of this process's caches are.
 PagePool& cache_pool();
 
-// A step reads every earlier row of the full layers, but only the latest of the window layers.
-enum LayerKind : uint8_t { kFullLayers, kWindowLayers };
-inline constexpr std::array kLayerKinds{kFullLayers, kWindowLayers};
-
 constexpr uint32_t blocks_for(uint32_t positions) { return round_up(positions, kBlockRows) / kBlockRows; }
+
+// One for each layer. Every block of a span shares them.
+using RowShapes = std::shared_ptr<const std::vector<RowShape>>;
 
 // How the rows of consecutive layers lie in pages.
 struct SpanShape {
   SpanShape(const ModelConfig& config, uint32_t first, uint32_t layer_count);
 
   bool has_windows() const { return layers[kWindowLayers] > 0; }
-  // These two are in memory, with the parities.
-  size_t page_bytes() const { return kv_heads * head.bytes_in_a_page(); }
-  size_t block_bytes(LayerKind kind) const { return layers[kind] * page_bytes(); }
+  // In memory, with the parities.
+  size_t block_bytes(LayerKind kind) const { return page_bytes[kind]; }
   // These two are without them: of a block on disk, and of one position in a message.
-  size_t copy_bytes(LayerKind kind) const {
-    return size_t{kBlockRows} * layers[kind] * kv_heads * head.row_bytes();
-  }
+  size_t copy_bytes(LayerKind kind) const { return kBlockRows * position_bytes[kind]; }
   size_t row_bytes(bool with_window_layers) const {
-    return (copy_bytes(kFullLayers) + (with_window_layers ? copy_bytes(kWindowLayers) : 0)) / kBlockRows;
+    return position_bytes[kFullLayers] + (with_window_layers ? position_bytes[kWindowLayers] : 0);
   }
   // The first position of the window layers that a step at `position` reads.
   uint32_t window_start(uint32_t position) const { return position - std::min(position, window - 1); }
@@ -54,9 +49,11 @@ struct SpanShape {
   size_t bytes_for(uint32_t positions) const;
 
   uint32_t first_layer;
-  std::array<uint16_t, 2> layers{};  // by kind
-  HeadShape head;
-  uint16_t kv_heads;
+  // These four are by kind. The last two are sums over the layers.
+  std::array<uint16_t, 2> layers{};
+  std::array<RowShapes, 2> rows;
+  std::array<size_t, 2> position_bytes{};
+  std::array<size_t, 2> page_bytes{};
   uint32_t window = 1;  // so without window layers no earlier row is read
   uint32_t slack;
 };
@@ -74,8 +71,9 @@ class PageSet {
                                                         size_t blocks);
 
   std::span<uint8_t* const> pages() const { return pages_; }
-  size_t bytes() const { return pages_.size() * page_bytes(); }
-  // A copy has all pages in turn, as they lie in memory but for their parities.
+  size_t bytes() const;
+  // A copy has all pages in turn, without their parities: heads as they lie in memory, and latents row by
+  // row.
   void copy_to(uint8_t* out) const;
   // The parities are those of `in`, so check that afterwards.
   void copy_from(const uint8_t* in);
@@ -83,14 +81,13 @@ class PageSet {
   void check_copy(const uint8_t* copy) const;
 
  private:
-  PageSet(const SpanShape& shape, std::vector<uint8_t*> pages);
+  PageSet(RowShapes rows, std::vector<uint8_t*> pages);
 
-  size_t page_bytes() const { return kv_heads_ * head_.bytes_in_a_page(); }
-  // In the order of a copy.
+  size_t page_bytes(size_t layer) const { return (*rows_)[layer].page_bytes(); }
+  // Gives each head's cache, and where its rows begin in a copy.
   void for_each_head(const auto& visit) const;
 
-  HeadShape head_;
-  uint16_t kv_heads_;
+  RowShapes rows_;
   std::vector<uint8_t*> pages_;
 };
 

@@ -2,12 +2,14 @@
 
 #include <atomic>
 #include <map>
+#include <numeric>
 
 #include <fmt/format.h>
 
 #include "base/check.h"
 #include "base/flipped_bit.h"
 #include "model/hidden.h"
+#include "model/latent_steps.h"
 #include "model/reference_weights.h"
 
 namespace moehub {
@@ -77,6 +79,7 @@ struct Pass {
   const Threads& threads;
   uint32_t first_position = 0;
   std::vector<std::array<Rotation, 2>> rotations{};  // by row: the query's and the key's
+  std::vector<latent::Selection> selections{};       // by row: the latest index's
 
   auto map_rows(size_t count, const auto& make) const {
     constexpr size_t kWorkPerValue = 64;
@@ -144,6 +147,15 @@ struct Pass {
       return steps.quantize(steps.normalize(residuals[row], weights.attention_gains.values.data()));
     };
     const Outputs qkv = multiply(weights.qkv, map_rows(rows, input));
+    if constexpr (std::is_same_v<Steps, StepsByWholeRows>) {
+      if (weights.latent)
+        return multiply(weights.attention_output, attend_to_latents(layer, *weights.latent, qkv));
+    }
+    return multiply(weights.attention_output, attend_to_keys(layer, weights, qkv));
+  }
+
+  Inputs attend_to_keys(uint32_t layer, const ReferenceWeights::Layer& weights, const Outputs& qkv) {
+    const size_t rows = qkv.size();
     const auto head = [&](size_t row, size_t index) {
       return ValueView(qkv[row]).subspan(index * config.head_size, config.head_size);
     };
@@ -175,7 +187,74 @@ struct Pass {
       return steps.quantize_attended(attended);
     };
     const size_t work = rows * reach * config.query_heads * config.head_size * 8;
-    return multiply(weights.attention_output, threads.map(rows, work, attend));
+    return threads.map(rows, work, attend);
+  }
+
+  Inputs attend_to_latents(uint32_t layer, const ReferenceWeights::Latent& weights, const Outputs& latents) {
+    const size_t rows = latents.size();
+    const auto data = [](const std::optional<Vector>& vector) {
+      return vector ? vector->values.data() : nullptr;
+    };
+    const LatentGains gains{weights.latent_gains.values.data(), data(weights.index_gains),
+                            data(weights.index_bias)};
+    std::vector<latent::Position>& history = steps.latent_history(layer);
+    std::vector<LatentSteps> positions;
+    for (size_t row = 0; row < rows; ++row)
+      history.push_back(
+          positions.emplace_back(config, first_position + row).remembered(latents[row].data(), gains));
+    const auto query_latent = [&](size_t row) {
+      return steps.quantize(steps.normalize(ValueView(latents[row]).first(config.latent.query),
+                                            weights.query_gains.values.data()));
+    };
+    const Outputs queries = multiply(weights.queries, map_rows(rows, query_latent));
+
+    const auto select = [&](size_t row) {
+      latent::Selection selection(first_position + row + 1);
+      std::iota(selection.begin(), selection.end(), 0);
+      if (!config.has_index(layer)) return selection;
+      const Inputs heads = positions[row].index_queries(queries[row].data());
+      const Values head_weights = latent::index_weights(heads, positions[row].votes(latents[row].data()));
+      latent::select(latent::rank(heads, head_weights, std::span(history).first(selection.size())),
+                     config.index.count, selection);
+      return selection;
+    };
+    if (layer == 0 || config.has_index(layer))
+      selections = threads.map(rows, rows * history.size() * config.index.heads * latent::kIndexSize, select);
+
+    std::vector<Outputs> heads(config.query_heads);
+    std::atomic<uint8_t> parity = weights.fold.parity ^ weights.unfold.parity;
+    const auto times_share = [&](const Matrix& matrix, size_t head, const Inputs& inputs) {
+      const size_t count = matrix.scales.size() / heads.size();
+      const MatrixView share = matrix.view().some_outputs(head * count, count);
+      const Values all = steps.multiply(share, inputs, OutputKind::kValues);
+      parity ^= share.present_parity();
+      Outputs outputs;
+      for (auto next = all.begin(); next != all.end(); next += count)
+        outputs.emplace_back(next, next + count);
+      return outputs;
+    };
+    threads.each(heads.size(),
+                 rows * heads.size() * (selections.back().size() + 256) * config.latent.cached * 2,
+                 [&](size_t head) {
+                   Inputs inputs;
+                   for (const Values& own : queries)
+                     inputs.push_back(steps.quantize(ValueView(own).subspan(
+                         LatentSteps::start_of_head(config, head), config.latent.plain_key)));
+                   const Outputs folded = times_share(weights.fold, head, inputs);
+                   for (size_t row = 0; row < rows; ++row) {
+                     inputs[row] = steps.quantize(latent::attend(
+                         steps.quantize(folded[row]), positions[row].rotated_query(queries[row].data(), head),
+                         history, selections[row]));
+                   }
+                   heads[head] = times_share(weights.unfold, head, inputs);
+                 });
+    if (parity != 0) report_flipped_bit("the reference's weights");
+    check(weights.query_gains, weights.latent_gains, weights.index_gains, weights.index_bias);
+    return map_rows(rows, [&](size_t row) {
+      Values joined;
+      for (const Outputs& head : heads) joined.insert(joined.end(), head[row].begin(), head[row].end());
+      return steps.quantize(joined);
+    });
   }
 
   Result<> add_experts(uint32_t layer, const ReferenceWeights::Layer& weights, Outputs& residuals) const {
@@ -197,7 +276,8 @@ struct Pass {
     const ValueView preferences = weights.preferences ? ValueView(weights.preferences->values) : ValueView();
     std::map<uint32_t, Call> chosen;
     for (size_t row = 0; row < rows; ++row) {
-      for (const Choice& choice : plain::route(logits[row], config.experts_per_token, preferences))
+      for (const Choice& choice :
+           plain::route(logits[row], config.experts_per_token, preferences, config.expert_groups))
         chosen[choice.expert].visits.emplace_back(row, choice.weight);
     }
     if (config.expert_outliers > 0) inputs = quantized(config.expert_outliers);

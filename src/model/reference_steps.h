@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "kernels/latent.h"
 #include "kernels/plain.h"
 #include "kernels/whole_row.h"
 #include "model/hidden.h"
@@ -67,7 +68,10 @@ class StepsByWholeRows {
   using Quantized = whole_row::Quantized;
 
   explicit StepsByWholeRows(const ModelConfig& config)
-      : config_(&config), shape_(head_shape(config)), histories_(size_t{config.layers} * config.kv_heads) {}
+      : config_(&config),
+        shape_(head_shape(config)),
+        histories_(size_t{config.layers} * config.kv_heads),
+        latent_histories_(config.layers) {}
 
   Bytes compact(ValueView residual) const {
     Bytes hidden(hidden_bytes(*config_));
@@ -100,11 +104,13 @@ class StepsByWholeRows {
       return ByteView(histories_[head]).subspan(from * shape_.row_bytes(), (to - from) * shape_.row_bytes());
     });
   }
+  std::vector<latent::Position>& latent_history(uint32_t layer) { return latent_histories_[layer]; }
 
  private:
   const ModelConfig* config_;
   HeadShape shape_;
   std::vector<Bytes> histories_;
+  std::vector<std::vector<latent::Position>> latent_histories_;
 };
 
 }  // namespace moehub

@@ -20,18 +20,23 @@ struct TensorReader {
     if (outcome) outcome = read_vector(source, spec, vector);
     return vector;
   }
+  template <typename Spec>
+  auto operator()(const std::optional<Spec>& spec) {
+    return spec ? std::optional((*this)(*spec)) : std::nullopt;
+  }
   ReferenceWeights::Expert operator()(const ExpertSpec& spec) {
     return {(*this)(spec.gate_up), (*this)(spec.down)};
+  }
+  ReferenceWeights::Latent operator()(const LatentSpec& spec) {
+    TensorReader& read = *this;
+    return {read(spec.query_norm), read(spec.latent_norm), read(spec.index_norm), read(spec.index_bias),
+            read(spec.queries),    read(spec.fold),        read(spec.unfold)};
   }
   Embedding embedding() {
     Result<Embedding> read = Embedding::read(source);
     if (!read) outcome = tl::unexpected(read.error());
     bytes += read ? read->bytes() : 0;
     return std::move(read).value_or(Embedding());
-  }
-  template <typename Spec>
-  auto operator()(const std::optional<Spec>& spec) {
-    return spec ? std::optional((*this)(*spec)) : std::nullopt;
   }
 };
 
@@ -68,14 +73,9 @@ ReferenceWeights::Loan<ReferenceWeights::Head> ReferenceWeights::head() {
 ReferenceWeights::Loan<ReferenceWeights::Layer> ReferenceWeights::layer(uint32_t layer) {
   return borrow(layers_[layer], [&](TensorReader& read) {
     const LayerSpec spec = layer_spec(source_.config(), layer);
-    return Layer{read(spec.attention_norm),
-                 read(spec.qkv),
-                 read(spec.head_norms),
-                 read(spec.sinks),
-                 read(spec.attention_output),
-                 read(spec.expert_norm),
-                 read(spec.router),
-                 read(spec.preferences),
+    return Layer{read(spec.attention_norm), read(spec.qkv),    read(spec.head_norms),
+                 read(spec.sinks),          read(spec.latent), read(spec.attention_output),
+                 read(spec.expert_norm),    read(spec.router), read(spec.preferences),
                  read(spec.shared)};
   });
 }

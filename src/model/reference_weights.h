@@ -20,11 +20,21 @@ class ReferenceWeights {
     Matrix gate_up;
     Matrix down;
   };
+  struct Latent {
+    Vector query_gains;
+    Vector latent_gains;
+    std::optional<Vector> index_gains;
+    std::optional<Vector> index_bias;
+    Matrix queries;
+    Matrix fold;
+    Matrix unfold;
+  };
   struct Layer {
     Vector attention_gains;
     Matrix qkv;
     std::optional<Vector> head_gains;
     std::optional<Vector> sinks;
+    std::optional<Latent> latent;
     Matrix attention_output;
     Vector expert_gains;
     Matrix router;  // empty in a dense layer

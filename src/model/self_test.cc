@@ -70,6 +70,12 @@ Result<> arithmetic_self_test() {
       .and_then([] { return expect_checksum(wide_model(), 0xfd1a9ef18b1c70f9); });
 }
 
+Result<> latent_self_test() {
+  ModelConfig config = with_latent_attention(wide_model(), {64, 128, 64, 64}, {2, 16, {0}});
+  config.head_norms = false;
+  return expect_checksum(config, 0xf4cbaa13d91f235d);
+}
+
 Result<> whole_row_self_test() {
   return with_four_bit_experts(wide_model()).and_then([](const ModelConfig& config) {
     return expect_checksum(config, 0xf3584cfce95a778b);

@@ -9,5 +9,6 @@ namespace moehub {
 Result<> arithmetic_self_test();
 // The same for version 4, which takes several times as long.
 Result<> whole_row_self_test();
+Result<> latent_self_test();
 
 }  // namespace moehub

@@ -11,7 +11,7 @@
 namespace moehub {
 namespace {
 
-uint8_t write_rows(const HeadCache& cache, uint32_t from, uint32_t to, const uint8_t* rows) {
+uint8_t write_rows(const auto& cache, uint32_t from, uint32_t to, const uint8_t* rows) {
   uint8_t parity = 0;
   for (; from < to; ++from, rows += cache.shape.row_bytes()) parity ^= cache.write(from, rows);
   return parity;
@@ -27,10 +27,12 @@ void check_placed(uint8_t parity, uint8_t sealed_with, uint32_t from, uint32_t t
 
 SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity)
     : shape_(config, first_layer, layer_count), exponents_bounded_(config.arithmetic == Arithmetic::kNarrow) {
-  std::array<uint16_t, 2> counts{};
+  std::array<uint8_t, 2> counts{};
+  uint32_t bytes = 0;
   for (uint32_t layer = first_layer; layer < first_layer + layer_count; ++layer) {
-    const LayerKind kind = config.attends_to_all(layer) ? kFullLayers : kWindowLayers;
-    columns_.push_back({kind, counts[kind]++});
+    const LayerShape own(config, layer);
+    columns_.push_back({own.kind(), counts[own.kind()]++, own.row(), bytes});
+    bytes += own.row().bytes();
   }
   const std::vector<PageSetPtr> full_pages = PageSet::make_run(shape_, kFullLayers, blocks_for(capacity));
   const uint32_t ring = blocks_for(shape_.window + slack());
@@ -75,11 +77,14 @@ void SpanCache::prefetch_tables(uint32_t position) const {
   }
 }
 
+auto SpanCache::with_cache(const Column& own, uint16_t kv_head, const auto& visit) const {
+  return own.row.with_cache(pages_of(own), shape_.layers[own.kind], kv_head, visit);
+}
+
 void SpanCache::for_each_head(bool with_window_layers, const auto& visit) const {
-  for (uint32_t index = 0; index < columns_.size(); ++index) {
-    if (columns_[index].kind == kWindowLayers && !with_window_layers) continue;
-    for (uint32_t kv_head = 0; kv_head < shape_.kv_heads; ++kv_head)
-      visit(head(shape_.first_layer + index, kv_head));
+  for (const Column& own : columns_) {
+    if (own.kind == kWindowLayers && !with_window_layers) continue;
+    for (uint16_t kv_head = 0; kv_head < own.row.kv_heads; ++kv_head) with_cache(own, kv_head, visit);
   }
 }
 
@@ -91,7 +96,7 @@ SealedRows SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_l
   out.resize(start + (to - from) * row_bytes(with_window_layers));
   uint8_t* row = out.data() + start;
   SealedRows all{ByteView(out).subspan(start)};
-  for_each_head(with_window_layers, [&](const HeadCache& cache) {
+  for_each_head(with_window_layers, [&](const auto& cache) {
     const uint8_t* const first = row;
     uint8_t parity = 0;
     for (uint32_t position = from; position < to; ++position, row += cache.shape.row_bytes())
@@ -103,7 +108,7 @@ SealedRows SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_l
 }
 
 bool SpanCache::has_sound_exponents(ByteView rows) const {
-  const size_t head_row_bytes = shape_.head.row_bytes();
+  const size_t head_row_bytes = columns_.front().row.head_bytes();
   for (size_t end = head_row_bytes; exponents_bounded_ && end <= rows.size(); end += head_row_bytes) {
     const uint8_t exponents = rows[end - 1];
     if (std::max(exponents & 15, exponents >> 4) > kCacheExponentLimit) return false;
@@ -112,11 +117,12 @@ bool SpanCache::has_sound_exponents(ByteView rows) const {
 }
 
 bool SpanCache::import_head(uint32_t layer, uint32_t kv_head, uint32_t from, SealedRows rows) {
-  const size_t size = shape_.head.row_bytes();
+  const size_t size = row_shape(layer).head_bytes();
   const size_t to = from + rows.bytes.size() / size;
   if (rows.bytes.size() % size != 0 || to > capacity_ || !has_sound_exponents(rows.bytes)) return false;
   place_imported();
-  check_placed(write_rows(head(layer, kv_head), from, to, rows.bytes.data()), rows.parity, from, to);
+  const auto write = [&](const auto& cache) { return write_rows(cache, from, to, rows.bytes.data()); };
+  check_placed(with_cache(column(layer), kv_head, write), rows.parity, from, to);
   return true;
 }
 
@@ -141,8 +147,7 @@ bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers,
 
 void SpanCache::place_imported() {
   if (unplaced_from_ == unplaced_to_) return;
-  for_each_head(true,
-                [this](const HeadCache& cache) { cache.prefetch_range(unplaced_from_, unplaced_from_); });
+  for_each_head(true, [this](const auto& cache) { cache.prefetch_range(unplaced_from_, unplaced_from_); });
   const uint8_t* row = unplaced_.data();
   uint8_t parity = 0;
   for (uint32_t position = unplaced_from_; position < unplaced_to_; ++position, row += row_bytes(true))
@@ -154,7 +159,7 @@ void SpanCache::place_imported() {
 
 uint8_t SpanCache::place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows) {
   uint8_t parity = 0;
-  for_each_head(with_window_layers, [&](const HeadCache& cache) {
+  for_each_head(with_window_layers, [&](const auto& cache) {
     parity ^= write_rows(cache, from, to, rows);
     rows += (to - from) * cache.shape.row_bytes();
   });

@@ -57,23 +57,43 @@ class SpanCache {
   void place_imported();
   // Starts fetching the addresses of the pages that a step at `position` reads.
   void prefetch_tables(uint32_t position) const;
-  // Valid until the pages change.
+  const RowShape& row_shape(uint32_t layer) const { return column(layer).row; }
+  // Both are valid until the pages change. The layer must have that kind of attention.
   HeadCache head(uint32_t layer, uint32_t kv_head) const {
-    MOEHUB_CHECK(layer - shape_.first_layer < columns_.size());
-    const auto [kind, index] = columns_[layer - shape_.first_layer];
-    return {tables_[kind].data() + index, shape_.layers[kind], static_cast<uint16_t>(kv_head), shape_.head};
+    const Column& own = column(layer);
+    return {pages_of(own), shape_.layers[own.kind], static_cast<uint16_t>(kv_head),
+            std::get<HeadShape>(own.row.head)};
   }
-  // How many rows of one head come before this head's, in an export of `count` positions of all layers.
+  LatentCache latents(uint32_t layer) const {
+    const Column& own = column(layer);
+    return {pages_of(own), shape_.layers[own.kind], std::get<LatentShape>(own.row.head)};
+  }
+
+  // What comes before this head's rows in an export of `count` positions of all layers: how many rows of one
+  // head, and how many bytes.
   size_t export_index(uint32_t layer, uint32_t kv_head, uint32_t count) const {
-    return (size_t{layer - shape_.first_layer} * shape_.kv_heads + kv_head) * count;
+    return (size_t{layer - shape_.first_layer} * row_shape(layer).kv_heads + kv_head) * count;
   }
+  size_t export_offset(uint32_t layer, uint32_t kv_head, uint32_t count) const {
+    return (column(layer).bytes_before + kv_head * row_shape(layer).head_bytes()) * count;
+  }
+  // In all layers.
+  size_t heads() const { return columns_.size() * columns_.front().row.kv_heads; }
 
  private:
   struct Column {
     LayerKind kind = kFullLayers;
-    uint16_t index = 0;  // among the layers of its kind
+    uint8_t index = 0;  // among the layers of its kind
+    RowShape row;
+    uint32_t bytes_before = 0;  // of one position in the earlier layers
   };
 
+  const Column& column(uint32_t layer) const {
+    MOEHUB_CHECK(layer - shape_.first_layer < columns_.size());
+    return columns_[layer - shape_.first_layer];
+  }
+  uint8_t* const* pages_of(const Column& own) const { return tables_[own.kind].data() + own.index; }
+  auto with_cache(const Column& own, uint16_t kv_head, const auto& visit) const;
   // In the order of an export.
   void for_each_head(bool with_window_layers, const auto& visit) const;
   bool has_sound_exponents(ByteView rows) const;

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "kernels/fixed_point.h"
 #include "kernels/whole_row.h"
+#include "model/layer_shape.h"
 #include "model/tensors.h"
 
 namespace moehub {
@@ -54,19 +55,27 @@ uint64_t router_strength(uint64_t random) {
   return 1000 * exp2_negative((2 << 16) + 90 * (1020 - sum)) >> 28;
 }
 
+bool is_query(const ModelConfig& config, std::string_view name, uint32_t row) {
+  return name.ends_with("queries.scale") ||
+         (name.ends_with("qkv.scale") && row < config.query_heads * config.head_size);
+}
+
 // A row's standard deviation times the root of its fan-in, in thousandths.
 uint64_t row_strength(const ModelConfig& config, std::string_view name, uint32_t row, uint64_t random) {
   if (name.ends_with("router.scale")) return router_strength(random);
   // Rows vary by an eighth either way, so that a kernel that mixes up scales is caught.
   const uint64_t varied = 875 + random % 251;
-  if (name.ends_with("qkv.scale") && row < config.query_heads * config.head_size) return 2 * varied;
+  if (is_query(config, name, row)) return 2 * varied;
   if (name.ends_with("attention_output.scale")) return 3 * varied / 10;
   if (name.ends_with("down.scale")) return varied / 2;
   return name == "head.scale" ? 3 * varied : varied;
 }
 
 uint32_t inputs_of(const ModelConfig& config, std::string_view name) {
-  if (name.ends_with("attention_output.scale")) return config.query_heads * config.head_size;
+  if (name.ends_with("attention_output.scale")) return LayerShape(config, 0).attended_size();
+  if (name.ends_with("queries.scale")) return config.latent.query;
+  if (name.ends_with(".fold.scale")) return config.latent.plain_key;
+  if (name.ends_with("unfold.scale")) return config.latent.cached;
   if (name.ends_with("shared.down.scale"))
     return config.shared_width_in(std::atoi(&name[name.find('.') + 1]));
   return name.ends_with("down.scale") ? config.expert_width : config.hidden;
@@ -101,10 +110,14 @@ int32_t whole_row_scale(const ModelConfig& config, std::string_view name, uint32
   // The square of what an output must be divided by.
   uint64_t growth = inputs;
   if (!is_routed || config.expert_outliers == 0) growth <<= whole_row::MixStages(inputs).count();
-  const bool is_query = name.ends_with("qkv.scale") && row < config.query_heads * config.head_size;
-  if (is_query || name.ends_with("attention_output.scale")) growth *= config.head_size;
+  if (is_query(config, name, row)) growth *= config.latent.plain_key + config.head_size;
+  if (name.ends_with(".fold.scale")) growth = growth / inputs * config.latent.cached;
+  // These read values that are still mixed.
+  if (name.ends_with(config.is_latent() ? "unfold.scale" : "attention_output.scale"))
+    growth <<= whole_row::MixStages(config.is_latent() ? inputs : config.head_size).count();
   // A score counts octaves, of which a nat is about 3/2.
-  const uint64_t strength = row_strength(config, name, row, random) * (is_query ? 3 : 2) / 2;
+  const uint64_t strength =
+      row_strength(config, name, row, random) * (is_query(config, name, row) ? 3 : 2) / 2;
   const uint64_t fine = (strength << 46) / (1000 * spread * integer_sqrt(growth << 16));
   const int cut = std::bit_width(fine >> 16);
   const bool gives_logits = name == "head.scale" || name.ends_with("router.scale");

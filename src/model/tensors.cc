@@ -4,7 +4,8 @@
 
 #include <fmt/format.h>
 
-#include "kernels/fixed_point.h"
+#include "kernels/latent.h"
+#include "model/layer_shape.h"
 
 namespace moehub {
 namespace {
@@ -24,6 +25,23 @@ TensorSpec gains_named(const ModelConfig& config, const std::string& name, const
                        std::vector<uint32_t> shape) {
   return {name + ".gain", config.is_whole_row() ? TensorType::kInt32 : TensorType::kInt16, std::move(shape),
           group};
+}
+
+LatentSpec latent_spec(const ModelConfig& config, uint32_t layer, const std::string& prefix,
+                       const std::string& group) {
+  const LatentSizes& sizes = config.latent;
+  LatentSpec spec{.query_norm = gains_named(config, prefix + "query_norm", group, {sizes.query}),
+                  .latent_norm = gains_named(config, prefix + "latent_norm", group, {sizes.cached}),
+                  .queries = matrix_named(config, prefix + "queries", group,
+                                          LayerShape(config, layer).query_outputs(), sizes.query),
+                  .fold = matrix_named(config, prefix + "fold", group, config.query_heads * sizes.cached,
+                                       sizes.plain_key),
+                  .unfold = matrix_named(config, prefix + "unfold", group, config.query_heads * sizes.value,
+                                         sizes.cached)};
+  if (!config.has_index(layer)) return spec;
+  spec.index_norm = gains_named(config, prefix + "index_norm", group, {latent::kIndexSize});
+  spec.index_bias = {prefix + "index_norm.bias", TensorType::kInt32, {latent::kIndexSize}, group};
+  return spec;
 }
 
 // In runs of a fixed length with no early end, which GCC vectorises. Loading checks every weight.
@@ -103,6 +121,48 @@ void add_whole_row_ranges(const ModelConfig& config, uint32_t widest, std::vecto
   for (const int8_t code : config.expert_codes) ranges.push_back({"one of expert_codes", code, -15, 15});
 }
 
+void add_group_ranges(const ModelConfig& config, std::vector<Range>& ranges) {
+  const int64_t groups = std::max(config.expert_groups.count, 1U);
+  const int64_t size = std::max<int64_t>(config.experts / groups, 1);
+  ranges.insert(ranges.end(), {{"expert_groups", config.expert_groups.count, 1,
+                                config.sigmoid_router ? std::max(config.experts / 2, 1U) : 1},
+                               {"num_experts", config.experts, groups, config.experts, groups},
+                               {"chosen_groups", config.expert_groups.chosen,
+                                (config.experts_per_token + size - 1) / size, groups}});
+}
+
+// Without latent attention, all of these must be 0.
+void add_latent_ranges(const ModelConfig& config, std::vector<Range>& ranges) {
+  const auto size = [&](const char* field, int64_t value, int64_t most) {
+    return config.is_latent() ? Range{field, value, kBlockSize, most, kBlockSize} : Range{field, value, 0, 0};
+  };
+  const Index& index = config.index;
+  const int64_t has_index = index.count > 0;
+  ranges.insert(ranges.end(), {size("latent_size", config.latent.cached, 1024),
+                               size("query_latent_size", config.latent.query, 2048),
+                               size("plain_key_size", config.latent.plain_key, 256),
+                               size("value_size", config.latent.value, 256),
+                               {"index_count", index.count, 0, config.is_latent() ? 2048 : 0},
+                               {"index_heads", index.heads, has_index, 64 * has_index},
+                               {"the length of index_layers", std::ssize(index.layers), has_index,
+                                config.layers * has_index}});
+  for (size_t i = 0; i < index.layers.size(); ++i) {
+    ranges.push_back(i == 0 ? Range{"the first of index_layers", index.layers[0], 0, 0}
+                            : Range{"one of index_layers", index.layers[i], index.layers[i - 1] + int64_t{1},
+                                    config.layers - 1});
+  }
+  if (!config.is_latent()) return;
+  ranges.insert(ranges.end(), {{"num_key_value_heads", config.kv_heads, 1, 1},
+                               {"key_bits", config.key_bits, latent::kRotatedBits, latent::kRotatedBits},
+                               {"full_attention_interval", config.full_attention_period, 1, 1},
+                               {"qk_norm", config.head_norms, 0, 0}});
+}
+
+uint32_t largest_head_size(const ModelConfig& config) {
+  if (config.is_latent()) return config.index.count > 0 ? kBlockSize : 512;
+  return config.arithmetic == Arithmetic::kNarrow ? kBlockSize : kHeadSizeLimit;
+}
+
 }  // namespace
 
 Result<> check_supported(const ModelConfig& config) {
@@ -111,14 +171,15 @@ Result<> check_supported(const ModelConfig& config) {
   const bool wide = config.arithmetic != Arithmetic::kNarrow;
   // The others mix whole blocks.
   const uint32_t unit = wide ? kBlockSize : kTile;
-  const uint32_t most_heads = std::min(kMostHeads, widest / std::max(config.head_size, 1U));
+  const uint32_t most_heads =
+      config.is_latent() ? kMostHeads : std::min(kMostHeads, widest / std::max(config.head_size, 1U));
   std::vector<Range> ranges = {
       {"num_hidden_layers", config.layers, 1, 256},
       {"num_experts", config.experts, 1, 1024},
       {"num_experts_per_tok", config.experts_per_token, 1, std::min(config.experts, 16U)},
       {"hidden_size", config.hidden, unit, widest, unit},
       {"moe_intermediate_size", config.expert_width, unit, widest, unit},
-      {"head_dim", config.head_size, unit, wide ? 2 * kBlockSize : kBlockSize, unit},
+      {"head_dim", config.head_size, unit, largest_head_size(config), unit},
       {"num_key_value_heads", config.kv_heads, 1, most_heads},
       {"num_attention_heads", config.query_heads, config.kv_heads, most_heads, config.kv_heads},
       {"vocab_size", config.vocabulary, 2, wide ? 1U << 18 : 1U << 16},
@@ -132,6 +193,8 @@ Result<> check_supported(const ModelConfig& config) {
   for (const Token token : config.other_end_tokens)
     ranges.push_back({"eos_token_id", token, 0, config.vocabulary - 1});
   if (config.is_whole_row()) add_whole_row_ranges(config, widest, ranges);
+  add_group_ranges(config, ranges);
+  add_latent_ranges(config, ranges);
   for (const auto& [field, value, least, most, multiple] : ranges) {
     if (value >= least && value <= most && value % multiple == 0) continue;
     if (least == most) return fail(fmt::format("{} is {}, but must be {}", field, value, least));
@@ -175,15 +238,20 @@ ExpertSpec expert_spec(const ModelConfig& config, uint32_t layer, uint32_t exper
 LayerSpec layer_spec(const ModelConfig& config, uint32_t layer) {
   const std::string prefix = fmt::format("layers.{}.", layer);
   const std::string group = fmt::format("layer-{:03}", layer);
-  const uint32_t heads = config.query_heads + 2 * config.kv_heads;
+  const LayerShape shape(config, layer);
   LayerSpec spec{.attention_norm = gains_named(config, prefix + "attention_norm", group, {config.hidden}),
-                 .qkv = matrix_named(config, prefix + "qkv", group, heads * config.head_size, config.hidden),
+                 .qkv = matrix_named(config, prefix + (config.is_latent() ? "latents" : "qkv"), group,
+                                     shape.projected_outputs(), config.hidden),
                  .attention_output = matrix_named(config, prefix + "attention_output", group, config.hidden,
-                                                  config.query_heads * config.head_size),
+                                                  shape.attended_size()),
                  .expert_norm = gains_named(config, prefix + "expert_norm", group, {config.hidden})};
   if (config.head_norms)
     spec.head_norms = gains_named(config, prefix + "head_norms", group, {2, config.head_size});
-  if (config.is_whole_row()) spec.sinks = {prefix + "sinks", TensorType::kInt32, {config.query_heads}, group};
+  if (config.is_latent()) {
+    spec.latent = latent_spec(config, layer, prefix, group);
+  } else if (config.is_whole_row()) {
+    spec.sinks = {prefix + "sinks", TensorType::kInt32, {config.query_heads}, group};
+  }
   if (const uint32_t width = config.shared_width_in(layer))
     spec.shared = expert_named(config, prefix + "shared", group, width, 8);
   if (config.is_dense(layer)) return spec;
@@ -208,6 +276,11 @@ std::vector<TensorSpec> model_tensors(const ModelConfig& config) {
       if (matrix.form == MatrixForm::kFourBits) tensors.push_back(matrix.factor());
     }
   };
+  const auto add_vectors = [&tensors](std::initializer_list<std::optional<TensorSpec>> vectors) {
+    for (const std::optional<TensorSpec>& vector : vectors) {
+      if (vector) tensors.push_back(*vector);
+    }
+  };
   const HeadSpec head = head_spec(config);
   tensors.push_back(head.norm);
   if (config.is_whole_row()) {
@@ -221,8 +294,10 @@ std::vector<TensorSpec> model_tensors(const ModelConfig& config) {
     tensors.insert(tensors.end(), {dense.attention_norm, dense.expert_norm});
     add({dense.qkv, dense.attention_output});
     if (!config.is_dense(layer)) add({dense.router});
-    for (const auto& vector : {dense.head_norms, dense.sinks, dense.preferences}) {
-      if (vector) tensors.push_back(*vector);
+    add_vectors({dense.head_norms, dense.sinks, dense.preferences});
+    if (const std::optional<LatentSpec>& latent = dense.latent) {
+      add_vectors({latent->query_norm, latent->latent_norm, latent->index_norm, latent->index_bias});
+      add({latent->queries, latent->fold, latent->unfold});
     }
     if (dense.shared) add({dense.shared->gate_up, dense.shared->down});
     for (uint32_t id = 0; id < dense.router.outputs; ++id) {

@@ -52,11 +52,23 @@ struct ExpertSpec {
   MatrixSpec down;
 };
 
+// What latent attention has between a layer's `qkv`, which is then called `latents`, and its output.
+struct LatentSpec {
+  TensorSpec query_norm;
+  TensorSpec latent_norm;
+  std::optional<TensorSpec> index_norm;
+  std::optional<TensorSpec> index_bias;
+  MatrixSpec queries;
+  MatrixSpec fold;  // each head's in turn, as `unfold` is
+  MatrixSpec unfold;
+};
+
 struct LayerSpec {
   TensorSpec attention_norm;
   MatrixSpec qkv;
   std::optional<TensorSpec> head_norms;  // the queries' gains, and then the keys'
   std::optional<TensorSpec> sinks;
+  std::optional<LatentSpec> latent;
   MatrixSpec attention_output;
   TensorSpec expert_norm;
   MatrixSpec router;  // of no outputs in a dense layer

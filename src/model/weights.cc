@@ -25,15 +25,23 @@ size_t packed_bytes(TensorSpec vector) {
   return round_up(tensor_bytes(vector), kCacheLine);
 }
 size_t packed_bytes(const ExpertSpec& spec) { return packed_bytes(spec.gate_up) + packed_bytes(spec.down); }
+size_t packed_bytes(const LatentSpec& spec);
 template <typename Spec>
 size_t packed_bytes(const std::optional<Spec>& spec) {
   return spec ? packed_bytes(*spec) : 0;
 }
 
+size_t packed_bytes(const LatentSpec& spec) {
+  return packed_bytes(spec.query_norm) + packed_bytes(spec.latent_norm) + packed_bytes(spec.index_norm) +
+         packed_bytes(spec.index_bias) + packed_bytes(spec.queries) + packed_bytes(spec.fold) +
+         packed_bytes(spec.unfold);
+}
+
 size_t packed_bytes(const LayerSpec& spec) {
   return packed_bytes(spec.attention_norm) + packed_bytes(spec.qkv) + packed_bytes(spec.head_norms) +
-         packed_bytes(spec.sinks) + packed_bytes(spec.attention_output) + packed_bytes(spec.expert_norm) +
-         packed_bytes(spec.router) + packed_bytes(spec.preferences) + packed_bytes(spec.shared);
+         packed_bytes(spec.sinks) + packed_bytes(spec.latent) + packed_bytes(spec.attention_output) +
+         packed_bytes(spec.expert_norm) + packed_bytes(spec.router) + packed_bytes(spec.preferences) +
+         packed_bytes(spec.shared);
 }
 
 // Packs tensors one after another, in the order of their use, until one fails to load.
@@ -54,6 +62,15 @@ class Packer {
     return {{first, std::ranges::copy(vector.values, first).out}, vector.parity};
   }
   Expert add(const ExpertSpec& spec) { return {add(spec.gate_up), add(spec.down)}; }
+  // Empty if the layer has none.
+  template <typename Spec>
+  auto add(const std::optional<Spec>& spec) {
+    return spec ? add(*spec) : decltype(add(*spec))();
+  }
+  LatentWeights add(const LatentSpec& spec) {
+    return {add(spec.query_norm), add(spec.latent_norm), add(spec.index_norm), add(spec.index_bias),
+            add(spec.queries),    add(spec.fold),        add(spec.unfold)};
+  }
 
   // Every token's compact hidden state, ready to copy. Its parity comes from a second computation, so that a
   // flip in the first cannot become part of it.
@@ -89,6 +106,13 @@ size_t LayerWeights::bytes_for(const ModelConfig& config) {
   return packed_bytes(layer_spec(config, config.dense_layers));
 }
 
+size_t LayerWeights::bytes_for(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count) {
+  size_t bytes = 0;
+  for (uint32_t layer = first_layer; layer < first_layer + layer_count; ++layer)
+    bytes += packed_bytes(layer_spec(config, layer));
+  return bytes;
+}
+
 Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t layer) {
   MOEHUB_CHECK(layer < source.config().layers);
   const LayerSpec spec = layer_spec(source.config(), layer);
@@ -98,19 +122,21 @@ Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t lay
   Packer packer(source, weights.memory_.get());
   weights.attention_gains_ = packer.add(spec.attention_norm);
   weights.qkv_ = packer.add(spec.qkv);
-  if (spec.head_norms) weights.head_gains_ = packer.add(*spec.head_norms);
-  if (spec.sinks) weights.sinks_ = packer.add(*spec.sinks);
+  weights.head_gains_ = packer.add(spec.head_norms);
+  weights.sinks_ = packer.add(spec.sinks);
+  weights.latent_ = packer.add(spec.latent);
   weights.attention_output_ = packer.add(spec.attention_output);
   weights.expert_gains_ = packer.add(spec.expert_norm);
   if (spec.router.outputs > 0) weights.router_ = packer.add(spec.router);
-  if (spec.preferences) weights.preferences_ = packer.add(*spec.preferences);
+  weights.preferences_ = packer.add(spec.preferences);
   if (spec.shared) weights.shared_ = packer.add(*spec.shared);
   return packer.finish().map([&] { return weights; });
 }
 
 void LayerWeights::check_vectors() const {
   for (const PackedVector* vector :
-       {&attention_gains_, &head_gains_, &sinks_, &expert_gains_, &preferences_}) {
+       {&attention_gains_, &head_gains_, &sinks_, &latent_.query_gains, &latent_.latent_gains,
+        &latent_.index_gains, &latent_.index_bias, &expert_gains_, &preferences_}) {
     if (!vector->values.empty() && !vector->is_intact())
       report_flipped_bit(fmt::format("the gains, sinks or preferences of layer {}", layer_));
   }

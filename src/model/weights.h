@@ -37,12 +37,24 @@ struct PackedVector {
   bool is_intact() const { return byte_parity(parity_of(values)) == parity; }
 };
 
+// As LatentSpec. The index's two are empty in a layer without one.
+struct LatentWeights {
+  PackedVector query_gains;
+  PackedVector latent_gains;
+  PackedVector index_gains;
+  PackedVector index_bias;
+  PackedMatrix queries;
+  PackedMatrix fold;
+  PackedMatrix unfold;
+};
+
 // A layer's dense part: attention, norms, router and any shared expert.
 class LayerWeights {
  public:
   static Result<LayerWeights> load(const TensorSource& source, uint32_t layer);
   // Of a layer with routed experts.
   static size_t bytes_for(const ModelConfig& config);
+  static size_t bytes_for(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count);
 
   uint32_t layer() const { return layer_; }
 
@@ -59,6 +71,7 @@ class LayerWeights {
   PackedMatrix qkv_;
   PackedVector head_gains_;
   PackedVector sinks_;
+  LatentWeights latent_;  // empty with ordinary attention
   PackedMatrix attention_output_;
   PackedVector expert_gains_;
   PackedMatrix router_;  // empty in a dense layer

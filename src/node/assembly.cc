@@ -26,8 +26,8 @@ EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& tran
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
-  uint64_t bytes = weights.layers.size() * LayerWeights::bytes_for(model) +
-                   HeadShare::bytes_for(model, weights.head.ids());
+  uint64_t bytes = HeadShare::bytes_for(model, weights.head.ids());
+  for (const LayerWeights& layer : weights.layers) bytes += LayerWeights::bytes_for(model, layer.layer(), 1);
   for (const ExpertWeights& experts : weights.experts)
     bytes += ExpertWeights::bytes_for(model, experts.count());
   return bytes;

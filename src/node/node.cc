@@ -75,7 +75,8 @@ class Node {
           return take_cores().and_then([this] { return early_supply_->open_model(spec_.model_folder); });
         })
         .and_then([this](const ModelFolder& model) {
-          const Result<> tested = model.config.is_whole_row() ? whole_row_self_test() : Result<>();
+          Result<> tested = model.config.is_whole_row() ? whole_row_self_test() : Result<>();
+          if (model.config.is_latent()) tested = tested.and_then(latent_self_test);
           return tested.and_then([&] { return open_with(model); });
         });
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "model/hidden.h"
+#include "model/layer_shape.h"
 #include "model/span_cache.h"
 #include "model/weights.h"
 #include "plan/stage_costs.h"
@@ -188,7 +189,11 @@ uint32_t planned_prompt_rows(const Settings& settings, const ModelConfig& model)
 }
 
 double cores_of(const NodeConfig& node) { return node.threads * node.speed / 100.0; }
-double cache_row_bytes(const ModelConfig& model) { return 2.0 * model.kv_heads * (model.head_size + 2); }
+double cache_row_bytes(const ModelConfig& model) {
+  double bytes = 0;
+  for (uint32_t layer = 0; layer < model.layers; ++layer) bytes += LayerShape(model, layer).row().bytes();
+  return bytes / model.layers;
+}
 double expert_read_bytes(const ModelConfig& model) {
   // A nibble each, and a factor for every 32.
   return model.expert_weights() * (model.expert_bits == 4 ? 17.0 / 32 : 1);
@@ -198,16 +203,15 @@ double head_round_trips(const Layout& layout) { return layout.splits_head ? 3 : 
 double touched(double things, double uses) { return things * (1 - std::pow(1 - 1 / things, uses)); }
 
 double dense_row_us(const MachineCosts& costs, const ModelConfig& model, const Span& span) {
-  double positions = 0;
+  double multiply_adds = span.layer_count * (1.0 * model.hidden * model.experts +
+                                             model.shared_expert * expert_multiply_adds(model));
+  double cache_bytes = 0;
   for (uint32_t layer = span.first_layer; layer < span.first_layer + span.layer_count; ++layer) {
-    positions += std::min(costs.context, model.attends_to_all(layer) ? model.context_limit : model.window);
+    const LayerShape attention(model, layer);
+    multiply_adds += attention.weights() + attention.multiply_adds(costs.context);
+    cache_bytes += attention.bytes_read(costs.context);
   }
-  const double matrices = 2.0 * model.hidden * (model.query_heads + model.kv_heads) * model.head_size +
-                          1.0 * model.hidden * model.experts +
-                          model.shared_expert * expert_multiply_adds(model);
-  const double attention = 2 * positions * model.query_heads * model.head_size;
-  return (span.layer_count * matrices + attention) / multiply_adds_per_us(costs, model) +
-         positions * cache_row_bytes(model) / costs.memory_bytes_per_us +
+  return multiply_adds / multiply_adds_per_us(costs, model) + cache_bytes / costs.memory_bytes_per_us +
          span.layer_count * costs.layer_row_us;
 }
 

@@ -39,12 +39,39 @@ std::vector<std::pair<uint32_t, uint32_t>> split_evenly(uint32_t items, uint32_t
   return runs;
 }
 
+// The layers at which a span may begin.
+std::vector<uint32_t> span_starts(const ModelConfig& model) {
+  std::vector<uint32_t> starts;
+  for (uint32_t layer = 0; layer < model.layers; ++layer) {
+    if (model.may_begin_span(layer)) starts.push_back(layer);
+  }
+  return starts;
+}
+
+// Each begins as near as it may to where it would in an even split.
+std::vector<Span> split_into_spans(const ModelConfig& model, uint32_t count) {
+  const std::vector<uint32_t> starts = span_starts(model);
+  MOEHUB_CHECK(count <= starts.size());
+  std::vector<Span> spans;
+  auto unused = starts.begin();
+  for (const auto& even : split_evenly(model.layers, count)) {
+    const auto distance = [&](uint32_t start) { return std::abs(int64_t{start} - even.first); };
+    const auto nearest =
+        std::ranges::min_element(unused, starts.end() - (count - 1 - spans.size()), {}, distance);
+    if (!spans.empty()) spans.back().layer_count = *nearest - spans.back().first_layer;
+    spans.push_back({*nearest, model.layers - *nearest});
+    unused = nearest + 1;
+  }
+  return spans;
+}
+
 // A shard for each worker of a team, or two where memory is too tight for those.
 std::vector<Cut> cuts_into_stages(const Cut& wanted, LayoutKind kind, const ModelConfig& model,
                                   uint32_t workers) {
   const bool one_stage = kind == LayoutKind::kPerLayer;
   const uint32_t fewest = one_stage ? 1 : std::max(wanted.spans, 1U);
-  const uint32_t most = one_stage || wanted.spans != 0 ? fewest : std::clamp(workers / 2, 1U, model.layers);
+  const uint32_t most =
+      one_stage || wanted.spans != 0 ? fewest : std::clamp(workers / 2, 1U, most_spans(model));
   std::vector<Cut> cuts;
   for (const uint32_t each : {1, 2}) {
     for (uint32_t stages = fewest; stages <= most; ++stages) {
@@ -63,13 +90,15 @@ std::vector<Cut> candidate_cuts(const Cut& wanted, LayoutKind kind, const ModelC
                                 uint32_t workers) {
   std::vector<Cut> cuts;
   if (kind == LayoutKind::kSpans) {
-    for (uint32_t spans = 1; spans <= model.layers; ++spans) {
+    for (uint32_t spans = 1; spans <= most_spans(model); ++spans) {
       if (wanted.spans == 0 || wanted.spans == spans) cuts.push_back({kind, spans, 0});
     }
     return cuts;
   }
   if (has_large_experts(model)) return cuts_into_stages(wanted, kind, model, workers);
-  uint32_t spans = wanted.spans != 0 ? wanted.spans : divide_up(model.layers, kLayersInAMixedSpan);
+  uint32_t spans = wanted.spans != 0
+                       ? wanted.spans
+                       : std::min(divide_up(model.layers, kLayersInAMixedSpan), most_spans(model));
   if (kind == LayoutKind::kPerLayer) spans = 0;
   if (wanted.shards_per_layer != 0) return {{kind, spans, wanted.shards_per_layer}};
   for (uint32_t shards = 1; shards <= std::min(model.experts, kMostShardsInALayer);
@@ -196,6 +225,11 @@ Result<> check_cut(const ClusterConfig& config, const ModelConfig& model) {
   if (config.cut.spans > model.layers) {
     return fail(fmt::format("spans: {} is more than the model's {} layers", config.cut.spans, model.layers));
   }
+  if (config.cut.spans > most_spans(model)) {
+    return fail(fmt::format(
+        "spans: {} is more than the model's {} layers with an index, at which alone a span can begin",
+        config.cut.spans, most_spans(model)));
+  }
   if (config.cut.shards_per_layer > model.experts) {
     return fail(fmt::format("shards_per_layer: {} is more than the {} experts in a layer",
                             config.cut.shards_per_layer, model.experts));
@@ -233,13 +267,15 @@ std::optional<Layout> settle_fixed_layout(ClusterConfig& config, const ModelConf
   return adopt_cut(candidate_cuts(wanted, *wanted.kind, model, 1).front(), config, model);
 }
 
+uint32_t most_spans(const ModelConfig& model) { return span_starts(model).size(); }
+
 Layout make_layout(const Cut& cut, const ModelConfig& model) {
   Layout layout{.kind = cut.kind.value()};
   layout.in_step = layout.kind != LayoutKind::kSpans && has_large_experts(model);
   layout.splits_head = layout.kind != LayoutKind::kPerLayer && has_large_head(model);
   const uint32_t spans = layout.kind == LayoutKind::kPerLayer ? 1 : cut.spans;
   MOEHUB_CHECK(spans > 0 && (layout.kind == LayoutKind::kSpans || cut.shards_per_layer > 0));
-  for (const auto& [first, count] : split_evenly(model.layers, spans)) layout.spans.push_back({first, count});
+  layout.spans = split_into_spans(model, spans);
   for (uint32_t layer = 0; layer < model.layers && layout.kind != LayoutKind::kSpans; ++layer) {
     for (const auto& [first, count] : split_evenly(model.experts, cut.shards_per_layer)) {
       layout.shards.push_back({layer, 1, first, count});
@@ -271,7 +307,7 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
       }
     } else {
       const Span& span = layout.spans[part];
-      need.weight_bytes = span.layer_count * LayerWeights::bytes_for(model);
+      need.weight_bytes = LayerWeights::bytes_for(model, span.first_layer, span.layer_count);
       if (layout.splits_head)
         need.weight_bytes += HeadShare::bytes_for(model, HeadShare::ids_of(model, part, layout.spans.size()));
       const auto lease = [&](uint32_t positions) {
@@ -318,8 +354,12 @@ double planned_token_us(const ClusterConfig& config, const ModelConfig& model) {
 
 Share stand_in_expert_share(const ModelConfig& model, uint32_t workers) {
   if (workers <= 2) return {};
-  const uint32_t needed =
-      workers == 3 ? 2 * divide_up(model.layers, 3) : divide_up(model.layers, workers / 2);
+  const auto longest_of = [&](uint32_t spans) {
+    return std::ranges::max(split_into_spans(model, std::min(spans, most_spans(model))), {},
+                            &Span::layer_count)
+        .layer_count;
+  };
+  const uint32_t needed = workers == 3 ? 2 * longest_of(3) : longest_of(workers / 2);
   return {std::min(model.layers, std::max(needed, divide_up(model.layers * 10, 48))), model.layers};
 }
 

@@ -23,6 +23,7 @@ Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model);
 // As settle_layout, for a file that leaves nothing of the cut open, but whether or not the copies fit.
 std::optional<Layout> settle_fixed_layout(ClusterConfig& config, const ModelConfig& model);
 
+uint32_t most_spans(const ModelConfig& model);
 // `cut` leaves nothing open.
 Layout make_layout(const Cut& cut, const ModelConfig& model);
 

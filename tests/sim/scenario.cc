@@ -113,7 +113,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
   for (uint32_t group = 1; group < groups; ++group) add_neighbour(config, group, dice.pick({1, 3}));
   config.cut.kind =
       dice.pick({LayoutKind::kSpans, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed});
-  config.cut.spans = dice.between(1, model.layers);
+  config.cut.spans = dice.between(1, most_spans(model));
   config.cut.shards_per_layer = dice.between(1, 2);
   // The real job's layout, with its ring of shards.
   if (scenario.has_large_experts && dice.one_in(2))

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "model/answer.h"
+#include "model/presets.h"
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
 #include "sim/dice.h"
@@ -28,8 +29,21 @@ ModelConfig micro_model(bool heavy, uint32_t vocabulary) {
 
 }  // namespace
 
-Workload::Workload(bool heavy, uint32_t vocabulary) : source_(micro_model(heavy, vocabulary)) {
+Workload::Workload(bool heavy, uint32_t vocabulary) : Workload(micro_model(heavy, vocabulary)) {
   MOEHUB_CHECK(is_heavy(model()) == heavy);
+}
+
+// Its cache rows have two sizes, and its second layer takes the selection of the first.
+Workload Workload::with_latent_attention() {
+  ModelConfig model = micro_model(/*heavy=*/true, 64);
+  model.name = "latent";
+  model.hidden = model.head_size = 64;
+  model.expert_width = 192;
+  model.expert_groups = {2, 1};
+  return Workload(moehub::with_latent_attention(model, {64, 64, 64, 64}, {1, 12, {0, 2}}));
+}
+
+Workload::Workload(const ModelConfig& config) : source_(config) {
   const ReferenceModel reference(source_);
   Dice dice(1);
   const auto add = [&](std::vector<Token> prompt, uint32_t new_tokens, uint32_t max_tokens) {
@@ -47,7 +61,7 @@ Workload::Workload(bool heavy, uint32_t vocabulary) : source_(micro_model(heavy,
   }
 
   constexpr uint32_t kLongPrompt = 300;
-  MOEHUB_CHECK(kLongPrompt > model().window + ring_slack(model()));
+  MOEHUB_CHECK(model().is_latent() || kLongPrompt > model().window + ring_slack(model()));
   add({}, kLongPrompt, 90);
   const Sample first = samples_.back();
   for (const int shared : {128, 130, 256, 270}) {

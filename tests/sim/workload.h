@@ -27,6 +27,7 @@ class Workload {
 
   // The engine schedules and checkpoints a heavy model differently. A head of over 64 ids is split.
   explicit Workload(bool heavy, uint32_t vocabulary = 64);
+  static Workload with_latent_attention();
 
   const ModelConfig& model() const { return model_; }
   // The answers stay the same, so only the engine's choices change.
@@ -41,6 +42,8 @@ class Workload {
   const LoadedPart& part(const Layout& layout, PartId part);
 
  private:
+  explicit Workload(const ModelConfig& config);
+
   SyntheticWeights source_;
   ModelConfig model_ = source_.config();
   std::shared_ptr<const Tokenizer> tokenizer_ = Tokenizer::synthetic();
@@ -54,8 +57,11 @@ struct Workloads {
   Workload heavy{true};
   Workload light_split{false, 700};
   Workload heavy_split{true, 700};
+  Workload latent = Workload::with_latent_attention();
 
   Workload& for_seed(uint64_t seed, bool wants_large_experts) {
+    // The checks that always run the first seeds keep their models.
+    if (seed > 1000 && seed % 11 == 0) return latent.with_large_experts(wants_large_experts || seed % 2 == 0);
     if (seed % 3 != 0 && !wants_large_experts) return seed % 5 == 0 ? light_split : light;
     const bool are_large = wants_large_experts || seed % 2 == 0;
     const bool splits_head = seed % 5 == 0 || (are_large && seed % 5 < 3);

@@ -135,26 +135,14 @@ def fold(earlier: tuple[Vector, Vector], later: tuple[Vector, Vector]) -> tuple[
     return rounded(earlier[0], top - earlier[1]) + rounded(later[0], top - later[1]), top
 
 
-def attend(
-    queries: Quantized,
-    keys: Quantized,
-    values: Quantized,
-    first: Vector,
-    last: Vector,
-    sink: int,
-    key_bits: int,
-) -> Vector:
-    """One head. Query i attends to the positions from first[i] to last[i]."""
-    count, size = queries.q.shape
-    nothing, drop = -(2**30), 2 * (key_bits - 8)
+def weigh(scores: Vector, chunks: Vector, values: Quantized, sink: int = -LIMIT) -> Vector:
+    """One head. `chunks` has the chunk of each query and position, or -1 if that is not read."""
+    count, nothing = len(scores), -(2**30)
     total = np.full((count, 1), power(np.array(sink))), np.full((count, 1), sink >> 8)
-    weighted = np.zeros((count, size), np.int64), np.full((count, 1), nothing)
-    for start in range(first.min() // CHUNK * CHUNK, last.max() + 1, CHUNK):
-        k, v = keys[start : start + CHUNK], values[start : start + CHUNK]
-        t = start + np.arange(len(k.q))
-        seen = (first[:, None] <= t) & (t <= last[:, None])
-        products = within_32_bits((dots(queries.q, k.q) >> drop) * queries.a * k.a.T)
-        score = products >> np.clip(20 + clog(size) - drop - queries.e - k.e.T, 0, 31)
+    weighted = np.zeros((count, values.q.shape[1]), np.int64), np.full((count, 1), nothing)
+    for chunk in np.unique(chunks[chunks >= 0]):
+        used = np.flatnonzero((chunks == chunk).any(0))
+        seen, score, v = chunks[:, used] == chunk, scores[:, used], values[used]
         u, octave = power(score) * seen, np.where(seen, score >> 8, nothing)
         top, high = octave.max(1, keepdims=True), (octave + v.e.T).max(1, keepdims=True)
         w = rounded(u * v.a.T, 8 + high - octave - v.e.T)
@@ -165,14 +153,36 @@ def attend(
     return sat(rounded(weighted[0] * (2 ** (b + 20) // total[0]), b + 12 + total[1] - weighted[1]))
 
 
+def attend(
+    queries: Quantized,
+    keys: Quantized,
+    values: Quantized,
+    first: Vector,
+    last: Vector,
+    sink: int,
+    key_bits: int,
+) -> Vector:
+    """One head. Query i attends to the positions from first[i] to last[i]."""
+    drop, t = 2 * (key_bits - 8), np.arange(len(keys.q))
+    products = within_32_bits((dots(queries.q, keys.q) >> drop) * queries.a * keys.a.T)
+    scores = products >> np.clip(20 + clog(keys.q.shape[1]) - drop - queries.e - keys.e.T, 0, 31)
+    return weigh(scores, np.where((first[:, None] <= t) & (t <= last[:, None]), t // CHUNK, -1), values, sink)
+
+
 def sigmoid(logits: Vector) -> Vector:
     small = fine(np.abs(logits) * 23637 >> 16)
     return np.asarray(np.maximum((np.where(logits < 0, small, fine(0)) << 24) // (fine(0) + small), 1))
 
 
-def route(logits: Vector, count: int, preference: Vector | None) -> tuple[Vector, Vector]:
+def route(
+    logits: Vector, count: int, preference: Vector | None, groups: int = 1, chosen_groups: int = 1
+) -> tuple[Vector, Vector]:
     """Each row's experts and their shares."""
     ranks = logits if preference is None else sigmoid(logits) + preference
+    if chosen_groups < groups:
+        grouped = ranks.reshape(len(ranks), groups, -1)
+        weak = np.argsort(-np.sort(grouped)[..., -2:].sum(-1), kind="stable")[:, chosen_groups:]
+        np.put_along_axis(grouped, weak[..., None], -(2**40), 1)
     chosen = np.argsort(-ranks, kind="stable")[:, :count]
     own = np.take_along_axis(logits, chosen, 1)
     u = np.array([softmax_weights(row, 65536) for row in own]) if preference is None else sigmoid(own)
@@ -256,7 +266,8 @@ class Sequence:
         total = self.expert(at + "shared", mixed) if config["shared_intermediate_size"] else 0 * x
         logits = np.clip(self.multiply(at + "router", mixed), -LOGIT_LIMIT, LOGIT_LIMIT)
         preference = self.vector(at + "router.preference") if config["sigmoid_router"] else None
-        chosen, shares = route(logits, config["num_experts_per_tok"], preference)
+        groups = config.get("expert_groups", 1), config.get("chosen_groups", 1)
+        chosen, shares = route(logits, config["num_experts_per_tok"], preference, *groups)
         outliers = config["expert_outliers"]
         inputs = quantize(n, outliers=outliers)
         for expert in np.unique(chosen):

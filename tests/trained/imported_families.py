@@ -36,10 +36,10 @@ def read_folder(model):
     return json.loads((model / "config.json").read_text()), tensors
 
 
-def program_logits(model):
+def program_logits(model, prompt=PROMPT):
     argv = [MOEHUB, "logits", "--model", model]
-    output = subprocess.check_output(argv, input=" ".join(map(str, PROMPT)).encode())
-    return np.frombuffer(output, np.int32).reshape(len(PROMPT), -1)
+    output = subprocess.check_output(argv, input=" ".join(map(str, prompt)).encode())
+    return np.frombuffer(output, np.int32).reshape(len(prompt), -1)
 
 
 def errors_of(family, logits):

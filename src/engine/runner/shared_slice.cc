@@ -40,9 +40,9 @@ void SharedSlice::add_own_rows_to(Batch& batch) const {
 }
 
 std::span<uint8_t> SharedSlice::rows_of(Arrival arrival, uint32_t kv_head) {
-  const size_t size = storage_->shape().head.row_bytes();
+  const size_t size = storage_->row_shape(arrival.layer).head_bytes();
   return std::span(rows_).subspan(
-      (storage_->export_index(arrival.layer, kv_head, count()) + starts_[arrival.part]) * size,
+      storage_->export_offset(arrival.layer, kv_head, count()) + starts_[arrival.part] * size,
       plan_.parts[arrival.part].rows * size);
 }
 

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/cache/cache_desk.h"
+#include "model/hidden.h"
 #include "model/presets.h"
 #include "protocol/membership.h"
 #include "support/sim_executor.h"
@@ -104,7 +105,7 @@ class DeskRig : public testing::Test {
     cache->note_use(step.stamp, lane_.now());
     for (const char letter : text) {
       Bytes rows(kBlockRows * shape_.row_bytes(true), letter);
-      for (size_t end = 0; end < rows.size();) rows[(end += shape_.head.row_bytes()) - 1] = 0;
+      for (size_t end = 0; end < rows.size();) rows[(end += head_row_bytes(config_)) - 1] = 0;
       Bytes hidden(kBlockRows);
       const uint32_t end = step.position + kBlockRows;
       cache->begin_step();

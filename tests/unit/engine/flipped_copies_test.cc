@@ -119,7 +119,7 @@ TEST_F(FlippedBlocks, AMirrorTakesTheLastReleasesRowsWhichHaveNoParity) {
 TEST_F(FlippedBlocks, AFlippedPageIsReportedBeforeItIsWritten) {
   const CachePtr cache = compute("aaaa");
   const PageSetPtr pages = cache->lease().blocks()[3]->halves[kFullLayers].pages;
-  pages->pages()[0][shape_.page_bytes() - 1] ^= 1;
+  pages->pages()[0][pages->bytes() / pages->pages().size() - 1] ^= 1;
   std::string place;
   disk_.meanwhile = [&](ByteView contents) {
     if (std::ranges::count(contents, 'a' ^ 1) > 0 && place.empty()) place = reports_.take();

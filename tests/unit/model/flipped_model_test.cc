@@ -56,6 +56,7 @@ ModelConfig config_named(const std::string& name) {
   if (name == "ragged" || name == "small_experts") return config;
   config.arithmetic = Arithmetic::kWide;
   config.expert_width = config.head_size = 64;
+  if (name == "latent") return with_latent_attention(config, {64, 64, 64, 64}, {2, 3, {0, 1}});
   config.head_norms = true;
   if (name == "wide") return config;
   config = with_four_bit_experts(config).value();
@@ -167,7 +168,8 @@ class FlippedModelTest : public testing::TestWithParam<std::tuple<Isa, std::stri
 
 INSTANTIATE_TEST_SUITE_P(EveryIsa, FlippedModelTest,
                          testing::Combine(testing::ValuesIn(supported_isas()),
-                                          testing::Values("small_experts", "ragged", "wide", "whole_rows")),
+                                          testing::Values("small_experts", "ragged", "wide", "whole_rows",
+                                                          "latent")),
                          [](const auto& info) {
                            return std::string(isa_name(std::get<Isa>(info.param))) + "_" +
                                   std::get<std::string>(info.param);
@@ -187,8 +189,9 @@ TEST_P(FlippedModelTest, AFlipInTheWeightsIsReportedOrChangesNothing) {
     places.insert(expect_nothing_wrong_to_leave());
     byte ^= 1 << random % 8;
   }
-  EXPECT_THAT(places, IsSupersetOf({"the weights of head", "the weights of layers.1.qkv",
-                                    "the weights of layers.1.experts.0.gate_up"}));
+  EXPECT_THAT(places, IsSupersetOf<std::string>({"the weights of head",
+                                                 "the weights of " + layer_spec(model_.config, 1).qkv.name,
+                                                 "the weights of layers.1.experts.0.gate_up"}));
 }
 
 // Flips a bit of one tensor as soon as its source has vouched for it.
@@ -227,7 +230,7 @@ TEST_P(FlippedModelTest, AFlipWhileLoadingIsReportedOrRefused) {
 }
 
 TEST(FlippedReferenceTest, AFlipInAnyTensorIsReportedOrRefused) {
-  for (const char* name : {"small_experts", "wide", "whole_rows"}) {
+  for (const char* name : {"small_experts", "wide", "whole_rows", "latent"}) {
     ModelConfig config = config_named(name);
     config.experts_per_token = config.experts;
     const SyntheticWeights whole(config);

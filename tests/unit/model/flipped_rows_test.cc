@@ -118,7 +118,7 @@ TEST_P(FlippedRowsTest, AFlipInAPageIsReportedOrChangesNothing) {
   std::vector<size_t> harmful(uses.size());
   for (int trial = 0; trial < 200; ++trial) {
     const std::span page(first_.pages(kLayerKinds[random_() % 2], random_() % 2)->pages()[0],
-                         first_.shape().page_bytes());
+                         first_.row_shape(0).page_bytes());
     const Bytes before(page.begin(), page.end());
     // Parities and exponents are few, and begin a page.
     flip_in(trial % 4 == 0 ? page.first(size_t{3} * kBlockRows) : page);
@@ -179,7 +179,7 @@ TEST_P(FlippedRowsTest, ABlockComesBackFromItsCopyWithItsParities) {
 
 TEST_P(FlippedRowsTest, PagesThatAreUsedAgainRaiseNoFalseAlarm) {
   for (const LayerKind kind : kLayerKinds) {
-    for (uint8_t& byte : std::span(first_.pages(kind, 1)->pages()[0], first_.shape().page_bytes()))
+    for (uint8_t& byte : std::span(first_.pages(kind, 1)->pages()[0], first_.row_shape(0).page_bytes()))
       byte = random_();
     first_.put_pages(kind, 1, nullptr);
     first_.put_pages(kind, 1, std::make_shared<PageSet>(first_.shape(), kind));
