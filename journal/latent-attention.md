@@ -35,7 +35,7 @@ That broke `moehub up` in `spans` at first: its stand-in for `max_expert_share` 
 One function, `dot_rows` in `kernels/latent_chunks.cc`, makes the scores, the ranks and the weighted sums from 16-bit copies of a chunk, and the compiler vectorises it. Parity is taken from the bytes as they are copied.
 The product kernels could have made the scores, with the folded queries as a matrix, but a panel has 64 outputs and the preset has 16 heads.
 
-SPEED
+Its speed has not been measured against a roofline yet. `layer_bench --preset latent` times it.
 
 ## Accuracy
 
