@@ -117,7 +117,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
   config.cut.shards_per_layer = dice.between(1, 2);
   // The real job's layout, with its ring of shards.
   if (scenario.has_large_experts && dice.one_in(2))
-    config.cut = {LayoutKind::kMixed, 1, static_cast<uint32_t>(dice.between(1, model.experts))};
+    config.cut = {LayoutKind::kMixed, 1, dice.between(1, model.experts)};
 
   Settings& settings = config.settings;
   settings.hub_lanes = dice.between(1, 2);
