@@ -35,12 +35,12 @@ A newer OpenSSL is as quick, so with one the provider is not used. It can go whe
 
 On `scale` with 12 layers, four pairs gave 1.07, 0.99, 1.30 and 0.99 times the rate, which says little. One pair of the Fernhollow run in `per-layer` gave 0.98.
 
-| Share of the workers' time, idle time included | The two system calls | Cipher | Records | Copies in TLS | The kernels |
+| Share of the workers' time on `scale`, idle time included | The two system calls | Cipher | Records | Copies in TLS | The kernels |
 |---|---|---|---|---|---|
-| Before: `scale`, one micro-batch, compact replies | 4.0% | 3.4% | 0.6% | 1.0% | 41% |
-| After: `wire`, two micro-batches | 3.2% | 1.5% | 0.5% | 0.6% | 32% |
+| With compact replies | 4.0% | 3.4% | 0.6% | 1.0% | 41% |
+| With the provider too, and the new round | 3.8% | 1.8% | 0.9% | 0.9% | 39% |
 
-The rows are of different shapes, and the second has twice the messages. Half of the cipher's 1.5% is OpenSSL's way to it.
+Of the 1.8%, the library has 1.05 and OpenSSL's way to it the rest. `moehub trace` gave 6.7% of a round for sending and receiving while nothing was computed, and 5.9% on `wire`.
 
 ## What gained nothing
 

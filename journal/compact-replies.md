@@ -35,4 +35,5 @@ These are the bytes that all workers sent for 400 answers of 40 tokens. The mode
 | For each row and layer, with the head, mirrors, framing and TLS | 11,804 | 7,868 | **0.67** |
 | Calls and replies alone, by arithmetic | about 10,900 | about 7,100 | 0.65 |
 
-Packing takes 0.2% of the workers' time, and adding 0.3%. The gain in rate was not measured by itself. The prototype gave 0.92 to 1.12 on one machine, whose loopback has no limit of bytes.
+Packing takes 0.2% of the workers' time, and adding 0.3%. One machine shows no gain, since its loopback has no limit of bytes. Two pairs on `scale` against the commit before the round's redesign
+gave 0.88 and 1.10 times the rate. The median first token was 1.32 times as late in both. That build also had the split of the runner, and the cause was not traced.
