@@ -11,7 +11,7 @@ namespace moehub {
 using QuickRead = std::function<bool(uint64_t offset, std::span<uint8_t> out)>;
 
 // Reads what the kernel has cached of a file, counting from `start`, and has it fetch what was missing for
-// the next time. Empty if the file cannot be opened.
+// the next time. Empty if the file cannot be opened, or cannot be read in that way.
 QuickRead quick_read_of(const std::filesystem::path& path, uint64_t start);
 
 }  // namespace moehub

@@ -14,6 +14,7 @@ from stock_users import Users
 LENGTH = 200
 LARGE_MODELS_LENGTH = 20
 REBUILDS = pytest.mark.rebuilds
+ONE_SPAN = ["spans=1", "workers.max_expert_share=1/1"]  # whose runners draw the tokens
 EACH_LAYOUT = pytest.mark.parametrize(("layout", "groups"), [("spans", 2), ("per-layer", 1), ("mixed", 1)])
 
 
@@ -103,9 +104,12 @@ def test_the_next_releases_changes_still_apply():
 
 
 @REBUILDS
-@EACH_LAYOUT
-def test_the_last_release_rolls_to_this_one_under_load(start_cluster, last_program, layout, groups):
-    cluster = start_cluster("--gateway", "--keys", program=last_program, layout=layout, groups=groups)
+@pytest.mark.parametrize(
+    ("layout", "groups", "cut"), [*((*each, []) for each in EACH_LAYOUT.args[1]), ("spans", 1, ONE_SPAN)]
+)
+def test_the_last_release_rolls_to_this_one_under_load(start_cluster, last_program, layout, groups, cut):
+    options = {"layout": layout, "groups": groups, "set": cut}
+    cluster = start_cluster("--gateway", "--keys", program=last_program, **options)
     cluster.wait_calm()
     nodes = cluster.coordinators[:2] + cluster.workers + cluster.coordinators[2:]
     wait_until(lambda: None not in versions_in(cluster), "every node to report")
