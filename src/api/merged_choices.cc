@@ -144,6 +144,7 @@ class Merger {
       // The Python SDK needs each choice's first chunk to come after that of the one before. Out of turn, a
       // part is backed up, and so writes only the error that cuts it off.
       const bool passes_turn = index == speaking_ && events.find(kData) != std::string_view::npos;
+      last_written_ = index;
       pass_on(index, events, last);
       if (!passes_turn) return;
       ++speaking_;
@@ -171,8 +172,10 @@ class Merger {
     parts_[index].on_change = std::move(on_change);
   }
 
+  // In turns, or the first choices would take all of a client that reads more slowly than they are made.
   void wake_parts() const {
-    for (const Part& part : parts_) {
+    for (size_t first = last_written_ + 1, turn = 0; turn < parts_.size(); ++turn) {
+      const Part& part = parts_[(first + turn) % parts_.size()];
       if (part.on_change) part.on_change();
     }
   }
@@ -291,6 +294,7 @@ class Merger {
   // The parts before this one have sent a chunk. Those of several prompts take no turns, since one prompt can
   // take far longer.
   size_t speaking_;
+  size_t last_written_ = 0;
   size_t complete_ = 0;
   bool began_ = false;
   std::string early_error_;  // of a part that was cut off before all had begun
