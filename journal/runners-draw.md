@@ -59,4 +59,6 @@ So the split head and the hub's batches stay, and this change makes the engine l
 - **Streams stopped moving.** In step, a stream moves only to a mirror that lacks at most two rows. Each try now came at a moment when more were still waiting to be sent. A runner whose permit is cut short now sends its mirrors' rows at once.
 - **A frozen lead paused its streams for 3.16 rounds** in one of 24 trials, where the limit is 3. They missed one round, and the next was half as long again, because the moved prompt got a new crew at once. Now the aides of a lost slice rest too.
 - **Five unit tests counted on a step taking a round trip.** In simulated time their answers were now over at once, so their rig lets a draw take that long.
-- **`test_answers_that_outgrow_the_room_pause_for_longer_than_a_stall_and_all_finish` failed once** on an overloaded machine, and the failing assertion was not kept. It has a stall timeout of 1 s. In 23 more runs, of which 9 compared every token, it passed. The cause is unknown.
+- **A list's later choices could go unsent for minutes.** With steps no longer paced by a 20 ms link, 66 choices outran a Python client. The API always woke the first choices first, so they took all of the connection, though every choice had its first token after 0.1 s.
+  I first blamed the test's limit of 4,000 tokens, which is indeed less than 66 choices make while they are saved. Choices are now woken in turns.
+- **`test_answers_that_outgrow_the_room_pause_for_longer_than_a_stall_and_all_finish` failed once** on an overloaded machine, and the failing assertion was not kept. It has a stall timeout of 1 s. In 25 more runs, of which 11 compared every token, it passed. The cause is unknown.

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "base/wiping.h"
 #include "kernels/rows.h"
 #include "model/cutoff_guess.h"
 
@@ -23,7 +24,7 @@ WindowTallies sum_of(std::span<const SliceAnswer> answers) {
 
 // Padded for the kernels, and valid until the next call.
 std::span<int32_t> listed_in(std::span<const SliceAnswer> answers) {
-  thread_local Rows<int32_t> scratch;
+  thread_local ThreadScratch<Rows<int32_t>> scratch;
   size_t count = 0;
   for (const SliceAnswer& answer : answers) count += answer.listed.size();
   scratch.reshape(1, round_up(count, kTile));
