@@ -71,6 +71,16 @@ expert's output must be packed by its product.
 
 A lone Granite layer takes about 190 us, of which memory needs 110. Steps on its one row take 27, listing the experts and starting on them 16, and the ends of stages the rest.
 
+## With AVX2
+
+On 32 virtual cores of an AMD EPYC with only AVX2, `layer_bench --expert-bits 4 --threads 30` ran six times for each side, in three alternating turns, with the new kernels. Old took 3.71 to 4.48 ms, with a
+median of 3.87. New took 3.41 to 4.00, with a median of 3.71. That is 1.04, and within the spread. The layer runs at 70 to 76% of the rate of unshared products there, so most of its time is the kernels'.
+
+## A prompt
+
+Granite's prompt of 2,000 tokens on 30 threads gained 1.02 with AVX-512 and 1.12 to 1.17 with AMX, in only two turns. A layer of a piece of 128 rows takes 1.6 ms, of which listing its 1,024 attentions and
+1,024 visits takes 0.1 on one thread.
+
 ## A crowded host
 
 | With the new kernels | Old | New |
