@@ -126,8 +126,10 @@ MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> vi
   const size_t gate_up_bytes = PackedMatrix::bytes_for(2 * SmallExperts::kWidth, job.hidden);
   const uint8_t* panel = nullptr;
   for (const uint8_t* const expert : job.experts) {
-    if (parity_of(panel = expert, gate_up_bytes) != 0) break;
-    if (parity_of(panel += gate_up_bytes, PackedMatrix::bytes_for(job.hidden, SmallExperts::kWidth)) != 0) break;
+    panel = expert;
+    if (parity_of(panel, gate_up_bytes) != 0) break;
+    panel += gate_up_bytes;
+    if (parity_of(panel, PackedMatrix::bytes_for(job.hidden, SmallExperts::kWidth)) != 0) break;
   }
   report_flipped_weights(panel, MatrixForm::kByBlocks);
 }
