@@ -45,6 +45,9 @@ These compare the commit with its parent, which has compact replies and two micr
 
 The median pair gains 1.08 times on `scale` and 1.14 on `wire`. With 12 layers on a Xeon, where the head weighs four times as much, `scale` gained 1.20 and 1.22 times over the build before both those changes, with p99 gaps of 0.86 and 1.03 times.
 
+A small model in one stage may pay for it. With `spans=1` and `max_expert_share=1/1` on a Xeon, the Fernhollow load made 38,000 and 41,600 tokens/s, against 47,000 in a single run of an earlier build. Its p99 gap was 13.2 and 12.3 ms against 22.9.
+The builds differ in other changes too, and the cause was not traced. Such a runner draws on its lane, and now takes up to 64 rows in a pass.
+
 ## Several spans: it lost
 
 [This patch](runners-draw.spans.patch) lets the last span draw with a small head, and hand the steps straight to the first. On a Xeon the Fernhollow run made 41,300 and 41,000 tokens/s against 48,900 and 48,200, with p99 gaps of 11.7 and 12.2 ms against 10.6 and 10.9.
