@@ -13,6 +13,7 @@ std::vector<std::string_view> marker_names(CallSyntax calls) {
     case CallSyntax::kList:
       return {"<|tool_call|>", "<tool_call>"};
     case CallSyntax::kTagged:
+    case CallSyntax::kXml:
       return {"<tool_call>", "</tool_call>"};
     case CallSyntax::kPairs:
       return {"<tool_call>", "</tool_call>", "<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"};
@@ -34,6 +35,7 @@ CallSyntax call_syntax_of(const ChatTemplate& chat, const Tokenizer& tokenizer) 
   if (chat.writes("<|tool_call|>")) return CallSyntax::kList;
   if (!chat.writes("<tool_call>")) return CallSyntax::kNone;
   if (chat.writes("<arg_key>")) return CallSyntax::kPairs;
+  if (chat.writes("<function=") && chat.writes("<parameter=")) return CallSyntax::kXml;
   return chat.writes("\"arguments\"") ? CallSyntax::kTagged : CallSyntax::kNone;
 }
 

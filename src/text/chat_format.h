@@ -25,7 +25,13 @@ enum class CallSyntax : uint8_t {
   kTagged,   // Qwen3: <tool_call>{"name": N, "arguments": {...}}</tool_call>, for each call
   kPairs,    // GLM: <tool_call>N<arg_key>K</arg_key><arg_value>V</arg_value>...</tool_call>
   kHarmony,  // gpt-oss: a message to=functions.N. Its reasoning is on a channel of its own
+  kXml,      // Qwen3-Coder: <tool_call><function=N><parameter=K>V</parameter>...</function></tool_call>
 };
+
+// Whether a string has no quotes in its calls.
+constexpr bool has_bare_values(CallSyntax calls) {
+  return calls == CallSyntax::kPairs || calls == CallSyntax::kXml;
+}
 
 struct ChatFormat {
   static ChatFormat of(const Tokenizer& tokenizer);
@@ -56,7 +62,7 @@ struct AnswerFormat {
     Token token = 0;
     std::string name;
   };
-  // With kPairs a string has no quotes, so only the schema tells it from a number.
+  // Where a string has no quotes, only the schema tells it from a number.
   struct TextParameter {
     std::string tool;
     std::string name;

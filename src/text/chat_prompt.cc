@@ -274,7 +274,7 @@ std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& aske
   if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};
   format.markers = markers_of(format.calls, format.has_think_tags, tokenizer);
   format.start = start_of_answer(chat, asked.ending, pieces, format);
-  if (format.calls == CallSyntax::kPairs) add_parameter_types(asked.tools, asked.demands, format);
+  if (has_bare_values(format.calls)) add_parameter_types(asked.tools, asked.demands, format);
   return format;
 }
 

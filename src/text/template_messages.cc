@@ -17,7 +17,7 @@ Value function_of(const ToolCall& call, CallSyntax syntax) {
   Value arguments = jinja::from_json(call.arguments);
   if (call.arguments.empty()) arguments = Fields();
   if (!arguments.is<jinja::Dictionary>())
-    arguments = syntax == CallSyntax::kPairs ? Value(Fields{{"arguments", call.arguments}}) : call.arguments;
+    arguments = has_bare_values(syntax) ? Value(Fields{{"arguments", call.arguments}}) : call.arguments;
   return Fields{{"name", call.name}, {"arguments", arguments}};
 }
 

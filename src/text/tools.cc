@@ -1,5 +1,8 @@
 #include "text/tools.h"
 
+#include <algorithm>
+#include <array>
+
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
@@ -60,6 +63,13 @@ Value schema_for_harmony(const Value& schema, int depth = 0) {
   return fields;
 }
 
+// OpenAI's servers run these themselves. Agents list them unasked, and a model does without them.
+bool is_hosted(const Value& tool) {
+  return std::ranges::any_of(
+      std::array{"web_search", "web_search_preview", "file_search", "code_interpreter", "image_generation"},
+      [&](const char* type) { return are_equal(tool.field("type"), type); });
+}
+
 Parsed<> add_tool(const Value& tool, std::string place, CallSyntax syntax, Tools& tools) {
   if (!are_equal(tool.field("type"), "function"))
     return refuse_field(place + ".type", "unsupported_parameter", "must be function");
@@ -116,8 +126,9 @@ Parsed<Tools> parse_tools(const json& body, const Value& ordered, CallSyntax syn
   if (given != nullptr && !given->empty() && syntax == CallSyntax::kNone)
     return refuse_field("tools", "unsupported_parameter",
                         "is only for a chat or response, with a model whose way of calling tools is known");
-  for (const Value& tool : items_of(ordered.field("tools"))) {
-    const Parsed<> added = add_tool(tool, fmt::format("tools[{}]", tools.shown.size()), syntax, tools);
+  for (size_t index = 0; const Value& tool : items_of(ordered.field("tools"))) {
+    const std::string place = fmt::format("tools[{}]", index++);
+    const Parsed<> added = is_hosted(tool) ? Parsed<>() : add_tool(tool, place, syntax, tools);
     if (!added) return tl::unexpected(added.error());
   }
   return (tools.shown.empty() ? true : parse_flag(body, "parallel_tool_calls", true))

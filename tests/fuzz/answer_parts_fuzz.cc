@@ -15,9 +15,9 @@
 namespace moehub {
 namespace {
 
-void check_answer(uint8_t choice, AnswerFormat::Slips slips, std::string_view answer) {
-  AnswerFormat format{static_cast<CallSyntax>(choice % 5), (choice & 8) != 0,
-                      static_cast<AnswerFormat::Start>(choice / 16 % 3), (choice & 128) != 0};
+void check_answer(CallSyntax calls, uint8_t choice, AnswerFormat::Slips slips, std::string_view answer) {
+  AnswerFormat format{calls, (choice & 8) != 0, static_cast<AnswerFormat::Start>(choice / 16 % 3),
+                      (choice & 128) != 0};
   for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>",
                            "<|end|>", "<|call|>", "</think>"})
     format.markers.push_back({static_cast<Token>(0xf8 + format.markers.size()), name});
@@ -56,8 +56,7 @@ void check_answer(uint8_t choice, AnswerFormat::Slips slips, std::string_view an
     MOEHUB_CHECK(valid_utf8(part.tool) == part.tool &&
                  part.tool.empty() == (part.kind != AnswerPart::Kind::kCall));
     // We write these arguments ourselves.
-    if (part.is_whole_call && format.calls == CallSyntax::kPairs)
-      MOEHUB_CHECK(nlohmann::json::accept(part.text));
+    if (part.is_whole_call && has_bare_values(format.calls)) MOEHUB_CHECK(nlohmann::json::accept(part.text));
   }
 }
 
@@ -68,6 +67,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   if (size == 0) return 0;
   using enum moehub::AnswerFormat::Slips;
   for (const auto slips : {kUnseen, kSeen, kMarked, kAwaited})
-    moehub::check_answer(data[0], slips, {data + 1, size - 1});
+    moehub::check_answer(static_cast<moehub::CallSyntax>(static_cast<uint8_t>(data[0]) % 5), data[0], slips,
+                         {data + 1, size - 1});
+  moehub::check_answer(moehub::CallSyntax::kXml, data[0], kAwaited, {data + 1, size - 1});
   return 0;
 }

@@ -100,9 +100,7 @@ def test_an_import_never_holds_a_whole_layer(tmp_path):
     assert 1024 * int(said.split()[-1]) < experts * 3 * width**2 / 2
 
 
-@pytest.mark.parametrize(
-    ("call", "is_known"), [('{"name": N, "arguments": A}', True), ("<function=N>", False)]
-)
+@pytest.mark.parametrize(("call", "is_known"), [('{"name": N, "arguments": A}', True), ("N(A)", False)])
 def test_an_import_says_if_it_does_not_know_the_templates_calls(tmp_path, call, is_known):
     checkpoint = write_checkpoint(tmp_path / "checkpoint", "qwen3_moe")
     turns = "{% for message in messages %}{{ message.content }}{% endfor %}"

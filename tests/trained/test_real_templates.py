@@ -1,4 +1,4 @@
-"""Chats with tools through the API, against Jinja on the real templates of three families."""
+"""Chats with tools through the API, against Jinja on the real templates of four families."""
 
 import json
 import random
@@ -15,6 +15,8 @@ from random_templates import random_chat
 CONTROLS = {
     "qwen3": ["<|im_end|>", "<|im_start|>"],
     "glm4moe": ["<|user|>", "<|observation|>", "<|assistant|>", "<|system|>", "[gMASK]", "<sop>"],
+    # It has Qwen3-Coder's calls, and describes tools in the same way.
+    "nemotron_3_nano": ["<|im_end|>", "<|im_start|>"],
     "gptoss": ["<|return|>", "<|call|>", "<|start|>", "<|channel|>", "<|message|>", "<|end|>"],
 }
 # Each effort that a family takes, and how its template is told.
@@ -22,8 +24,11 @@ THINKING = {"none": {"enable_thinking": False}, "medium": {"enable_thinking": Tr
 EFFORTS = {
     "qwen3": THINKING,
     "glm4moe": THINKING,
+    "nemotron_3_nano": THINKING,
     "gptoss": {effort: {"reasoning_effort": effort} for effort in ("low", "medium", "high")},
 }
+# Its template would open the reasoning itself, which a random model never ends.
+NO_REASONING = {"nemotron_3_nano": {"reasoning_effort": "none"}}
 QUESTION = {"role": "user", "content": "Hi"}
 
 
@@ -151,7 +156,8 @@ def test_a_random_models_answer_is_the_same_streamed_and_whole(node, family):
     letters = set()
     for seed in range(8):
         asked = {
-            "extra_body": {"seed": seed, "logit_bias": biases, "max_tokens": 30, "repetition_penalty": 10},
+            "extra_body": {"seed": seed, "logit_bias": biases, "max_tokens": 30, "repetition_penalty": 10}
+            | NO_REASONING.get(family, {}),
             "top_logprobs": 1,
             "model": "granitemoe",
         }
@@ -178,6 +184,7 @@ def test_a_random_model_meets_a_schema_or_makes_a_forced_call(node, family):
     # Random reasoning would never end. An id is its byte less 33.
     biases = {ord("h") - 33: -100, ord("a") - 33: -100, ord("/") - 33: 100, ord('"') - 33: 100}
     asked = {"messages": [QUESTION], "logit_bias": biases, "max_tokens": 200, "return_token_ids": True}
+    asked |= NO_REASONING.get(family, {})
     formatted = asked | {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
     forced = asked | {"tools": [tool], "tool_choice": "required", "parallel_tool_calls": False}
     bodies = [body | {"seed": seed} for body in (formatted, forced) for seed in range(6)]

@@ -84,7 +84,7 @@ bool is_sound(const Tail& tail, size_t turns) {
   const AnswerFormat format = tail.format.value_or(AnswerFormat());
   return (tail.details.empty() || tail.details.size() == turns) &&
          std::ranges::all_of(tail.details, are_sound) && std::ranges::all_of(tail.handed_on, is_sound_turn) &&
-         format.calls <= CallSyntax::kHarmony && format.start <= AnswerFormat::Start::kInText &&
+         format.calls <= CallSyntax::kXml && format.start <= AnswerFormat::Start::kInText &&
          std::ranges::all_of(format.markers, [&](const auto& marker) { return are_text(marker.name); });
 }
 

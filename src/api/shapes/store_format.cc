@@ -11,6 +11,10 @@ constexpr const char* kFormatsUnknown =
     "a format beside tools needs `store_format` 7 in every group, which a new cluster gets once all of its "
     "coordinators have met; start those that are missing";
 
+constexpr const char* kXmlUnknown =
+    "this model's calls need `store_format` 7 in every group; finish the upgrade, or start the coordinators "
+    "that are missing";
+
 bool is_upgraded(const GroupTable& table) { return table.all_have_reached(kFormatThatAwaitsCalls); }
 
 // Only an earlier release notes an earlier format in the census. A new cluster's stores begin in one too.
@@ -27,6 +31,8 @@ std::optional<TableNeed> fit_to_store_formats(Request& request, const GroupTable
   std::optional<Presentation> presentation = Presentation::decode(request.presentation);
   if (!presentation || !presentation->format) return {};
   AnswerFormat& format = *presentation->format;
+  // 0.13.1 could not word such an answer.
+  if (format.calls == CallSyntax::kXml && !is_upgraded(table)) return TableNeed{is_upgraded, kXmlUnknown};
   auto& extras = request.generation.extras;
   const Bytes fork = extras ? fork_of(extras->grammar, format) : Bytes();
   // A coordinator that has not been heard may run 0.13.1, which can be kept from reading but not from

@@ -21,7 +21,7 @@ class AnswerWriter {
       : demands_(demands), format_(format), limits_(limits), field_(demands.constraining_field()) {}
 
   Grammar write() {
-    if (format_.calls == CallSyntax::kPairs || format_.calls == CallSyntax::kHarmony) check_unquoted_names();
+    if (has_bare_values(format_.calls) || format_.calls == CallSyntax::kHarmony) check_unquoted_names();
     // Even where none is allowed, so that an end token with text is never taken for text.
     add_end(sketch_.add_state());
     format_.calls == CallSyntax::kHarmony ? add_messages() : add_tagged_answer();
@@ -43,11 +43,17 @@ class AnswerWriter {
   const std::string& field() const { return field_; }
 
  private:
+  bool is_xml() const { return format_.calls == CallSyntax::kXml; }
+
   void check_unquoted_names() {
     for (const Demands::Tool& tool : demands_.tools) {
-      if (std::ranges::none_of(tool.name, [](uint8_t byte) { return byte <= ' ' || byte == '<'; })) continue;
+      const auto is_unfit = [&](uint8_t byte) {
+        return byte <= ' ' || byte == '<' || (byte == '>' && is_xml());
+      };
+      if (std::ranges::none_of(tool.name, is_unfit)) continue;
       field_ = "tools";
-      throw GrammarError("has a name with white space or `<`, which this model cannot call");
+      throw GrammarError(is_xml() ? "has a name with white space, `<` or `>`, which this model cannot call"
+                                  : "has a name with white space or `<`, which this model cannot call");
     }
   }
 
@@ -164,7 +170,7 @@ class AnswerWriter {
     const bool is_list = format_.calls == CallSyntax::kList;
     const State call = sketch_.add_state();
     sketch_.skip(is_list ? sketch_.text(opened, "[") : sketch_.optional_text(opened, "\n"), call);
-    const State called = format_.calls == CallSyntax::kPairs ? add_paired_call(call) : add_json_call(call);
+    const State called = has_bare_values(format_.calls) ? add_paired_call(call) : add_json_call(call);
     if (is_list) {
       if (demands_.allows_several_calls) sketch_.skip(add_separator(sketch_, called, ","), call);
       return sketch_.text(called, "]", end);
@@ -194,33 +200,51 @@ class AnswerWriter {
     return sketch_.text(written, "}");
   }
 
+  PairSyntax pair_syntax() {
+    const auto on_a_line = [this](std::string_view tag) {
+      return [this, tag](State from) { return add_tag(sketch_.optional_text(from, "\n"), tag); };
+    };
+    if (is_xml()) {
+      return {on_a_line("<parameter="), [this](State key) { return sketch_.text(key, ">\n"); },
+              [this](State value) { return sketch_.text(value, "\n</parameter>"); }, ">", "</param"};
+    }
+    return {
+        on_a_line("<arg_key>"),
+        [this, opening = on_a_line("<arg_value>")](State key) { return opening(add_tag(key, "</arg_key>")); },
+        [this](State value) { return add_tag(value, "</arg_value>"); }, "<", "</arg_"};
+  }
+
   State add_paired_call(State from) {
     const State called = sketch_.add_state();
-    const State any_pairs = add_any_pairs();
+    PairSyntax syntax = pair_syntax();
+    const State any_pairs = add_any_pairs(syntax);
     sketch_.skip(any_pairs, called);
     for (const Demands::Tool& tool : demands_.tools) {
+      const std::string opening = is_xml() ? "<function=" + tool.name + ">" : tool.name;
       if (!tool.arguments.value.is_defined()) {
-        sketch_.text(from, tool.name, any_pairs);
+        sketch_.text(from, opening, any_pairs);
         continue;
       }
-      const PairSyntax syntax{std::bind_front(&AnswerWriter::add_tag, this), [&](std::string_view name) {
-                                sketch_.spend(format_.text_parameters.size() / 8);
-                                return format_.find_text_parameter(tool.name, name);
-                              }};
+      syntax.find_text_parameter = [&](std::string_view name) {
+        sketch_.spend(format_.text_parameters.size() / 8);
+        return format_.find_text_parameter(tool.name, name);
+      };
       add_by_schema(
-          sketch_.text(from, tool.name), tool.arguments,
+          sketch_.text(from, opening), tool.arguments,
           [&](auto&... arguments) { add_pairs(arguments..., syntax); }, called);
     }
-    return called;
+    return is_xml() ? sketch_.text(sketch_.optional_text(called, "\n"), "</function>") : called;
   }
 
   // Any text is some argument, so only the tags are constrained. Returns the state between two pairs.
-  State add_any_pairs() {
+  State add_any_pairs(const PairSyntax& syntax) {
     const State between = sketch_.add_state();
-    const State key = add_tag(sketch_.optional_text(between, "\n"), "<arg_key>");
-    for (const Interval bytes : without({{' ', 0xFF}}, {{'<', '<'}})) sketch_.step(key, bytes, key);
-    const State value = add_tag(sketch_.optional_text(add_tag(key, "</arg_key>"), "\n"), "<arg_value>");
-    sketch_.skip(add_text_until(value, {"</arg_value>"}), between);
+    const State key = syntax.before_key(between);
+    const uint32_t closing = syntax.not_in_key[0];
+    for (const Interval bytes : without(without({{' ', 0xFF}}, {{'<', '<'}}), {{closing, closing}}))
+      sketch_.step(key, bytes, key);
+    sketch_.skip(add_text_until(syntax.before_value(key), {is_xml() ? "</parameter>" : "</arg_value>"}),
+                 between);
     return between;
   }
 

@@ -25,10 +25,6 @@ using enum json_schema::Types;
 using State = Sketch::State;
 using Names = std::set<std::string_view>;
 
-// Pairs have no escapes, so what could begin a closing tag is never written.
-constexpr std::string_view kNotInKey = "<";
-constexpr std::string_view kNotInValue = "</arg_";
-
 constexpr uint64_t kLongestUnsharedString = 255;
 
 // What a value may be, and how it is spelt.
@@ -258,7 +254,8 @@ class SchemaWriter {
   }
 
   std::string_view forbidden_in(ValueSlot slot) const {
-    return slot.is_key ? kNotInKey : pairs_ != nullptr ? kNotInValue : "";
+    if (pairs_ == nullptr) return "";
+    return slot.is_key ? pairs_->not_in_key : pairs_->not_in_value;
   }
 
   void check_spelling(const Schema& owner, std::string_view text, ValueSlot slot) const {
@@ -433,13 +430,10 @@ class SchemaWriter {
     for (const State end : {inside, last}) sketch_.skip(end, closing);
   }
 
-  State open_pair(State from) { return pairs_->add_tag(sketch_.optional_text(from, "\n"), "<arg_key>"); }
-
   State close_pair(State after_key, const Schema& schema, ValueSlot slot) {
-    const State between = sketch_.optional_text(pairs_->add_tag(after_key, "</arg_key>"), "\n");
     const State after_value = sketch_.add_state();
-    add_value(pairs_->add_tag(between, "<arg_value>"), schema, slot, after_value);
-    return pairs_->add_tag(after_value, "</arg_value>");
+    add_value(pairs_->before_value(after_key), schema, slot, after_value);
+    return pairs_->after_value(after_value);
   }
 
   void add_paired_members(State from, const Schema& schema, State to) {
@@ -448,7 +442,7 @@ class SchemaWriter {
     const std::optional<std::vector<Member>> members = members_of(schema);
     if (!members) {
       const State after_key = sketch_.add_state();
-      add_value(open_pair(last), schema.at("propertyNames"),
+      add_value(pairs_->before_key(last), schema.at("propertyNames"),
                 {.types = kString, .is_bare = true, .is_key = true}, after_key);
       sketch_.skip(close_pair(after_key, schema.at("additionalProperties"), {}), last);
       return sketch_.skip(last, to);
@@ -459,7 +453,7 @@ class SchemaWriter {
       if (const auto* text = pairs_->find_text_parameter(name))
         slot = {.types = kString | (text->may_be_null ? unsigned{kNull} : 0U), .is_bare = true};
       const State earlier =
-          std::exchange(last, close_pair(sketch_.text(open_pair(last), name), member, slot));
+          std::exchange(last, close_pair(sketch_.text(pairs_->before_key(last), name), member, slot));
       if (!is_required) sketch_.skip(earlier, last);
     }
     sketch_.skip(last, to);

@@ -15,10 +15,17 @@ void add_json(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sk
 // The same, but only objects.
 void add_json_object(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to);
 
-// The same object as CallSyntax::kPairs has it: each key and each value stands between tags. Keys have no
-// quotes, and neither have the values of text parameters. Any other value is JSON.
+// The same object as the syntaxes with bare values have it: each key and each value stands between tags. Keys
+// have no quotes, and neither have the values of text parameters. Any other value is JSON.
 struct PairSyntax {
-  std::function<Sketch::State(Sketch::State, std::string_view)> add_tag;
+  using Tags = std::function<Sketch::State(Sketch::State)>;
+
+  Tags before_key;
+  Tags before_value;
+  Tags after_value;
+  // Pairs have no escapes, so what could begin a closing tag is never written.
+  std::string_view not_in_key;
+  std::string_view not_in_value;
   std::function<const AnswerFormat::TextParameter*(std::string_view)> find_text_parameter;
 };
 void add_pairs(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to,

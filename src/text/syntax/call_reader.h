@@ -30,6 +30,8 @@ class CallReader {
 std::unique_ptr<CallReader> read_json_call(const AnswerFormat& format, PartList& list);
 // N<arg_key>K</arg_key><arg_value>V</arg_value>...</tool_call>, whose arguments become JSON.
 std::unique_ptr<CallReader> read_paired_call(const AnswerFormat& format, PartList& list);
+// <function=N><parameter=K>V</parameter>...</function>, with line breaks. Its arguments become JSON too.
+std::unique_ptr<CallReader> read_xml_call(const AnswerFormat& format, PartList& list);
 
 // Passes text on, but holds back an end that may yet become one of its tags. Every tag is ASCII.
 class TagFinder {

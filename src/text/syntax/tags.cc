@@ -161,6 +161,7 @@ class TagReader final : public SyntaxReader {
     unread_ = std::exchange(line_breaks_, {}) + opening;
     opening_bytes_ = unread_.size();
     call_ = format_.calls == CallSyntax::kPairs ? read_paired_call(format_, list_)
+            : format_.calls == CallSyntax::kXml ? read_xml_call(format_, list_)
                                                 : read_json_call(format_, list_);
     place_ = format_.calls == CallSyntax::kList ? Place::kBeforeList : Place::kCall;
   }
@@ -181,11 +182,11 @@ class TagReader final : public SyntaxReader {
     may_be_arguments_ = false;
     place_ = has_appeared ? Place::kAfterCall : Place::kText;
     if (has_appeared) {
-      follows_brace_ = format_.slips != Slips::kUnseen && format_.calls != CallSyntax::kPairs;
+      follows_brace_ = format_.slips != Slips::kUnseen && !has_bare_values(format_.calls);
       drops_line_breaks_ = true;
     } else {
       // What was taken for a name may have the tag of a real call.
-      const bool looks_again = format_.keeps_strays && format_.calls == CallSyntax::kPairs;
+      const bool looks_again = format_.keeps_strays && has_bare_values(format_.calls);
       const std::string text =
           unread_.substr(0, looks_again ? unread_.find('<', opening_bytes_) : std::string::npos);
       rest.insert(0, unread_, text.size());

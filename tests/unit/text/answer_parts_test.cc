@@ -5,6 +5,7 @@
 
 #include <gmock/gmock.h>
 
+#include "text/grammar/schema_part.h"
 #include "text/utf8.h"
 
 namespace moehub {
@@ -94,6 +95,34 @@ TEST(AnswerParts, SeparatesReasoning) {
   EXPECT_EQ(read(format_of(CallSyntax::kTagged, Start::kInReasoning), "Hm.\n</think>\n\nYes."),
             (Parts{"think Hm.", "Yes."}));
   EXPECT_EQ(read(format_of(CallSyntax::kTagged, Start::kInText), "\n<think>a"), Parts{"\n<think>a"});
+}
+
+TEST(AnswerParts, FindsXmlCalls) {
+  AnswerFormat format = format_of(CallSyntax::kXml);
+  format.typed_parameters = {{"note", std::nullopt, json_schema::kAny}};
+  const auto call = [](const std::string& inside) {
+    return "<tool_call>\n<function=note>\n" + inside + "</function>\n</tool_call>";
+  };
+  const auto pair = [](const std::string& key, const std::string& value) {
+    return "<parameter=" + key + ">\n" + value + "\n</parameter>\n";
+  };
+  expect_all(
+      format,
+      {{"So.\n\n" + call(pair("text", "12") + pair("count", "12")) + "\n" + call(""),
+        {"So.", R"(call note {"text": "12", "count": 12})", "call note {}"}},
+       {call(pair("text", "\n é\n") + pair("more", "")), {R"(call note {"text": "\n é\n", "more": ""})"}},
+       {call(pair("text", "True") + pair("a", "True") + pair("title", "None") + pair("b", "[1]")),
+        {R"(call note {"text": "True", "a": true, "title": null, "b": [1]})"}},
+       {call(pair("text", "a\n</parameter> </tool_c </function>")),
+        {R"(call note {"text": "a\n</parameter> </tool_c </function>"})"}},
+       {"<tool_call><function=note><parameter=a>1</parameter></tool_call>Done",
+        {R"(call note {"a": 1})", "Done"}},
+       {call("<parameter=text>\na\n" + pair("b", "1")),
+        {R"(cut note {"text": "a\n<parameter=b>\n1"<parameter=})"}},
+       {call("a=1\n"), {"cut note {a=1}"}},
+       {"<tool_call>\n<function=note>\n<parameter=a>\n[1,\n</par", {R"(cut note {"a": [1,)"}},
+       {"<tool_call>\n<function=a b>", {"<tool_call>\n<function=a b>"}},
+       {"<tool_call> or " + call(""), {"<tool_call> or ", "call note {}"}}});
 }
 
 TEST(AnswerParts, FindsTaggedCalls) {
