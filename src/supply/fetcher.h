@@ -25,7 +25,7 @@ class Fetcher final : public Actor {
  public:
   using Done = std::function<void(Supplied<>)>;
 
-  explicit Fetcher(FetchContext context) : context_(std::move(context)) {}
+  explicit Fetcher(const FetchContext& context) : context_(context) {}
 
   // `config` lists this node. `done` is called from a later turn, and always is.
   void begin(const ClusterConfig& config, FetchOrder order, Done done);

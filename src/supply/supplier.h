@@ -32,7 +32,7 @@ class Supplier final : public Actor {
       if (unanswered_ >= kMostUnanswered || stock_.config()->find(envelope.from.node()) == nullptr) return;
       ++unanswered_;
       errands_.run([&stock = stock_, question] { return stock.answer(question); },
-                   [this, asker = envelope.from](auto answer) {
+                   [this, asker = envelope.from](auto&& answer) {
                      --unanswered_;
                      if constexpr (requires { answer.is_busy; }) answer.is_busy = is_busy_;
                      transport_.send(asker, answer);

@@ -130,6 +130,9 @@ void Transfer::begin_pass(File& file, const std::vector<ByteRange>& lacking) {
     spdlog::warn("{} is damaged on {}", file.offered.name, canvass_.name_of(*file.senders.begin()));
     file.failed_holders.insert(*file.senders.begin());
   }
+  // Without the header nothing could be checked, so those who failed may yet have the rest.
+  if (file.lacked_bytes == file.offered.bytes && lacking_bytes < file.lacked_bytes)
+    file.failed_holders.clear();
   ++file.pass;
   file.lacked_bytes = lacking_bytes;
   file.received_bytes = 0;
@@ -157,6 +160,7 @@ void Transfer::find_holder(File& file) {
   file.unheld_since = std::min(file.unheld_since, now);
   if (!canvass_.is_exhausted() || now - file.unheld_since < kWaitForAHolder) return;
   std::vector<std::string> failed;
+  failed.reserve(file.failed_holders.size());
   for (const NodeId node : file.failed_holders) failed.push_back(canvass_.name_of(node));
   give_up({fmt::format(
       "no other node has {}{}{}", file.offered.name,

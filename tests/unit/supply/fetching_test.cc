@@ -61,10 +61,10 @@ class Trial {
     for (size_t index = 0; index < holders_.size(); ++index) {
       const fs::path path = cluster_.folder_of(holders_[index]) / file;
       if (index == keeper || (is_split && index == (keeper + 1) % 4)) {
-        // The first tensor and the last.
+        // One has its last tensor spoilt, and the other its header or its first.
         uint64_t header = 0;
         std::memcpy(&header, right_.at(file).data(), sizeof header);
-        if (is_split) flip_byte(path, index == keeper ? size - 1 : sizeof header + header);
+        if (is_split) flip_byte(path, index == keeper ? size - 1 : sizeof header + header * (random_() % 2));
       } else if (one_in(3)) {
         fs::remove(path);
       } else if (one_in(2)) {
@@ -203,6 +203,16 @@ TEST_F(FetchingFromTwo, MendsDamageAnywhereAndLosesNoByteOfDoubt) {
       const auto aside = after.extract(name + ".damaged");
       EXPECT_TRUE(aside ? aside.mapped() == before.at(name) : is_weight_file_name(name) || after == before);
     }
+  }
+}
+
+TEST_F(FetchingFromTwo, TakesTheHeaderFromOneAndATensorFromTheOther) {
+  flip_byte(cluster_.folder_of("c0") / kLayer, 20);
+  flip_byte(cluster_.folder_of("c1") / kLayer, right_.at(kLayer).size() - 1);
+  for (int turn = 0; turn < 20; ++turn) {
+    fs::remove_all(folder_);
+    ASSERT_EQ(cluster_.fetch("w0", {.files = {kLayer}}), "");
+    EXPECT_EQ(*read_file(folder_ / kLayer), right_.at(kLayer));
   }
 }
 
