@@ -47,7 +47,7 @@ Reading the code found that a holder with a bad header was dropped although it h
 | The same into tmpfs, with no limit on the link | 674, 658 |
 | The quicker cipher, and a frame buffer that grows to hold a turn | 718, 554, 621 |
 | The same with chunks of 256 KiB | 739, 683 |
-| `FrameReader::room` copies with `std::copy_n` | @IDLE@ |
+| `FrameReader::room` copies with `std::copy_n` | Not timed yet |
 
 The guess that fsync was the limit was wrong twice, as tmpfs showed. The fetching lane was busy all the time. A third of that was `std::ranges::copy`, of which GCC 12 makes a loop over bytes.
 
@@ -59,6 +59,6 @@ Each figure is the change of the p99 gap of 24 streams over 2 s, against the 2 s
 | Chunk and rest | 10 Gbit/s | 1 Gbit/s | Fetched at 1 Gbit/s, MB |
 |---|---|---|---|
 | 128 KiB, as long again | +11%, +4% | -5%, +40%, +5%, +46% | 200 to 219 |
-| 64 KiB, twice as long | @LOAD10@ | +10%, -18%@LOAD1@ | 172 to 183 |
+| 64 KiB, twice as long | Not timed yet | +10%, -18% | 172 to 183 |
 
 No run was made without this restraint. In `per-layer` the gap fell by 20% and 54%, because the worker serves each shard as it arrives, so that comparison says nothing.
