@@ -98,6 +98,7 @@ void SimCluster::start(SimNode& node) {
     process.loader = std::make_unique<SimLoader>(workload, scenario.layout, lane, dice.bits());
     if (const size_t threads = dice.between(0, 3); threads > 0)
       process.executor = std::make_unique<SimExecutor>(network, lane, threads, 400);
+    if (process.executor && scenario.layout.in_step) process.executor->let_jobs_time_themselves();
     process.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, scenario.disk_latency);
     process.worker = std::make_unique<WorkerActors>(
         process.spec, lane, lane, *process.loader, node.witness_disk,

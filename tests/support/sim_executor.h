@@ -22,6 +22,8 @@ class SimExecutor final : public Executor {
   void set_background_share(uint32_t percent) override { queue_->set_background_share(percent); }
   // Of the jobs that go first.
   void set_least_first_slice(Micros time) { least_first_slice_ = time; }
+  // Otherwise a job that reads the clock before and after its work finds that no time has passed.
+  void let_jobs_time_themselves() { is_timed_ = true; }
   // While it hangs, no slice begins.
   void set_hung(bool is_hung) {
     is_hung_ = is_hung;
@@ -35,7 +37,9 @@ class SimExecutor final : public Executor {
       const Micros took = least + static_cast<Micros>(network_.random()() % longest_slice_);
       network_.after(took, [this, job, took, weak = std::weak_ptr(queue_)] {
         if (weak.expired()) return;
+        if (is_timed_) lane_.backdate_next_reading(took);
         const bool is_done = job->run_slice();
+        lane_.backdate_next_reading(0);
         queue_->give_back(*job, took, is_done);
         job->is_done = is_done;
         if (is_done) lane_.wake();
@@ -52,6 +56,7 @@ class SimExecutor final : public Executor {
   Micros least_first_slice_ = 0;
   size_t busy_ = 0;
   bool is_hung_ = false;
+  bool is_timed_ = false;
   std::shared_ptr<JobQueue> queue_ = std::make_shared<JobQueue>();
 };
 

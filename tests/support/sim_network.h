@@ -42,6 +42,8 @@ class SimLane final : public Transport, public Clock {
   void add(Actor& actor);
   // Has the actors polled soon, as another thread would.
   void wake();
+  // For work that has just been done at once, but should seem to have taken this long.
+  void backdate_next_reading(Micros by) { backdating_ = by; }
 
   Address self() const override { return self_; }
   void send_bytes(Address to, MessageKind kind, ByteView body) override;
@@ -92,6 +94,7 @@ class SimLane final : public Transport, public Clock {
   Micros wall_skew_ = 0;
   uint64_t times_set_ = 0;
   Micros jumped_ = 0;
+  mutable Micros backdating_ = 0;
   Micros suspended_at_ = kNever;
   bool paused_ = false;
 };
@@ -418,7 +421,9 @@ inline void SimLane::run_on() {
   suspended_at_ = kNever;
   paused_ = false;
 }
-inline Micros SimLane::now() const { return std::min(network_.now_, suspended_at_) + jumped_; }
+inline Micros SimLane::now() const {
+  return std::min(network_.now_, suspended_at_) + jumped_ - std::exchange(backdating_, 0);
+}
 inline Micros SimLane::wall() const { return SimNetwork::kWallAtStart + now() + wall_skew_; }
 
 // Stands in for the far end of a protocol: keeps every message that its lane receives.

@@ -74,9 +74,17 @@ void Lockstep::withdraw(const LayerExchange& pass, PartId span) {
   std::erase_if(spans_[span].promises, [&](const Promise& promise) { return promise.pass == &pass; });
 }
 
-void Lockstep::keep_place(const LayerExchange& pass, PartId span, Micros until) {
+void Lockstep::end(const LayerExchange& pass, PartId span) {
   for (Promise& promise : spans_[span].promises) {
-    if (promise.pass == &pass) promise.lapses_at = until;
+    if (promise.pass == &pass) promise.pass = nullptr;
+  }
+}
+
+void Lockstep::keep_place(Micros until) {
+  for (SpanState& state : spans_) {
+    for (Promise& promise : state.promises) {
+      if (promise.pass == nullptr) promise.lapses_at = until;
+    }
   }
 }
 

@@ -25,8 +25,9 @@ class Lockstep {
   void combined(const LayerExchange& pass, Micros now);
   // It has no rows left, and ends before its last layer.
   void withdraw(const LayerExchange& pass, PartId span);
-  // The pass has ended. Servers hold the next round for this runner, but no longer than `until`.
-  void keep_place(const LayerExchange& pass, PartId span, Micros until);
+  // Servers go on holding the next round for this runner, until another pass begins or the place lapses.
+  void end(const LayerExchange& pass, PartId span);
+  void keep_place(Micros until);
   void set_has_prompt(bool has_prompt) { has_prompt_ = has_prompt; }
   RoundLoad others_load(PartId span, Micros now) const;
 
@@ -45,7 +46,7 @@ class Lockstep {
 
  private:
   struct Promise {
-    const LayerExchange* pass = nullptr;
+    const LayerExchange* pass = nullptr;  // null once it has ended
     Tick tick = kNoTick;
     uint32_t streams = 0;
     bool is_for_next_round = false;

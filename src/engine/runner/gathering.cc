@@ -17,12 +17,12 @@ constexpr Micros kWaitForAMove = 2 * kMillisecond;
 
 }  // namespace
 
-Gathering::Gathering(const EngineContext& context)
-    : spans_(context.layout.spans.size()), least_wait_(time_to_ask(context.config)) {}
+Gathering::Gathering(const EngineContext& context, const StepQueue& queue)
+    : queue_(queue), spans_(context.layout.spans.size()), least_wait_(time_to_ask(context.config)) {}
 
 void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
   begun_at_ = now;
-  if (spans_ == 1 && expects_streams()) come_round_.add(std::min(now, awaited_until_) - finished_at_);
+  if (std::exchange(has_awaited_hubs_, false)) come_round_.add(std::min(now, awaited_until_) - finished_at_);
   expected_hubs_.clear();
   if (spans_ == 1 || !steps.front().open->batch.decoding) return;
   ++passes_;
@@ -49,39 +49,45 @@ void Gathering::expect_a_move(Micros now) {
 }
 
 Micros Gathering::place_kept_until() const {
-  return spans_ > 1 || expects_streams() ? awaited_until_ : finished_at_;
+  return spans_ > 1 || awaits_hubs() ? awaited_until_ : finished_at_;
 }
 
-size_t Gathering::group_size(const std::deque<QueuedStep>& line) const {
+size_t Gathering::group_size() const {
   const auto is_new = [&](const QueuedStep& step) { return !last_pass_of_.contains(step.cache); };
-  return (last_pass_of_.size() + std::ranges::count_if(line, is_new) + spans_ - 1) / spans_;
+  return (last_pass_of_.size() + std::ranges::count_if(line_, is_new) + spans_ - 1) / spans_;
 }
 
 // A group reaches the later spans in one write, but comes back to the first from each hub in turn.
-Micros Gathering::begin_at(const std::deque<QueuedStep>& line, bool joins_a_round) const {
-  // Streams that leave a silent runner come one by one.
-  if (joins_a_round && !expects_streams()) return line.empty() ? 0 : line.front().open->arrived + least_wait_;
-  const auto is_back = [&](Address hub) {
-    return std::ranges::any_of(line, [&](const QueuedStep& step) {
-      // Else two parts of a hub's streams would take turns for ever.
-      return step.open->batch.hub == hub && (spans_ > 1 || step.open->arrived >= finished_at_);
-    });
-  };
-  if (std::ranges::all_of(expected_hubs_, is_back)) return move_awaited_until_;
-  if (spans_ == 1) return awaited_until_;
-  const size_t group = group_size(line);
-  if (line.empty() || line.size() >= group || group < kLeastGroupWorthAWait) return 0;
-  return line.front().open->arrived + least_wait_;
+bool Gathering::awaits_hubs() const {
+  if (spans_ == 1) return expects_streams() && queue_.expected_from_hubs(begun_at_) > 0;
+  return std::ranges::any_of(expected_hubs_, [&](Address hub) {
+    return std::ranges::count(line_, hub, [](const QueuedStep& step) { return step.open->batch.hub; }) == 0;
+  });
 }
 
-uint32_t Gathering::rows_to_take(const std::deque<QueuedStep>& line) const {
-  const size_t group = spans_ == 1 ? line.size() : group_size(line);
+Micros Gathering::begin_at(bool joins_a_round) {
+  if (queue_.drawing() > 0) return kNever;
+  // Streams that leave a silent runner come one by one.
+  if (joins_a_round && !expects_streams())
+    return line_.empty() ? 0 : line_.front().open->arrived + least_wait_;
+  if (!awaits_hubs()) return move_awaited_until_;
+  if (spans_ == 1) {
+    has_awaited_hubs_ = true;
+    return awaited_until_;
+  }
+  const size_t group = group_size();
+  if (line_.empty() || line_.size() >= group || group < kLeastGroupWorthAWait) return 0;
+  return line_.front().open->arrived + least_wait_;
+}
+
+uint32_t Gathering::rows_to_take() const {
+  const size_t group = spans_ == 1 ? line_.size() : group_size();
   uint32_t rows = 0;
-  for (size_t index = 0; index < line.size() && rows < kMostHeavyRows; ++index) {
-    const bool begins_batch = index > 0 && line[index].open != line[index - 1].open;
-    const bool is_overdue = line[index].open->arrived < overdue_if_before_;
-    if (begins_batch && !is_overdue && index + line[index].open->batch.steps.size() / 2 >= group) break;
-    rows += line[index].rows();
+  for (size_t index = 0; index < line_.size() && rows < kMostHeavyRows; ++index) {
+    const bool begins_batch = index > 0 && line_[index].open != line_[index - 1].open;
+    const bool is_overdue = line_[index].open->arrived < overdue_if_before_;
+    if (begins_batch && !is_overdue && index + line_[index].open->batch.steps.size() / 2 >= group) break;
+    rows += line_[index].rows();
   }
   return rows;
 }

@@ -16,7 +16,7 @@ namespace moehub {
 // as many equal groups as there are spans. This says when a group is there, and how much of the line it is.
 class Gathering {
  public:
-  explicit Gathering(const EngineContext& context);
+  Gathering(const EngineContext& context, const StepQueue& queue);
 
   // `steps` are a pass's.
   void note_begun(std::span<const QueuedStep> steps, Micros now);
@@ -25,27 +25,32 @@ class Gathering {
   void expect_a_move(Micros now);
   // Streams of an earlier pass are on their way back.
   bool expects_streams() const { return !expected_hubs_.empty(); }
-  bool awaits_streams(Micros now) const { return expects_streams() && now < awaited_until_; }
-  Micros usual_return_us() const { return come_round_.mean(); }
+  bool awaits_streams(Micros now) const {
+    return queue_.drawing() > 0 || (expects_streams() && now < awaited_until_);
+  }
 
   // How long after its last pass the team's next round should wait for this runner.
   Micros place_kept_until() const;
 
-  // When a pass should begin at the latest, given the `line` of ready decoding steps.
-  Micros begin_at(const std::deque<QueuedStep>& line, bool joins_a_round) const;
+  // When a pass should begin at the latest.
+  Micros begin_at(bool joins_a_round);
   // Whole batches from the front of the line: a group, and all who have already waited through a pass.
-  uint32_t rows_to_take(const std::deque<QueuedStep>& line) const;
+  uint32_t rows_to_take() const;
 
  private:
-  size_t group_size(const std::deque<QueuedStep>& line) const;
+  size_t group_size() const;
+  bool awaits_hubs() const;
 
+  const StepQueue& queue_;
+  const std::deque<QueuedStep>& line_ = queue_.ready_steps(true);
   uint32_t spans_;
   Micros least_wait_;
   uint64_t passes_ = 0;
   // The recent decoding streams. Shared, since a new cache could get the address of a freed one.
   boost::unordered_flat_map<CachePtr, uint64_t> last_pass_of_;
   std::set<Address> expected_hubs_;
-  UsualTime come_round_;  // to the hubs and back
+  UsualTime come_round_;           // to the hubs and back
+  bool has_awaited_hubs_ = false;  // since the last pass began
   Micros finished_at_ = 0;
   Micros awaited_until_ = 0;
   Micros move_awaited_until_ = 0;

@@ -15,7 +15,7 @@ class LockstepRunner final : public SpanRunner {
   LockstepRunner(const EngineContext& context, Holdings& holdings)
       : SpanRunner(context, holdings),
         sharing_(context, caches_, queue_, dispatcher_, [this] { return facts(0, context_.clock.now()); }),
-        gathering_(context) {}
+        gathering_(context, queue_) {}
 
   void on_message(const Envelope& envelope) override {
     SpanRunner::on_message(envelope);
@@ -37,7 +37,21 @@ class LockstepRunner final : public SpanRunner {
   Micros start_passes(Micros now) override {
     dispatcher_.lockstep().set_has_prompt(has_prompt_for_next_round());
     const Micros shared_at = tuning_.has_crews ? share_prompts(now) : kNever;
-    return std::min(shared_at, start_round(now));
+    const Micros begin_at = start_round(now);
+    if (queue_.drawing() == 0)
+      dispatcher_.lockstep().keep_place(
+          std::max(gathering_.place_kept_until(), begin_at == kNever ? 0 : begin_at));
+    return std::min(shared_at, begin_at);
+  }
+
+  bool is_about_to_end(const SpanPass& pass) const {
+    return pass.layers_done() + 1 == context_.config.layers;
+  }
+
+  // The passes of a round end within a layer of each other, and should share one reading of the head.
+  Micros draws_begin_at() override {
+    const auto last = std::ranges::find_if(passes_, [&](const SpanPass& it) { return is_about_to_end(it); });
+    return last == passes_.end() ? 0 : last->advanced_at() + dispatcher_.lockstep().patience();
   }
 
   // In a single stage, steps that come just too late can catch up with the round, and streams that are back
@@ -46,7 +60,7 @@ class LockstepRunner final : public SpanRunner {
     if (passes_.empty()) return true;
     if (context_.layout.spans.size() > 1 || passes_.size() >= kMostPassesInARound) return false;
     const auto is_in_the_way = [&](const SpanPass& pass) {
-      return pass.layers_done() + 1 == context_.config.layers || (!decoding && pass.has_own_pieces());
+      return is_about_to_end(pass) || (!decoding && pass.has_own_pieces());
     };
     return std::ranges::none_of(passes_, is_in_the_way) &&
            ((decoding && gathering_.expects_streams()) ||
@@ -73,7 +87,7 @@ class LockstepRunner final : public SpanRunner {
                      .place = static_cast<uint32_t>(std::ranges::count_if(
                          runners, [&](Address it) { return it < context_.transport.self(); })),
                      .servers = std::max<uint32_t>(dispatcher_.holders().team(span).size(), 1),
-                     .costs = {lockstep.round_trip_us(span), load_.layer_row_us, lockstep.expert_costs()}};
+                     .costs = {lockstep.round_trip_us(span), dense_row_us_, lockstep.expert_costs()}};
     facts.team.streams += facts.streams;
     facts.team.prompts += facts.piece.rows > 0;
     return facts;
@@ -84,8 +98,7 @@ class LockstepRunner final : public SpanRunner {
     return sharing_.poll({.is_in_a_pass = !passes_.empty(),
                           .computes_own_pieces = std::ranges::any_of(passes_, &SpanPass::has_own_pieces),
                           .can_begin = holds_span && may_begin(false),
-                          .is_leaving = holdings_.draining,
-                          .between_rounds_us = gathering_.usual_return_us()},
+                          .is_leaving = holdings_.draining},
                          now);
   }
 
@@ -94,16 +107,14 @@ class LockstepRunner final : public SpanRunner {
     const bool decodes = queue_.ready_rows(true) > 0 && may_begin(true);
     const bool takes_pieces = queue_.ready_rows(false) > 0 && may_begin(false);
     if (!decodes && !sharing_.waiting_slice() && (!takes_pieces || sharing_.awaits_aides(now))) return kNever;
-    const std::deque<QueuedStep>& line = queue_.ready_steps(true);
-    const Micros begin_at =
-        std::max(gathering_.begin_at(line, !passes_.empty()), sharing_.plan_awaited_until());
+    const Micros begin_at = std::max(gathering_.begin_at(!passes_.empty()), sharing_.plan_awaited_until());
     if (now < begin_at) return begin_at;
     const PartId span = sharing_.waiting_slice() ? 0 : choose_span(decodes, takes_pieces);
     if (takes_pieces) sharing_.plan(now);
     const bool shares = sharing_.waiting_slice() != nullptr;
     const RoundPlan plan = plan_round(facts(span, now));
     const bool is_alone = dispatcher_.lockstep().goes_alone(span, plan.is_quicker_alone && !shares, now);
-    const uint32_t stream_rows = gathering_.rows_to_take(line);
+    const uint32_t stream_rows = gathering_.rows_to_take();
     const uint32_t piece_rows = takes_pieces && !shares ? plan.slice_rows : 0;
     const bool streams_go_second = !is_alone && plan.micro_batch_of_streams == 1;
     start_pass(span, 0, streams_go_second ? 0 : stream_rows, piece_rows, is_alone, now);
@@ -135,8 +146,11 @@ class LockstepRunner final : public SpanRunner {
 
   void note_finished(SpanPass& pass, Micros now) override {
     if (tuning_.has_crews) work_.note_finished(pass, now);
+    // Slow to rise, since a thread that lost its core says nothing about the rows.
+    if (const double us = pass.busy_us() / (pass.rows() + kDenseRowsWorthARead) / pass.layers_done(); us > 0)
+      dense_row_us_ = std::min(us, 1.01 * dense_row_us_.value_or(us));
     gathering_.note_finished(pass.steps, (now - pass.began()) / pass.layers_done(), now);
-    dispatcher_.lockstep().keep_place(pass.exchange(), pass.span, gathering_.place_kept_until());
+    dispatcher_.lockstep().end(pass.exchange(), pass.span);
     if (pass.slice) sharing_.finish_slice(pass.steps, pass.has_part(), now);
   }
 
@@ -159,7 +173,8 @@ class LockstepRunner final : public SpanRunner {
   PromptSharing sharing_;
   Gathering gathering_;
   WorkMeter work_{context_.config};
-  uint32_t streams_ = 0;  // that decoded here in the latest round
+  std::optional<double> dense_row_us_;  // see RoundCosts
+  uint32_t streams_ = 0;                // that decoded here in the latest round
 };
 
 }  // namespace

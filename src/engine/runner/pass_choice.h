@@ -19,11 +19,8 @@ struct RunnerLoad {
   Backlog pieces;
   uint32_t threads = 0;                // beside the lane
   Micros row_us = 1;                   // what a decoding row has lately taken on one thread
-  std::optional<double> layer_row_us;  // about the least that a row takes in one layer, on all threads
   uint32_t leading_rows = 0;           // the decoding rows at the head of the line that will leave together
   uint32_t piece_position = 0;         // where the first piece in its line begins
-  uint32_t piece_rows = 0;             // that it has left
-  uint32_t rows_after_piece = 0;       // in its prompt
   uint32_t outranked_passes = 0;       // of the pieces under way, those that it will go ahead of
   bool streams_are_returning = false;  // from their hub, after the pass that has just ended
 };

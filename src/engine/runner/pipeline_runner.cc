@@ -12,7 +12,7 @@ constexpr Micros kLongestReturn = kMillisecond;
 class PipelineRunner final : public SpanRunner {
  public:
   PipelineRunner(const EngineContext& context, Holdings& holdings)
-      : SpanRunner(context, holdings), gathering_(context) {}
+      : SpanRunner(context, holdings), gathering_(context, queue_) {}
 
  private:
   Micros start_passes(Micros now) override {
@@ -39,11 +39,10 @@ class PipelineRunner final : public SpanRunner {
   Micros start_gathered_pass(Micros now) {
     const bool decodes = queue_.ready_rows(true) > 0;
     const bool takes_pieces = queue_.ready_rows(false) > 0;
-    if (!passes_.empty() || queue_.drawing() > 0 || (!decodes && !takes_pieces)) return kNever;
-    const std::deque<QueuedStep>& line = queue_.ready_steps(true);
-    if (const Micros begin_at = gathering_.begin_at(line, false); now < begin_at) return begin_at;
+    if (!passes_.empty() || (!decodes && !takes_pieces)) return kNever;
+    if (const Micros begin_at = gathering_.begin_at(false); now < begin_at) return begin_at;
     const PartId span = choose_span(decodes, takes_pieces);
-    const PassChoice choice{.decoding_rows = gathering_.rows_to_take(line),
+    const PassChoice choice{.decoding_rows = gathering_.rows_to_take(),
                             .piece_rows = takes_pieces ? tuning_.pass_prompt_rows : 0,
                             .on_lane = !executor_ || tuning_.remote_experts,
                             .takes_team = tuning_.heavy || tuning_.remote_experts};

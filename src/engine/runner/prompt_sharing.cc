@@ -100,7 +100,7 @@ void PromptSharing::gather_crew(Micros now) {
 Micros PromptSharing::time_to_gather() const {
   if (!crew_.is_asking()) return 0;
   const Micros patience = dispatcher_.lockstep().patience();
-  return facts_().team.streams == 0 ? 4 * patience : std::max(patience, work_.between_rounds_us * 3 / 4);
+  return facts_().team.streams == 0 ? 4 * patience : patience;
 }
 
 bool PromptSharing::awaits_aides(Micros now) const {

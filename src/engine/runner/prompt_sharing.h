@@ -20,7 +20,6 @@ class PromptSharing {
     bool computes_own_pieces = false;
     bool can_begin = false;  // a pass with a slice
     bool is_leaving = false;
-    Micros between_rounds_us = 0;  // usually
   };
 
   PromptSharing(const EngineContext& context, CacheDesk& caches, StepQueue& queue, Dispatcher& dispatcher,

@@ -116,7 +116,8 @@ double experts_us(const RoundFacts& facts, double rows) {
 // both read the experts.
 bool gains_by_two(const RoundFacts& facts, double rows) {
   if (!facts.costs.dense_row_us) return false;
-  const double shared_us = (1 - kAttentionShare) * *facts.costs.dense_row_us * rows / facts.runners;
+  const double shared_us =
+      (1 - kAttentionShare) * *facts.costs.dense_row_us * (rows / facts.runners + kDenseRowsWorthARead);
   return facts.costs.round_trip_us - shared_us > 2 * experts_us(facts, rows / 2) - experts_us(facts, rows);
 }
 

@@ -20,10 +20,13 @@ struct WaitingPiece {
   uint32_t share = 0;       // the percentage of the time that the prompts ask for
 };
 
+// Reading the dense weights takes about as long as computing this many rows with them.
+constexpr double kDenseRowsWorthARead = 16;
+
 // As measured, for one layer.
 struct RoundCosts {
   Micros round_trip_us = 0;
-  // For attention, the projections and the shared expert. Unknown until a pass has ended.
+  // What a row adds to attention and the shared expert. Unknown until a pass has ended.
   std::optional<double> dense_row_us;
   ExpertCosts experts;
 };

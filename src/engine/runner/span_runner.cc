@@ -43,9 +43,11 @@ void SpanRunner::on_link_down(Address peer) {
 Micros SpanRunner::poll() {
   const Micros now = context_.clock.now();
   finish_passes(now);
-  queue_.poll(now);
+  const Micros draws_at = draws_begin_at();
+  if (now >= draws_at) queue_.poll(now);
   const Micros next = std::min({start_passes(now), caches_.poll(now), dispatcher_.poll(now)});
-  return advance_on_lane() || queue_.needs_a_poll() ? 0 : next;
+  if (advance_on_lane()) return 0;
+  return queue_.needs_a_poll() || now < draws_at ? std::min(next, draws_at) : next;
 }
 
 void SpanRunner::drop_buffers() {
@@ -62,8 +64,6 @@ void SpanRunner::note_load() {
   load_.leading_rows = queue_.leading_rows();
   const std::deque<QueuedStep>& pieces = queue_.ready_steps(false);
   load_.piece_position = pieces.empty() ? 0 : pieces.front().position;
-  load_.piece_rows = pieces.empty() ? 0 : pieces.front().rows();
-  load_.rows_after_piece = pieces.empty() ? 0 : pieces.front().rows_of_prompt_after();
   load_.outranked_passes = std::ranges::count_if(passes_, [&](const SpanPass& pass) {
     return !pieces.empty() && pass.ranking.rank > pieces.front().ranking.rank;
   });
@@ -151,8 +151,6 @@ void SpanRunner::note_work(const SpanPass& pass) {
   --backlog_of(pass).passes;
   backlog_of(pass).on_lane &= !pass.on_lane;
   if (!pass.is_urgent) return;
-  if (const double us = 1.0 * pass.busy_us() / pass.rows() / pass.layers_done(); us > 0)
-    load_.layer_row_us = std::min(us, 1.01 * load_.layer_row_us.value_or(us));
   // Slow to rise, since a thread that lost its core says nothing about the rows.
   const Micros row_us = std::max<Micros>(1, pass.busy_us() / pass.rows());
   load_.row_us = row_us < load_.row_us ? (load_.row_us + row_us) / 2

@@ -27,6 +27,8 @@ class SpanRunner : public Actor {
   virtual void note_finished(SpanPass& pass, Micros now) = 0;
   // Completes the answer to a hub that looks for a stream's rows.
   virtual void add_load(Located& answer) = 0;
+  // Finished steps wait until then for their tokens to be drawn.
+  virtual Micros draws_begin_at() { return 0; }
   virtual RunnerPace pace() const;
   virtual bool is_stuck(Micros now);
 

@@ -67,6 +67,7 @@ void EngineCluster::boot(NodeId id) {
   if (!is_hub && draw_time_ > 0) {
     node.executor = std::make_unique<SimExecutor>(network, lane, 3, 100);
     node.executor->set_least_first_slice(draw_time_);
+    if (are_jobs_timed_) node.executor->let_jobs_time_themselves();
   } else if (!is_hub && id % 2 == 1) {
     node.executor = std::make_unique<SimExecutor>(network, lane, 2 + id / 2 % 2, 100);
   }
@@ -86,7 +87,8 @@ void EngineCluster::boot(NodeId id) {
   if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
 }
 
-void EngineCluster::let_draws_take(Micros time) {
+void EngineCluster::let_draws_take(Micros time, bool are_timed) {
+  are_jobs_timed_ = are_timed;
   draw_time_ = time;
   for (const auto& [id, parts] : parts_of_) {
     if (id < kFirstWorker) continue;

@@ -77,8 +77,8 @@ class EngineCluster {
   void boot(NodeId id);
 
   // Before anything else. Arithmetic takes no time here, and nor would the steps of a runner that needs no
-  // hub.
-  void let_draws_take(Micros time);
+  // hub. Attention then takes as long. Only if jobs `are_timed` can workers measure that.
+  void let_draws_take(Micros time, bool are_timed = false);
 
   // Before any stream starts.
   void give_every_worker(PartId part);
@@ -148,6 +148,7 @@ class EngineCluster {
   std::map<StreamId, StartStream> unsaved_;
   HiddenWatcher::Checksums checksums_;
   Micros draw_time_ = 0;
+  bool are_jobs_timed_ = false;
   uint64_t last_driver_ = 0;
 };
 
