@@ -87,7 +87,7 @@ class LockstepRunner final : public SpanRunner {
                      .place = static_cast<uint32_t>(std::ranges::count_if(
                          runners, [&](Address it) { return it < context_.transport.self(); })),
                      .servers = std::max<uint32_t>(dispatcher_.holders().team(span).size(), 1),
-                     .costs = {lockstep.round_trip_us(span), dense_row_us_, lockstep.expert_costs()}};
+                     .costs = {lockstep.round_trip_us(span), attention_row_us_, lockstep.expert_costs()}};
     facts.team.streams += facts.streams;
     facts.team.prompts += facts.piece.rows > 0;
     return facts;
@@ -147,8 +147,9 @@ class LockstepRunner final : public SpanRunner {
   void note_finished(SpanPass& pass, Micros now) override {
     if (tuning_.has_crews) work_.note_finished(pass, now);
     // Slow to rise, since a thread that lost its core says nothing about the rows.
-    if (const double us = pass.busy_us() / (pass.rows() + kDenseRowsWorthARead) / pass.layers_done(); us > 0)
-      dense_row_us_ = std::min(us, 1.01 * dense_row_us_.value_or(us));
+    if (const double us = pass.before_calls_us() / (pass.rows() + kDenseRowsWorthARead) / pass.layers_done();
+        us > 0)
+      attention_row_us_ = std::min(us, 1.01 * attention_row_us_.value_or(us));
     gathering_.note_finished(pass.steps, (now - pass.began()) / pass.layers_done(), now);
     dispatcher_.lockstep().end(pass.exchange(), pass.span);
     if (pass.slice) sharing_.finish_slice(pass.steps, pass.has_part(), now);
@@ -173,8 +174,8 @@ class LockstepRunner final : public SpanRunner {
   PromptSharing sharing_;
   Gathering gathering_;
   WorkMeter work_{context_.config};
-  std::optional<double> dense_row_us_;  // see RoundCosts
-  uint32_t streams_ = 0;                // that decoded here in the latest round
+  std::optional<double> attention_row_us_;  // see RoundCosts
+  uint32_t streams_ = 0;                    // that decoded here in the latest round
 };
 
 }  // namespace

@@ -22,8 +22,8 @@ constexpr double kPromptRowsForAStream = 0.7;
 // But none gets fewer than this: slower prompts would meet still more others.
 constexpr double kRowsInACrowd = 44;
 constexpr double kLeastRows = 8;
-// Of a row's dense work, the part that comes before its calls. The rest is the shared expert.
-constexpr double kAttentionShare = 0.5;
+// A runner's time for a row with its shared expert, over that for its attention and projections alone.
+constexpr double kDenseOverAttention = 2;
 
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
@@ -66,7 +66,8 @@ uint32_t rows_beside_the_wire(const RoundFacts& facts) {
   constexpr double kTeamRowUs = 10;
   constexpr double kMostPiecesInARound = 6;
   const uint32_t prompts = std::max(facts.team.prompts, 1U);
-  const double row_us = facts.costs.dense_row_us.value_or(0) * row_cost(facts) + kTeamRowUs * prompts;
+  const double row_us =
+      facts.costs.attention_row_us.value_or(0) * kDenseOverAttention * row_cost(facts) + kTeamRowUs * prompts;
   const double share = facts.piece.share;
   return std::min(facts.costs.round_trip_us * share / (100 - share) / row_us,
                   kMostPiecesInARound * prompt_rows_in_a_pass(facts.model) / prompts);
@@ -87,15 +88,14 @@ uint32_t wanted_crew(const RoundFacts& facts) {
   const uint32_t rows = std::min(slice_of(facts, rows_of_a_crew(facts), kLeastRows), facts.piece.rows);
   const uint32_t parts = std::ceil(rows / std::max(kRowsOfAPart / row_cost(facts), kLeastRows / 2));
   const uint32_t crew = std::clamp(parts, 1U, kLargestCrew);
-  if (!facts.costs.dense_row_us) return crew;
+  if (!facts.costs.attention_row_us) return crew;
   // Each layer has to wait for the keys and values. A short prompt beside streams would otherwise go in
   // thinner slices, and the others would wait only for those rows' attention.
   const double spread_rows = rows * (1 - 1.0 / crew);
-  const double saved_rows =
-      is_long(facts.piece) || facts.team.streams == 0
-          ? spread_rows
-          : kAttentionShare * (spread_rows - rows + std::min(rows, slice_rows(facts, 1)));
-  const double saved_us = saved_rows * row_cost(facts) * *facts.costs.dense_row_us;
+  const double saved_rows = is_long(facts.piece) || facts.team.streams == 0
+                                ? kDenseOverAttention * spread_rows
+                                : spread_rows - rows + std::min(rows, slice_rows(facts, 1));
+  const double saved_us = saved_rows * row_cost(facts) * *facts.costs.attention_row_us;
   return saved_us > facts.costs.round_trip_us / 2.0 ? crew : 1;
 }
 
@@ -115,9 +115,9 @@ double experts_us(const RoundFacts& facts, double rows) {
 // A single batch leaves the workers idle for a round trip, less their shared experts. Two fill that time, but
 // both read the experts.
 bool gains_by_two(const RoundFacts& facts, double rows) {
-  if (!facts.costs.dense_row_us) return false;
-  const double shared_us =
-      (1 - kAttentionShare) * *facts.costs.dense_row_us * (rows / facts.runners + kDenseRowsWorthARead);
+  if (!facts.costs.attention_row_us) return false;
+  const double shared_us = (kDenseOverAttention - 1) * *facts.costs.attention_row_us *
+                           (rows / facts.runners + kDenseRowsWorthARead);
   return facts.costs.round_trip_us - shared_us > 2 * experts_us(facts, rows / 2) - experts_us(facts, rows);
 }
 

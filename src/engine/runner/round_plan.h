@@ -26,8 +26,8 @@ constexpr double kDenseRowsWorthARead = 16;
 // As measured, for one layer.
 struct RoundCosts {
   Micros round_trip_us = 0;
-  // What a row adds to attention and the shared expert. Unknown until a pass has ended.
-  std::optional<double> dense_row_us;
+  // What a row adds to attention and the projections. Unknown until a pass has ended.
+  std::optional<double> attention_row_us;
   ExpertCosts experts;
 };
 

@@ -51,6 +51,8 @@ class SpanPass final : public Job {
   Micros busy_us() const { return busy_us_; }
   // The part of that for attention and projections, but for a slice's.
   Micros attention_us() const { return attention_us_; }
+  // The same with a slice's. No other job interrupts these.
+  Micros before_calls_us() const { return before_calls_us_; }
   uint32_t layers_done() const { return layer_index_; }
   // Even while a thread runs it.
   bool has_ended_a_layer_since(Micros time) const { return layer_ended_at_ > std::max<Micros>(time, 0); }
@@ -124,6 +126,7 @@ class SpanPass final : public Job {
   std::atomic<Micros> layer_ended_at_ = 0;  // also in its last use
   Micros busy_us_ = 0;
   Micros attention_us_ = 0;
+  Micros before_calls_us_ = 0;
 };
 
 }  // namespace moehub

@@ -21,7 +21,7 @@ class RoundPlans : public testing::Test {
   }
 
   // Of a layer of `scale` on two cores.
-  static constexpr RoundCosts kMeasured{300, 20, {60'000, 7'000}};
+  static constexpr RoundCosts kMeasured{300, 10, {60'000, 7'000}};
   const ModelConfig model_ = *find_preset("full");
   RoundFacts facts_{.model = model_,
                     .piece = {.rows = 256, .ready_rows = 256, .share = 33},
@@ -68,7 +68,7 @@ TEST_F(RoundPlans, OverASlowWireOnlyLongOrLonePromptsGetCrews) {
   EXPECT_GT(plan(kLargestCrew).crew, 1);
   facts_.piece.rows_after = facts_.streams = facts_.team.streams = 0;
   EXPECT_GT(plan(kLargestCrew).crew, 1);
-  facts_.costs.dense_row_us = 2;
+  facts_.costs.attention_row_us = 1;
   EXPECT_EQ(plan(kLargestCrew).crew, 1);
 }
 
