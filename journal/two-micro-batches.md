@@ -63,3 +63,25 @@ nearly a round, since its clients ask again just after a round has begun.
 
 Streams still catch up. Without that, one that leaves a dead runner late in a round would pause for three rounds instead of just over two.
 On paper they could instead run free until they meet the round, which would hold up nobody. But where the wire is all of a layer they would never meet it, and would read their experts alone for ever.
+
+## What the plan measures
+
+- **A row's time was the pass's time over its rows.** With four streams a runner that is mostly the reading of weights, so a unit test got crews on a long wire, and rounds 1.6 times as long. The read now counts as 16 rows.
+- **It included the shared expert,** which routed experts now interrupt. Only attention is timed.
+- **The round trip was that of real calls.** On a busy host their queues made `scale` look like `wire`, so the plan gave up crews and took two micro-batches. Those two choices now use the links' probes. The gain was not measured.
+
+## Between two rounds
+
+A runner with two passes drew each one's tokens by itself, and so read the head twice. In a trace of `wire`, runners then began a round up to 15 ms apart instead of 3 to 5. A draw now waits for a pass that is in its last layer.
+
+## What is left of a layer
+
+| `wire` on the Xeon, two micro-batches, before the new thread schedule and AMX | us |
+|---|---|
+| Attention on the mean runner | 420 |
+| Until the last one, which has a slice, has sent its calls | 430 |
+| The calls travel, and the first owner begins | 1,220 |
+| Experts on the mean owner | 1,140 |
+| Until the last owner has finished. About half is a late beginning | 590 |
+| The replies travel, and reach the last runner | 1,530 |
+| A layer | 5,330 |

@@ -109,9 +109,10 @@ void Lockstep::on_promise(Address runner, const NextCalls& next, Micros now) {
 }
 
 // Only calls that were made once are timed, and over slow links the first ones are all made twice.
-Micros Lockstep::round_trip_us(PartId span) const {
-  const auto probed = context_.delays.usual(holders_.team(span), &LinkDelays::Reading::at_best);
-  return std::max<Micros>(wire_us(), probed.value_or(0));
+Micros Lockstep::round_trip_us(PartId span) const { return std::max(wire_us(), idle_round_trip_us(span)); }
+
+Micros Lockstep::idle_round_trip_us(PartId span) const {
+  return context_.delays.usual(holders_.team(span), &LinkDelays::Reading::at_best).value_or(wire_us());
 }
 
 RoundLoad Lockstep::others_load(PartId span, Micros now) const {

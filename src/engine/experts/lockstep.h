@@ -41,6 +41,8 @@ class Lockstep {
   Micros wire_us() const { return static_cast<Micros>(wire_us_); }
   // The same, or what probes of the span's team say, if that is more.
   Micros round_trip_us(PartId span) const;
+  // What the probes say, if any have come back.
+  Micros idle_round_trip_us(PartId span) const;
   ExpertCosts expert_costs() const { return costs_; }
   Micros patience() const { return patience_.us(); }
 

@@ -87,7 +87,8 @@ class LockstepRunner final : public SpanRunner {
                      .place = static_cast<uint32_t>(std::ranges::count_if(
                          runners, [&](Address it) { return it < context_.transport.self(); })),
                      .servers = std::max<uint32_t>(dispatcher_.holders().team(span).size(), 1),
-                     .costs = {lockstep.round_trip_us(span), attention_row_us_, lockstep.expert_costs()}};
+                     .costs = {lockstep.round_trip_us(span), attention_row_us_, lockstep.expert_costs(),
+                               lockstep.idle_round_trip_us(span)}};
     facts.team.streams += facts.streams;
     facts.team.prompts += facts.piece.rows > 0;
     return facts;

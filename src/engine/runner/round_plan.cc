@@ -96,7 +96,7 @@ uint32_t wanted_crew(const RoundFacts& facts) {
                                 ? kDenseOverAttention * spread_rows
                                 : spread_rows - rows + std::min(rows, slice_rows(facts, 1));
   const double saved_us = saved_rows * row_cost(facts) * *facts.costs.attention_row_us;
-  return saved_us > facts.costs.round_trip_us / 2.0 ? crew : 1;
+  return saved_us > facts.costs.idle_round_trip_us / 2.0 ? crew : 1;
 }
 
 bool is_quicker_alone(const RoundFacts& facts, uint32_t rows) {
@@ -118,7 +118,8 @@ bool gains_by_two(const RoundFacts& facts, double rows) {
   if (!facts.costs.attention_row_us) return false;
   const double shared_us = (kDenseOverAttention - 1) * *facts.costs.attention_row_us *
                            (rows / facts.runners + kDenseRowsWorthARead);
-  return facts.costs.round_trip_us - shared_us > 2 * experts_us(facts, rows / 2) - experts_us(facts, rows);
+  return facts.costs.idle_round_trip_us - shared_us >
+         2 * experts_us(facts, rows / 2) - experts_us(facts, rows);
 }
 
 // Dividing the runners, rather than each one's streams, adds no messages and no reads of dense weights. The

@@ -29,6 +29,8 @@ struct RoundCosts {
   // What a row adds to attention and the projections. Unknown until a pass has ended.
   std::optional<double> attention_row_us;
   ExpertCosts experts;
+  // Without the queues of busy workers, which a second micro-batch would only lengthen.
+  Micros idle_round_trip_us = round_trip_us;
 };
 
 struct RoundFacts {

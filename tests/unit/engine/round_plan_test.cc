@@ -63,6 +63,8 @@ TEST_F(RoundPlans, OverASlowWireOnlyLongOrLonePromptsGetCrews) {
   facts_.costs = kMeasured;
   EXPECT_GT(plan(kLargestCrew).crew, 1);
   facts_.costs.round_trip_us = 2400;
+  EXPECT_GT(plan(kLargestCrew).crew, 1) << "the workers are only busy";
+  facts_.costs.idle_round_trip_us = 2400;
   EXPECT_EQ(plan(kLargestCrew).crew, 1);
   facts_.piece.rows_after = 10'000;
   EXPECT_GT(plan(kLargestCrew).crew, 1);
@@ -78,6 +80,8 @@ TEST_F(RoundPlans, ASecondMicroBatchMustBePaidForByTheWire) {
   facts_.costs = kMeasured;
   EXPECT_EQ(runners_in_second_micro_batch(), 0);
   facts_.costs.round_trip_us = 2400;
+  EXPECT_EQ(runners_in_second_micro_batch(), 0) << "the workers are only busy";
+  facts_.costs.idle_round_trip_us = 2400;
   EXPECT_EQ(runners_in_second_micro_batch(), 8);
   // The prompts are in the first.
   facts_.team.prompts = 3;
