@@ -9,6 +9,11 @@
 namespace moehub {
 namespace {
 
+ModelConfig with_long_contexts(ModelConfig model) {
+  model.context_limit = 1 << 20;
+  return model;
+}
+
 class RoundPlans : public testing::Test {
  protected:
   RoundPlan plan(uint32_t largest_crew = 1) const { return plan_round(facts_, largest_crew); }
@@ -22,7 +27,7 @@ class RoundPlans : public testing::Test {
 
   // Of a layer of `scale` on two cores.
   static constexpr RoundCosts kMeasured{300, 10, {60'000, 7'000}};
-  const ModelConfig model_ = *find_preset("full");
+  const ModelConfig model_ = with_long_contexts(*find_preset("full"));
   RoundFacts facts_{.model = model_,
                     .piece = {.rows = 256, .ready_rows = 256, .share = 33},
                     .team = {400, 1},
