@@ -44,7 +44,8 @@ In `spans` the p99 gap was the usual gap plus nearly a whole pass of a piece, wi
 ## Upgrades
 
 A file that leaves the cut open made each node choose, so a new model could have split a group during an upgrade. Keeping the old model for nodes would have kept 200 lines for that alone. A note in each node's folder would not help
-a worker with an empty disk, and 0.13.1 wrote none. So with large experts a node refuses such a file, and names the command that fixes the cut. `init` and `up` always wrote it. Small experts' choice has not changed.
+a worker with an empty disk, and 0.13.1 wrote none. Nodes then refused such a file for a while, but a released file must still start. So the upgrade's first step is to write the cut with the old release, as `init` and `up` always did.
+Without that step the layout can change, and nodes of the two releases then refuse each other's links. Small experts' choice has not changed.
 
 ## What is left
 

@@ -27,7 +27,7 @@ Result<> check_same_place(const ClusterConfig& edited, const NodeSpec& spec) {
 Result<Cut> cut_at_next_start(ClusterConfig pool, const NodeSpec& spec) {
   if (pool.model != spec.model_folder || pool.groups().empty()) return spec.config.cut;
   if (settle_fixed_layout(pool, spec.model)) return pool.cut;
-  const Result<Layout> layout = settle_pool(pool, spec.model);
+  const Result<Layout> layout = settle_layout(pool, spec.model);
   if (!layout) return fail("no node could start from it: " + layout.error().message);
   return pool.cut;
 }

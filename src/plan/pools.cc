@@ -91,17 +91,7 @@ std::vector<GroupId> one_group_of_each_pool(const ClusterConfig& config) {
 }
 
 Result<Layout> settle_pool(ClusterConfig& pool, const ModelConfig& model) {
-  if (!pool.groups().empty()) {
-    if (ClusterConfig fixed = pool; has_large_experts(model) && !settle_fixed_layout(fixed, model)) {
-      return settle_layout(fixed, model).and_then([](const Layout&) -> Result<Layout> {
-        return fail(
-            "with large experts the cluster file must give layout, spans and shards_per_layer, since "
-            "releases choose them differently. For a new cluster, run: moehub plan --config FILE --write "
-            "--set layout=auto. For one that runs, do so with the release that it runs");
-      });
-    }
-    return settle_layout(pool, model);
-  }
+  if (!pool.groups().empty()) return settle_layout(pool, model);
   if (const std::optional<Layout> fixed = settle_fixed_layout(pool, model)) return *fixed;
   pool.cut = {LayoutKind::kSpans, 1};
   return settle_pool(pool, model);

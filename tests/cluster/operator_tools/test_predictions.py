@@ -1,9 +1,10 @@
 """`moehub plan` counts what makes a real model slow."""
 
 import json
+import re
 
 import pytest
-from harness import moehub
+from harness import completion, moehub
 
 
 def token_ms(*options, load=-1):
@@ -73,3 +74,22 @@ def test_the_usual_cluster_file_is_planned_unless_another_cluster_is_described(s
     monkeypatch.setenv("MOEHUB_CONFIG", str(shared_cluster.dir / "cluster.toml"))
     assert len(json.loads(moehub("plan", "--json").stdout)["workers"]) == len(shared_cluster.workers)
     assert len(json.loads(moehub("plan", "--json", "--workers", 9).stdout)["workers"]) == 9
+
+
+def test_a_file_without_a_cut_serves_large_experts(start_cluster, tmp_path):
+    moehub("synth", "--preset", "scale", "--no-weights", "--out", tmp_path / "model")
+    config = tmp_path / "model" / "config.json"
+    config.write_text(json.dumps(json.loads(config.read_text()) | {"num_hidden_layers": 2, "num_experts": 8}))
+    cluster = start_cluster(model=tmp_path / "model", layout="auto")
+    nodes = [*cluster.coordinators, *cluster.workers]
+    for node in nodes:
+        node.kill()
+    file = cluster.dir / "cluster.toml"
+    open_cut, removed = re.subn(r"(?m)^(layout|spans|shards_per_layer) = .*\n", "", file.read_text())
+    assert removed > 0
+    file.write_text(open_cut)
+    for node in nodes:
+        node.restart()
+    cluster.wait_healthy()
+    body = completion(1, max_tokens=5)
+    assert cluster.coordinators[0].stream(body).read().tokens == cluster.expected(body)

@@ -161,10 +161,8 @@ TEST(Planner, AnotherWorkerNeverLowersTheRate) {
   }
 }
 
-// Releases choose differently, and a group's nodes must agree.
-TEST(Planner, ANodeChoosesNoCutForLargeExperts) {
-  ClusterConfig open = with(sixteen_machines(), {"layout=mixed", "spans=1"});
-  EXPECT_THAT(settle_pool(open, preset("full")).error().message, HasSubstr("--write"));
+// Releases may choose differently, so only a written cut is safe from an upgrade.
+TEST(Planner, ANodeKeepsAWrittenCutThatItWouldNotChoose) {
   ClusterConfig written = with(sixteen_machines(), {"layout=spans", "spans=7"});
   EXPECT_EQ(settle_pool(written, preset("full")).value().spans.size(), 7);
 }
