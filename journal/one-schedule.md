@@ -81,6 +81,10 @@ median of 3.87. New took 3.41 to 4.00, with a median of 3.71. That is 1.04, and 
 Granite's prompt of 2,000 tokens on 30 threads gained 1.02 with AVX-512 and 1.12 to 1.17 with AMX, in only two turns. A layer of a piece of 128 rows takes 1.6 ms, of which listing its 1,024 attentions and
 1,024 visits takes 0.1 on one thread.
 
+## In a cluster
+
+One run of `bench/real_size.py --quick --shape slice` gave 853 tokens/s against old's 801, which is 1.06. That build still chose AVX-512, and had other changes to the round as well.
+
 ## A crowded host
 
 | With the new kernels | Old | New |
