@@ -94,6 +94,14 @@ One run of `bench/real_size.py --quick --shape slice` gave 853 tokens/s against 
 
 The collapse to 5 tokens/s that was once seen did not occur in either.
 
+**One later run was worse, and is not explained.** It had groups of 32 rows. The machine was disturbed, so that old took twice its usual time, with 0.2 to 0.9% stolen in all but the last two columns.
+
+| Against old | Layer: AMX; AVX-512; AVX2 | Cut layer | Granite, a token | On one thread | At a context of 16,000 |
+|---|---|---|---|---|---|
+| Gain | 1.25; 1.07; 0.98 | 0.74 | 0.96 | 1.01, with 9% stolen | 0.77, with 22% stolen |
+
+The cut layer lost in its attention's schedule, which took 946 us against 247. That has nine stages, of which six cannot be overtaken. A guess is that threads which sleep on crowded cores come late for their only task.
+
 ## Tests
 
 `ScheduleTest.ThreadsThatStallAtRandomPointsChangeNoResult` runs random graphs of steps while signals stop threads, and `BatchTest.ThreadsThatStallAtRandomPointsChangeNothing` does so for layers.
