@@ -10,6 +10,8 @@ Rank 1, a limit.
 Its disk was rolled back 35 us later, before c1 had heard. The owner's streams were erased before another ballot found the ending again. So the stream went with no known ending, and
 [cost its longest copy](../longest-copy.md). The first guess, that the coordinator which knew was only away, was wrong: its row would have counted when it returned.
 
+Seed 948273424, with large experts at c36e90c8, looked like that other case: the only coordinator that knew a cancel's ending crashed 29 ms after telling it, and stayed down.
+
 | Option | Price |
 |---|---|
 | Charge c1's accepted value | It need not have been chosen. With five members a later ballot can have lifted the seal where no row shows it, and delivered tokens go uncharged |
@@ -19,4 +21,4 @@ Its disk was rolled back 35 us later, before c1 had heard. The owner's streams w
 **The limit.** The error is at most 64 tokens that were computed for that client, and [the guarantees](../../docs/guarantees.md#retries-usage-and-a-keys-limits) state it.
 
 **Tests.** The simulator demanded the exact length of every stream whose ending a reader was told. It still does, unless the stream may have been erased or have expired and every coordinator that knew
-its voted ending has since lost its disk. It then demands no more than the tokens that were computed.
+its voted ending has stopped since. Whoever has learned it by then counts as knowing it. It then demands no more than the tokens that were computed.

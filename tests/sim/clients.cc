@@ -43,6 +43,9 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   };
   cluster.on_coordinator_crash = [this](SimNode& node) {
     break_connections(api_lane_of(node.id), node.id, /*crashed=*/true);
+    for (auto& [id, user] : users_) {
+      if (!user.knew_the_ending.empty()) note_who_knows_the_ending(user);
+    }
     api_lanes_.erase(node.id);
     gatekeepers_.erase(node.id);
   };

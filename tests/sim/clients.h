@@ -90,7 +90,7 @@ class Clients final : public ApiClient {
         0;  // the deadline plus the retention, as a wall time, once a reader was shown them
     Micros retention = kNever;     // the shortest of the attempts that were shown
     Micros may_end_from = kNever;  // unless by its deadline
-    // Who knew its voted ending when a reader was told it, and their `times_damaged` then.
+    // Who knew its voted ending when a reader was told it or at a later crash, and their `starts` then.
     std::map<NodeId, uint32_t> knew_the_ending;
     uint32_t tokens_made = 0;
     std::set<uint64_t> drivers;

@@ -67,17 +67,18 @@ void Clients::note_who_knows_the_ending(User& user) {
     const Replica& replica = node->process->control->coordinator().streams().replica();
     bool knows = replica.holds(user.id);
     replica.for_each_unfinished([&](const RecordView& record) { knows &= record.id != user.id; });
-    if (knows) user.knew_the_ending[node->id] = node->times_damaged;
+    if (knows) user.knew_the_ending[node->id] = node->starts;
   }
 }
 
 // It then costs its longest copy (journal/bugs/ending-lost-with-its-only-disk.md).
 bool Clients::may_have_gone_without_its_ending(const User& user) const {
-  const auto lost_its_disk = [&](const auto& knower) {
-    return cluster_.node(knower.first).times_damaged > knower.second;
+  const auto has_stopped = [&](const auto& knower) {
+    const SimNode& node = cluster_.node(knower.first);
+    return !node.process || node.starts > knower.second;
   };
   return (user.may_be_erased || cluster_.scenario.short_retention) && !user.knew_the_ending.empty() &&
-         std::ranges::all_of(user.knew_the_ending, lost_its_disk);
+         std::ranges::all_of(user.knew_the_ending, has_stopped);
 }
 
 // Where its client cannot know a stream's fate, either will do.
