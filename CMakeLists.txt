@@ -88,7 +88,7 @@ moehub_folder(coordinator moehub_streams moehub_membership)
 moehub_folder(net moehub_protocol OpenSSL::SSL)
 moehub_folder(api moehub_groups moehub_net prometheus-cpp-core)
 moehub_folder(node moehub_engine moehub_supply moehub_coordinator moehub_api)
-moehub_folder(load moehub_model OpenSSL::SSL)
+moehub_folder(load moehub_plan OpenSSL::SSL)
 moehub_folder(admin moehub_node moehub_load)
 
 file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cc)
