@@ -39,6 +39,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The small model's first token](small-model-first-token.md) | Keep decoding off the threads that have a prompt |
 | [AMX without the processor](amx-without-amx.md) | Test the tile code against a plain twin, and its instructions through a signal handler |
 | [Where the time goes at full size](where-the-time-goes.md) | Change how machines are coordinated, since on 16 of them they mostly waited |
+| [Tracing a round](tracing-a-round.md) | Time a layer's phases in every worker, and emulate 16 servers by slowing the wire |
+| [Runners draw](runners-draw.md) | In one stage, let a runner draw its own tokens under a permit. It lost with several spans |
+| [Two micro-batches](two-micro-batches.md) | Plan each round with one function, and divide the runners where the wire is slow |
+| [Compact replies](compact-replies.md) | Send an expert's output unweighted, in half the bytes |
+| [Cheaper messages](cheaper-messages.md) | Give OpenSSL a quicker AES-GCM |
+| [Planning the round](planning-the-round.md) | Choose the layout of large experts by its p99 gap |
+| [One schedule](one-schedule.md) | Run a layer as stages that any thread can finish. It supersedes the rounds of "One team for a layer" |
+| [Even fetching](even-fetching.md) | Fetch weights a line at a time, check a product's own loads, and use AMX by default |
 | [A quick reference](quick-reference.md) | Check an answer by using it as a guess |
 
 ## Safety
@@ -64,6 +72,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Guests](guests.md) | Save a stream in its own group, and let any group's coordinator host its computing |
 | [Upgrades that roll](rolling-upgrades.md) | Tag all but the hot messages, and begin a store format when every member reads it |
 | [One release back](one-release-back.md) | Serve beside one release, and read the stores of all |
+| [Rounds of two releases](rounds-of-two-releases.md) | Link only one release's workers in a group in step |
 | [Proved disks](proved-disks.md) | Keep the write counter outside the disk, so that a restart needs no absent peer |
 | [A restore fences the past](a-restore-fences-the-past.md) | Restore no stream unasked, and take no proof or cancel from a log |
 | [The parity of weights](parity-of-weights.md) | Have each product read its weights again, and test their parity |
@@ -80,6 +89,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Balancing channels](balancing-channels.md) | Even out only channels that are far out, by powers of two |
 | [Version 4 of the arithmetic](arithmetic-4.md) | Mix the whole row, add it up in one sum, and hold 4 bits as a code times a small factor |
 | [Importing gpt-oss and GLM](importing-families.md) | Describe each family once, and recover MXFP4 exactly from floats |
+| [Latent attention](latent-attention.md) | Let each layer describe its cache rows, and use the folded form everywhere |
+| [Weights from peers](weights-from-peers.md) | Fetch a model's files from other nodes, on a link of their own |
 | [Outdated folders](outdated-folders.md) | Refuse only the requests that an old folder would get wrong |
 | [Jinja](jinja.md) | Keep our own interpreter, and give it Python's values |
 | [Text](text.md) | Interpret chat templates, and save scores as tokens |
@@ -106,6 +117,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Schemas](schemas.md) | Compile a schema to a deterministic automaton, and save that with the stream |
 | [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
 | [Deciding calls](deciding-calls.md) | Decide a call only when it is known |
+| [XML calls](xml-calls.md) | Read Qwen3-Coder's calls, and offer the model no hosted tool |
 | [One budget](one-budget.md) | Steer flex work, prompts, a clock and admission by the group's step time. It supersedes the cap of "Admission" |
 | [The budget on many machines](budget-on-many-machines.md) | No group collapses past capacity, but the p99 gap has no slack |
 | [Several models](several-models.md) | Give each group one model, and let it save streams of any |

@@ -64,6 +64,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A group that was new or down counted as not upgraded, and changed the others' answers](absent-group-counts-as-not-upgraded.md) |
 | 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](accept-loss-is-not-wired-up.md) |
 | 1 | Fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
+| 1 | Fixed | [Attention crashed if the linker did not align a table](attention-crashes-on-an-unaligned-table.md) |
 | 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](backup-of-linked-records-holds-no-streams.md) |
 | 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](backup-taken-from-coordinator-that-lacks-streams.md) |
 | 1 | Fixed | [`moehub batch` deleted a whole last answer that had no line feed](batch-deletes-whole-last-answer-without-line-feed.md) |
@@ -754,3 +755,4 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A withdrawn choice could be freed while it asked for a grace](withdrawn-choice-is-freed-while-it-asks-for-a-grace.md) |
 | 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](woken-gateway-sends-erased-answer.md) |
 | 3 | Fixed | [A worker whose checkpoint disk hung did not stop](worker-with-hung-disk-never-exits.md) |
+| 3 | Fixed | [Workers that gave up the span never ran it again](workers-stay-out-of-their-team.md) |
