@@ -14,11 +14,15 @@ namespace moehub::plain_tiles {
 // Eight tiles, each of 1 to 16 rows of 64 bytes. A thread has one set at a time.
 class Tiles {
  public:
+  // By this thread, so that a test can tell whether it has reached the tiles.
+  static inline thread_local size_t uses = 0;
+
   // All begin as zeros. It takes the processor some hundred cycles.
   explicit Tiles(const std::array<uint8_t, 8>& heights) : heights_(heights) {
     for (const uint8_t height : heights) MOEHUB_CHECK(height >= 1 && height <= kMostRows);
     MOEHUB_CHECK(!in_use);
     in_use = true;
+    ++uses;
   }
   ~Tiles() { in_use = false; }
   Tiles(const Tiles&) = delete;

@@ -14,10 +14,7 @@ namespace {
 
 class AttentionTwinsTest : public AttentionTest {};
 
-INSTANTIATE_TEST_SUITE_P(EveryIsa, AttentionTwinsTest,
-                         testing::Combine(testing::ValuesIn(testable_isas()),
-                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide,
-                                                          Arithmetic::kWholeRow)),
+INSTANTIATE_TEST_SUITE_P(EveryIsa, AttentionTwinsTest, testing::ValuesIn(attention_cases(testable_isas())),
                          name_of);
 
 TEST_P(AttentionTwinsTest, AttendAcrossPages) {
@@ -27,11 +24,12 @@ TEST_P(AttentionTwinsTest, AttendAcrossPages) {
     std::deque<SomePrompt> prompts;
     std::vector<Attention> all;
     for (uint32_t left = dice.one_of({1, 1, 1, 2}); left > 0; --left) {
-      const SomePrompt& prompt = prompts.emplace_back(dice, arithmetic_, kernel_, shape, heads);
+      const SomePrompt& prompt =
+          prompts.emplace_back(dice, arithmetic_, kernel_, shape, draw_sizes(dice, heads));
       all.insert(all.end(), prompt.attentions.begin(), prompt.attentions.end());
     }
     AttentionParts parts;
-    attend(dice.between(0, 2) == 0 ? parts.cut(all, dice.between(1, 3000)) : all);
+    dice.between(0, 2) == 0 ? attend(parts.cut(all, dice.between(1, 3000))) : attend_whole(all);
     std::ranges::for_each(parts.to_fold(), kernel_.fold_chunks);
     for (const SomePrompt& prompt : prompts) prompt.expect_plain_outputs();
   });
@@ -42,20 +40,22 @@ class LongAttentionTwinsTest : public AttentionTwinsTest {};
 // Tiles have no kernel of their own for long contexts.
 std::vector<Isa> isas_without_tiles() {
   std::vector<Isa> isas = testable_isas();
-  std::erase_if(isas, [](Isa isa) { return isa == Isa::kAmx || isa == Isa::kPlainTiles; });
+  std::erase_if(isas, has_tiles);
   return isas;
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryIsa, LongAttentionTwinsTest,
                          testing::Combine(testing::ValuesIn(isas_without_tiles()),
-                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide)),
+                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide),
+                                          testing::Values(Prompts::kAny)),
                          name_of);
 
 // Here sums outgrow 32 bits, and some groups of heads must be scored again while others need not.
 TEST_P(LongAttentionTwinsTest, SeveralGroupsOfHeadsReadALongContext) {
   check_with_dice(arithmetic_, [&](Dice& dice) {
     const auto shape = HeadShape::of(arithmetic_, arithmetic_ == Arithmetic::kNarrow ? 16 : 64);
-    SomePrompt prompt(dice, arithmetic_, kernel_, shape, 8, dice.between(1025, 1200));
+    const uint32_t context = dice.between(1025, 1200);
+    SomePrompt prompt(dice, arithmetic_, kernel_, shape, {8, context, 1, context});
     std::ranges::copy(dice.saturated(prompt.queries.size() / 2), prompt.queries.begin());
     attend(prompt.attentions);
     prompt.expect_plain_outputs();
@@ -68,7 +68,7 @@ TEST_P(AttentionTwinsTest, WipingAThreadReachesAllOfItsStack) {
   Dice dice(1, arithmetic_);
   const auto shape = HeadShape::of(arithmetic_, arithmetic_ == Arithmetic::kNarrow ? 64 : 128,
                                    arithmetic_ == Arithmetic::kWholeRow ? 12 : 8);
-  const SomePrompt prompt(dice, arithmetic_, kernel_, shape, 64);
+  const SomePrompt prompt(dice, arithmetic_, kernel_, shape, draw_sizes(dice, 64));
   std::function<void()> work = [&] {
     Values scratch(prompt.attentions[0].scratch_values());
     kernel_.attend(prompt.attentions, scratch.data());

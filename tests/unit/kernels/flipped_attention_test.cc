@@ -12,8 +12,8 @@ namespace {
 
 // A prompt, and sometimes the same rows of a second stream that shares all of its pages.
 struct SomeStreams {
-  SomeStreams(Dice& dice, Arithmetic arithmetic, const Kernels& kernel, HeadShape shape, uint32_t most_heads)
-      : prompt(dice, arithmetic, kernel, shape, dice.between(1, most_heads)),
+  SomeStreams(Dice& dice, Arithmetic arithmetic, const Kernels& kernel, HeadShape shape, PromptSizes sizes)
+      : prompt(dice, arithmetic, kernel, shape, sizes),
         cache(prompt.history.cache),
         first(prompt.attentions.front().first),
         last(prompt.attentions.back().last),
@@ -53,7 +53,7 @@ class FlippedAttentionTest : public AttentionTest {
   // Whole, or in parts that each have a call of their own, as on a pool. True if that reports a flip.
   bool reports(const SomeStreams& streams, size_t most_scores) {
     if (most_scores == 0) {
-      attend(streams.all);
+      attend_whole(streams.all);
     } else {
       AttentionParts parts;
       for (const Attention& part : parts.cut(streams.all, most_scores)) attend({&part, 1});
@@ -65,16 +65,14 @@ class FlippedAttentionTest : public AttentionTest {
   FlipReports reports_;
 };
 
-INSTANTIATE_TEST_SUITE_P(EveryIsa, FlippedAttentionTest,
-                         testing::Combine(testing::ValuesIn(supported_isas()),
-                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide,
-                                                          Arithmetic::kWholeRow)),
+INSTANTIATE_TEST_SUITE_P(EveryIsa, FlippedAttentionTest, testing::ValuesIn(attention_cases(supported_isas())),
                          name_of);
 
 TEST_P(FlippedAttentionTest, AFlipInARowThatIsReadIsReportedAndAnyOtherChangesNothing) {
   check_with_dice(arithmetic_, [&](Dice& dice) {
     const HeadShape shape = draw_shape(dice);
-    const SomeStreams streams(dice, arithmetic_, kernel_, shape, dice.one_of({4, 9, 9, 20, 70}));
+    const uint32_t heads = dice.between(1, dice.one_of({4, 9, 9, 20, 70}));
+    const SomeStreams streams(dice, arithmetic_, kernel_, shape, draw_sizes(dice, heads));
     const size_t most_scores = dice.between(0, 3) == 0 ? dice.between(1, 3000) : 0;
     RC_ASSERT_FALSE(reports(streams, most_scores));
     const Values expected = streams.prompt.out;
@@ -103,7 +101,8 @@ TEST_P(FlippedAttentionTest, AFlipInARowThatIsReadIsReportedAndAnyOtherChangesNo
 TEST_P(FlippedAttentionTest, AFlipBetweenAnyTwoReadsIsReportedOrChangesNothing) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     Dice dice(seed, arithmetic_);
-    const SomeStreams streams(dice, arithmetic_, kernel_, draw_shape(dice), 9);
+    const HeadShape shape = draw_shape(dice);
+    const SomeStreams streams(dice, arithmetic_, kernel_, shape, draw_sizes(dice, dice.between(1, 9)));
     const HeadPage page = streams.cache.page_of(streams.draw_position(dice));
     uint8_t* const byte =
         page.data + dice.between(0, dice.one_of({0, static_cast<uint32_t>(page.bytes() - 1)}));

@@ -3,6 +3,7 @@
 // Random attentions, for the tests of its kernels.
 
 #include "kernels/pages.h"
+#include "kernels/vector/plain_tiles.h"
 #include "kernels/whole_row.h"
 #include "unit/kernels/dice.h"
 
@@ -86,24 +87,18 @@ class SomeHistory {
   Bytes rows_;
 };
 
-// The last few rows of a history, each with its own window.
-struct SomePrompt {
-  static uint32_t draw_length(Dice& dice, Arithmetic arithmetic) {
-    if (dice.between(0, 3) == 0) return kChunkRows * dice.between(1, 2) + dice.between(0, 8);
-    return dice.between(
-        1, dice.one_of({164, 164, 420, 420, 1316, arithmetic == Arithmetic::kNarrow ? 7000U : 2300U}));
-  }
-  static uint32_t draw_window(Dice& dice, uint32_t length) {
-    return dice.between(0, 1) == 0 ? dice.between(1, length) : dice.one_of({1, 5, 16, 128, 256, 9999});
-  }
+struct PromptSizes {
+  uint32_t heads;
+  uint32_t length;
+  uint32_t rows;
+  uint32_t window;
+};
 
-  // With a `context`, it is one row that attends to so many positions.
-  SomePrompt(Dice& dice, Arithmetic arithmetic, const Kernels& kernel, HeadShape shape, uint32_t heads,
-             std::optional<uint32_t> context = {})
-      : length(context ? *context : draw_length(dice, arithmetic)),
-        history(dice, arithmetic, kernel, shape, length) {
-    const uint32_t rows = context || heads > 20 ? 1 : std::min(dice.one_of({1, 1, 2, 11}), length);
-    const uint32_t window = context ? *context : draw_window(dice, length);
+// The last rows of a history, each with its own window.
+struct SomePrompt {
+  SomePrompt(Dice& dice, Arithmetic arithmetic, const Kernels& kernel, HeadShape shape, PromptSizes sizes)
+      : history(dice, arithmetic, kernel, shape, sizes.length) {
+    const auto [heads, length, rows, window] = sizes;
     const bool dithers = arithmetic == Arithmetic::kWide && dice.between(0, 1) == 1;
     const size_t width = size_t{heads} * shape.size;
     queries = dice.saturated(rows * width);
@@ -125,7 +120,6 @@ struct SomePrompt {
     }
   }
 
-  uint32_t length;
   SomeHistory history;
   Values queries;
   Values sinks;
@@ -133,13 +127,33 @@ struct SomePrompt {
   std::vector<Attention> attentions;
 };
 
-class AttentionTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
+// Few prompts of any size go to tiles, so those that do are also drawn by themselves.
+enum class Prompts : uint8_t { kAny, kForTiles };
+
+class AttentionTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic, Prompts>> {
  protected:
   HeadShape draw_shape(Dice& dice) const {
     if (arithmetic_ == Arithmetic::kNarrow)
-      return HeadShape::of(arithmetic_, dice.one_of({16, 32, 48, 64, 64, 64}));
+      return HeadShape::of(arithmetic_, is_for_tiles_ ? 64 : dice.one_of({16, 32, 48, 64, 64, 64}));
     return HeadShape::of(arithmetic_, dice.one_of({64, 128}),
                          arithmetic_ == Arithmetic::kWholeRow ? dice.one_of({8, 12}) : 8);
+  }
+
+  PromptSizes draw_sizes(Dice& dice, uint32_t heads) const {
+    if (is_for_tiles_) return draw_sizes_for_tiles(dice, heads);
+    const uint32_t length = draw_length(dice, 1);
+    const uint32_t rows = heads > 20 ? 1 : std::min(dice.one_of({1, 1, 2, 11}), length);
+    return {heads, length, rows,
+            dice.between(0, 1) == 0 ? dice.between(1, length) : dice.one_of({1, 5, 16, 128, 256, 9999})};
+  }
+
+  // Of whole prompts. Their parts may be too small for tiles.
+  void attend_whole(std::span<const Attention> attentions) const {
+    const size_t uses = plain_tiles::Tiles::uses;
+    attend(attentions);
+    // AMX makes the same choice.
+    if (is_for_tiles_ && std::get<Isa>(GetParam()) == Isa::kPlainTiles)
+      RC_ASSERT(plain_tiles::Tiles::uses > uses);
   }
 
   void attend(std::span<const Attention> attentions) const {
@@ -152,11 +166,43 @@ class AttentionTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>>
 
   const Arithmetic arithmetic_ = std::get<Arithmetic>(GetParam());
   const Kernels& kernel_ = kernels_for(std::get<Isa>(GetParam()), arithmetic_);
+  const bool is_for_tiles_ = std::get<Prompts>(GetParam()) == Prompts::kForTiles;
+
+ private:
+  uint32_t draw_length(Dice& dice, uint32_t least) const {
+    if (dice.between(0, 3) == 0) return kChunkRows * dice.between(1, 2) + dice.between(0, 8);
+    return dice.between(
+        least, dice.one_of({164, 164, 420, 420, 1316, arithmetic_ == Arithmetic::kNarrow ? 7000U : 2300U}));
+  }
+
+  // Only the last row's context must be long, so tiles also get a prompt's first positions.
+  PromptSizes draw_sizes_for_tiles(Dice& dice, uint32_t heads) const {
+    constexpr uint32_t kLeastContext = 101;
+    const uint32_t length = draw_length(dice, kLeastContext);
+    const uint32_t least_rows = (kTile + heads - 1) / heads;
+    const bool is_whole = heads < 6 && length <= 164 && dice.between(0, 1) == 0;
+    return {heads, length, is_whole ? length : least_rows + (heads > 20 ? 0 : dice.one_of({0, 0, 1, 10})),
+            dice.between(0, 1) == 0 ? dice.between(kLeastContext, length) : dice.one_of({128, 256, 9999})};
+  }
 };
+
+inline bool has_tiles(Isa isa) { return isa == Isa::kAmx || isa == Isa::kPlainTiles; }
+
+inline std::vector<AttentionTest::ParamType> attention_cases(const std::vector<Isa>& isas) {
+  std::vector<AttentionTest::ParamType> cases;
+  for (const Isa isa : isas) {
+    for (const Arithmetic arithmetic : {Arithmetic::kNarrow, Arithmetic::kWide, Arithmetic::kWholeRow}) {
+      cases.emplace_back(isa, arithmetic, Prompts::kAny);
+      if (has_tiles(isa)) cases.emplace_back(isa, arithmetic, Prompts::kForTiles);
+    }
+  }
+  return cases;
+}
 
 inline std::string name_of(const testing::TestParamInfo<AttentionTest::ParamType>& info) {
   return std::string(isa_name(std::get<Isa>(info.param))) + "_version_" +
-         std::to_string(static_cast<int>(std::get<Arithmetic>(info.param)));
+         std::to_string(static_cast<int>(std::get<Arithmetic>(info.param))) +
+         (std::get<Prompts>(info.param) == Prompts::kForTiles ? "_for_tiles" : "");
 }
 
 }  // namespace moehub

@@ -78,7 +78,7 @@ class WholeRowTwinsTest : public testing::TestWithParam<Isa> {
       const bool is_long = inputs > 1000;
       const uint32_t outputs = kind == OutputKind::kExpert ? kBlockSize * dice.between(1, is_long ? 1 : 3)
                                                            : dice.between(1, is_long ? 70 : 200);
-      const size_t count = dice.between(1, is_long ? 7 : dice.one_of({7, 20, 20, 140}));
+      const size_t count = dice.between(1, is_long ? dice.one_of({7, 35}) : dice.one_of({7, 20, 20, 140}));
       const SomeMatrix matrix(dice, form, outputs, inputs);
       const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(outputs, inputs, form));
       const PackedMatrix packed = PackedMatrix::pack(matrix.view(), storage.get());
