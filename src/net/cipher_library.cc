@@ -161,7 +161,9 @@ int open_provider(const OSSL_CORE_HANDLE*, const OSSL_DISPATCH*, const OSSL_DISP
 // A context apart, so that nothing but links gets a cipher that knows only their records.
 CipherLibrary open_library() {
   constexpr unsigned long kFirstOpenSslWithVaes = 0x3010'0000;
-  const bool has_instructions = (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
+  // The library asks only the processor, but the system may have switched AVX-512 off.
+  const bool has_instructions = __builtin_cpu_supports("avx512f") &&
+                                (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
   if (!has_instructions || OpenSSL_version_num() >= kFirstOpenSslWithVaes ||
       EVP_default_properties_is_fips_enabled(nullptr))
     return {};

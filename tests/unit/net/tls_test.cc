@@ -50,6 +50,23 @@ TEST(TlsSession, TheQuickestCipherAndOpenSslsOwnUnderstandEachOther) {
   }
 }
 
+#ifdef __x86_64__
+// What __builtin_cpu_supports() reads. Unlike CPUID, it leaves out what the system has switched off.
+extern "C" uint32_t processor_model[4] asm("__cpu_model");
+
+TEST(CipherLibraryDeathTest, IsOpenSslsOwnIfTheSystemHasSwitchedAvx512Off) {
+  // A new process, since the choice is made once.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto choose_without_avx512 = [] {
+    constexpr size_t kFeatures = 3;
+    constexpr uint32_t kAvx512 = 1 << 15;
+    processor_model[kFeatures] &= ~kAvx512;
+    std::_Exit(quickest_cipher_library().context != nullptr);
+  };
+  EXPECT_EXIT(choose_without_avx512(), testing::ExitedWithCode(0), "");
+}
+#endif
+
 TEST(TlsSession, DeliversNoRecordThatWasChangedOrRepeated) {
   const TlsContext context(kSecret);
   const Bytes body(70, 7);
