@@ -56,6 +56,8 @@ Placement::Placement(std::span<const CoreGroup> groups, size_t threads) {
   for (const CoreGroup& group : groups) by_core.resize(by_core.size() + group.cores.size(), &group);
   // A smaller team shares its machine. Half is enough, since that is a thread for each core with two.
   if (groups.size() < 2 || threads < groups.size() || 2 * threads < by_core.size()) return;
+  // Another worker would choose the same core, and the system could move neither thread.
+  if (std::ranges::any_of(groups, [](const CoreGroup& group) { return group.cores.size() == 1; })) return;
   for (size_t seat = 0; seat < threads; ++seat) {
     seats_.push_back(*by_core[(2 * seat + 1) * by_core.size() / (2 * threads)]);
     if (std::ranges::count(system_nodes_, seats_.back().node) == 0)

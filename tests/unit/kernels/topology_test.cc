@@ -68,6 +68,20 @@ TEST(Topology, WorkersThatShareAMachineCrowdNoGroup) {
   }
 }
 
+// The first is how many virtual machines describe themselves.
+TEST(Topology, NoThreadIsBoundToASingleCore) {
+  const auto own_caches = find_core_groups(first_cores(32), "[numa] pack:32 l3:1 core:1 pu:1");
+  const auto ragged = find_core_groups(first_cores(5), kTwoSockets);
+  ASSERT_EQ(own_caches.size(), 32);
+  for (const auto& groups : {own_caches, ragged}) {
+    for (size_t threads = 1; threads <= 32; ++threads) {
+      const Placement placement(groups, threads);
+      for (size_t seat = 0; seat < placement.threads(); ++seat)
+        ASSERT_GT(placement.group_of(seat).cores.size(), 1) << threads << " threads";
+    }
+  }
+}
+
 TEST(Topology, OneCacheNeedsNoPlacing) {
   const Placement placement(find_core_groups(first_cores(8), "pack:1 l3:1 core:8 pu:1"), 8);
   EXPECT_EQ(placement.threads(), 0);
