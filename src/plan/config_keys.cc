@@ -151,6 +151,16 @@ std::vector<ConfigKey<C>> with_cut_keys(std::vector<ConfigKey<C>> keys) {
   return keys;
 }
 
+// Files of 0.13.1 may ask for a seventh API lane, whose number is now the supply lane's. They get six.
+std::vector<ConfigKey<Settings>> with_released_api_lanes(std::vector<ConfigKey<Settings>> keys) {
+  auto& read = std::ranges::find(keys, "api_lanes", &ConfigKey<Settings>::name)->read;
+  read = [strictly = read](Settings& settings, const toml::node& node) {
+    return node.value_exact<int64_t>() == 7 ? strictly(settings, toml::value<int64_t>(6))
+                                            : strictly(settings, node);
+  };
+  return keys;
+}
+
 }  // namespace
 
 const std::vector<ConfigKey<ClusterConfig>>& cluster_keys() {
@@ -173,7 +183,8 @@ const std::vector<ConfigKey<Settings>>& setting_keys() {
 #define MOEHUB_COUNT_KEY(name, value, least, most) count_key<Settings>(#name, &Settings::name, least, most),
 #define MOEHUB_DURATION_KEY(name, value, least, most) \
   number_key<Settings>(#name "_s", &Settings::name, least, most, kSecond),
-  static const std::vector<ConfigKey<Settings>> keys{MOEHUB_SETTINGS(MOEHUB_COUNT_KEY, MOEHUB_DURATION_KEY)};
+  static const std::vector<ConfigKey<Settings>> keys =
+      with_released_api_lanes({MOEHUB_SETTINGS(MOEHUB_COUNT_KEY, MOEHUB_DURATION_KEY)});
   return keys;
 }
 
