@@ -165,5 +165,6 @@ def test_a_plan_that_does_not_fit_says_what_the_workers_lack(tmp_path):
     checkpoint = published(
         tmp_path, "qwen3_moe", **shape, num_attention_heads=32, num_key_value_heads=4, rope_scaling=None
     )
-    done = moehub("plan", "--checkpoint", checkpoint, "--set", "planned_context=20000", check=False)
+    too_small = ["--worker-memory", "32GiB", "--set", "planned_context=20000"]
+    done = moehub("plan", "--checkpoint", checkpoint, *too_small, check=False)
     assert "workers have no room" in done.stderr

@@ -25,7 +25,8 @@ def assert_whole(response, expected):
 
 @pytest.mark.parametrize("by_gateway", [False, True])
 def test_a_running_list_can_be_retried_after_its_shortest_choices_retention(start_cluster, by_gateway):
-    cluster = start_cluster("--gateway", workers=2, rtt_ms=10, set=["retention_s=3", "reader_grace_s=1"])
+    settings = ["retention_s=3", "reader_grace_s=1", "spans=2"]  # With one span, a token waits for no trip.
+    cluster = start_cluster("--gateway", workers=2, rtt_ms=10, layout="spans", set=settings)
     cluster.wait_calm()
     door, other = cluster.gateway if by_gateway else cluster.coordinators[0], cluster.coordinators[1]
     wait_until(door.healthy)
