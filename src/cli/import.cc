@@ -72,9 +72,10 @@ Result<> import_checkpoint(const ImportOptions& options) {
   if (!text) return tl::unexpected(text.error());
   const auto weights = ConvertedWeights::open(options.checkpoint, *text, options.name, options.encoding);
   if (!weights) return tl::unexpected(weights.error());
-  const OutputFolder folder(options.out, (*weights)->config(), *text);
-  Result<> outcome =
-      folder.check_room().and_then([&] { return write_and_try(**weights, *text, options.out); });
+  OutputFolder folder(options.out);
+  Result<> outcome = folder.prepare((*weights)->config(), *text).and_then([&] {
+    return write_and_try(**weights, *text, options.out);
+  });
   if (!outcome) folder.undo();
   return outcome;
 }

@@ -3,26 +3,32 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/result.h"
 #include "model/config.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
 
-// What an import is about to add to a folder, which need not exist yet.
+// The folder of an import, and what the import adds to it.
 class OutputFolder {
  public:
-  OutputFolder(std::filesystem::path dir, const ModelConfig& config, const TextFiles& text);
+  explicit OutputFolder(std::filesystem::path dir) : dir_(std::move(dir)) {}
 
-  // Fails if its disk is known to be too small.
-  Result<> check_room() const;
+  // Creates it, and keeps other imports out while this object lives. Fails if the model would replace files
+  // that no import has left there, or if the disk is known to be too small.
+  Result<> prepare(const ModelConfig& config, const TextFiles& text);
   // Removes the import's files and folders that were not there before.
   void undo() const;
 
  private:
+  Result<> create_and_lock();
+  Result<> note_new_files(const ModelConfig& config, const TextFiles& text);
+  Result<> check_room() const;
+
   std::filesystem::path dir_;
-  std::filesystem::path existing_;            // the folder itself, or its nearest ancestor that exists
-  std::vector<std::filesystem::path> added_;  // each before its parent
+  Descriptor lock_;
+  std::vector<std::filesystem::path> added_;  // each after its parent
   uint64_t added_bytes_ = 0;
 };
 

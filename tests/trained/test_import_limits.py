@@ -1,5 +1,6 @@
 """An import keeps within its disk and memory, leaves nothing if it fails, and says what it cannot serve."""
 
+import fcntl
 import json
 import math
 import os
@@ -80,6 +81,36 @@ def test_a_failed_import_removes_only_what_it_added(tmp_path):
         assert "not finite" in moehub("import", checkpoint, "--out", tmp_path / out, check=False).stderr
     assert not (tmp_path / "new").exists()
     assert [path.name for path in (tmp_path / "used").iterdir()] == ["notes.txt"]
+
+
+def contents(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+def test_a_refused_import_changes_nothing_however_its_folder_is_spelled(tmp_path):
+    checkpoint = write_checkpoint(tmp_path / "checkpoint", "qwen3_moe")
+    moehub("import", checkpoint, "--out", tmp_path / "model")
+    (tmp_path / "link").symlink_to("model")
+    own_files = ["tokenizer.json", "head.safetensors"]
+    for name in own_files:
+        (tmp_path / f"with-{name}").mkdir()
+        (tmp_path / f"with-{name}" / name).write_text("mine")
+    before = contents(tmp_path)
+    for folder in ["model", "link", "checkpoint", *(f"with-{name}" for name in own_files)]:
+        for out in (f"new/../{folder}", f"{folder}/new/../", folder):
+            done = moehub("import", checkpoint, "--out", out, cwd=tmp_path, check=False)
+            assert "holds another model" in done.stderr
+            assert contents(tmp_path) == before, out
+
+
+def test_two_imports_never_share_a_folder(tmp_path):
+    checkpoint = write_checkpoint(tmp_path / "checkpoint", "qwen3_moe")
+    (tmp_path / "model").mkdir()
+    first_import = os.open(tmp_path / "model", os.O_RDONLY)
+    fcntl.flock(first_import, fcntl.LOCK_EX)
+    assert "another import" in moehub("import", checkpoint, "--out", tmp_path / "model", check=False).stderr
+    os.close(first_import)
+    moehub("import", checkpoint, "--out", tmp_path / "model")
 
 
 def test_an_import_never_holds_a_whole_layer(tmp_path):
