@@ -61,3 +61,8 @@ The existing `Balancer` was not used. It has one maker and one user for each cha
 - No trained weights of these families could be had, and no trained index. Their tensors' names come from `transformers` 5.27.1.
 - Copies of the published configs of GLM-5 to 5.3, DeepSeek-V3, R1 and V3.2 pass `plan`. Their tokenizers could not be had.
 - A plan that does not fit takes 12 s of CPU to say so for GLM-5.2, all of it in placing 78 layers' shards.
+
+## DeepSeek's tokenizer
+
+It is refused for its `pre_tokenizer`, so DeepSeek's checkpoints can be planned but not yet served. In a third party's copy of V4's tokenizer, the role tokens are not marked special.
+Whoever accepts that tokenizer must make them control tokens, or a user's text could forge a turn.

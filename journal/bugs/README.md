@@ -21,6 +21,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [On a busy host, a node's links can break a few seconds after its start](links-break-soon-after-a-start-on-a-busy-host.md) |
+| 3 | Open | [An empty node that is first to hear of a new `model` path puts the old model there](new-model-path-gets-the-present-model.md) |
 | 3 | Open | [A key from before the upgrade gets 503 for another body, just after a retry](old-key-with-another-body-gets-503-after-a-retry.md) |
 | 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
@@ -61,6 +62,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Limit | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
 | 3 | Not a fault | [A number beyond its bounds gains an exponent](number-beyond-its-bounds-gains-an-exponent.md) |
 | 3 | Not a fault | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
+| 1 | Fixed | [A refused import deleted the model that it had refused to write over](a-refused-import-deletes-a-model.md) |
 | 1 | Fixed | [A group that was new or down counted as not upgraded, and changed the others' answers](absent-group-counts-as-not-upgraded.md) |
 | 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](accept-loss-is-not-wired-up.md) |
 | 1 | Fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
@@ -80,6 +82,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](certify-overwrites-operators-own-key.md) |
 | 1 | Fixed | [The last step of a change deleted streams that were still within their life](change-of-cut-drops-streams-that-can-be-resumed.md) |
 | 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](checkpoint-with-damaged-size-aborts-worker.md) |
+| 1 | Fixed | [The links' cipher used AVX-512 that the system had switched off](cipher-uses-avx512-that-the-system-has-off.md) |
 | 1 | Fixed | [While groups changed, one Idempotency-Key got 503 or two streams](claim-on-a-key-is-lost-or-refuses.md) |
 | 1 | Fixed | [A clock jump at one coordinator could expire everywhere a stream that had ended while the time was unknown](clock-jump-expires-an-ending-of-unknown-time.md) |
 | 1 | Fixed | [A constrained string garbled escaped letters](constrained-string-garbles-escaped-letters.md) |
@@ -417,6 +420,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A reference to an answer outlives the erasure that takes that answer](reference-to-an-answer-outlives-its-erasure.md) |
 | 2 | Fixed | [References push a conversation's turns out of its sources](references-push-a-conversations-turns-out-of-its-sources.md) |
 | 2 | Fixed | [Keyed background requests that were refused kept their key's slots, and locked its user out](refused-background-requests-keep-slots.md) |
+| 2 | Fixed | [A file of 0.13.1 with `api_lanes = 7` was refused](released-file-with-seven-api-lanes-is-refused.md) |
 | 2 | Fixed | [`group remove --and-saved-streams` went by today's `retention_s`](remove-goes-by-todays-retention.md) |
 | 2 | Fixed | [Removing a model's last group did not wait for streams that a sibling group computed](remove-of-a-models-second-group-does-not-wait.md) |
 | 2 | Fixed | [Removing a group moved the other groups' Idempotency-Keys](removing-a-group-moves-other-groups-keys.md) |
@@ -632,6 +636,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [After `moehub erase`, a group whose clocks were ahead refused follow-ups of new responses](new-follow-ups-get-503-after-erase-with-skewed-group.md) |
 | 3 | Fixed | [New keys got 409 for longer than the manual said, after an upgrade and a change of model](new-keys-get-409-after-the-advised-wait.md) |
 | 3 | Fixed | [`plan --write` with a new layout overwrote the operator's `hub_lanes`](new-layout-overwrites-hub-lanes.md) |
+| 3 | Fixed | [No program started under ThreadSanitizer](nothing-starts-under-thread-sanitizer.md) |
 | 3 | Fixed | [A null in `chat_template_kwargs` turned GLM's reasoning off](null-template-variable-turns-glms-reasoning-off.md) |
 | 3 | Fixed | [An operator's numbered log file in the records folder made a coordinator repair its store for ever](numbered-log-file-makes-repair-loop-for-ever.md) |
 | 3 | Fixed | [An open object with `"properties": {}` could only be empty](object-with-empty-properties-is-always-empty.md) |
@@ -755,4 +760,5 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A withdrawn choice could be freed while it asked for a grace](withdrawn-choice-is-freed-while-it-asks-for-a-grace.md) |
 | 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](woken-gateway-sends-erased-answer.md) |
 | 3 | Fixed | [A worker whose checkpoint disk hung did not stop](worker-with-hung-disk-never-exits.md) |
+| 3 | Fixed | [Workers on one machine pinned their threads to the same cores](workers-pin-themselves-to-the-same-cores.md) |
 | 3 | Fixed | [Workers that gave up the span never ran it again](workers-stay-out-of-their-team.md) |
