@@ -9,6 +9,7 @@
 #include <random>
 
 #include "kernels/chain.h"
+#include "kernels/pages.h"
 #include "kernels/put_off.h"
 
 namespace moehub {
@@ -83,6 +84,30 @@ TEST(ScheduleTest, ThreadsThatStallAtRandomPointsChangeNoResult) {
       ASSERT_EQ(results_of(dice, true), results_of(dice, false)) << "seed " << seed << ", job " << job;
     }
   }
+}
+
+TEST(ScheduleTest, WeightsAreNotFreedUnderAnOvertakenThread) {
+  std::latch is_put_off(1);
+  std::latch is_freeing(1);
+  std::atomic<bool> has_read = false;
+  ThreadPool pool(2);
+  Pages weights = allocate_huge_pages(kHugePage);
+  const std::thread::id caller = std::this_thread::get_id();
+  const std::function<void(size_t)> task = [&, data = weights.get()](size_t) {
+    Overtakable::begin();
+    if (std::this_thread::get_id() != caller) {
+      is_put_off.count_down();
+      is_freeing.wait();
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      has_read = *data == 0;
+    }
+    is_put_off.wait();
+    std::ignore = Overtakable::end();
+  };
+  pool.run(2, task);
+  is_freeing.count_down();
+  weights.reset();
+  EXPECT_TRUE(has_read);
 }
 
 // Here the test plays all the threads.

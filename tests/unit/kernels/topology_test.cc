@@ -106,6 +106,7 @@ TEST(Topology, AProductsTasksAreDealtInTheOrderOfTheirWeightsNodes) {
   const Pages weights = allocate_huge_pages(8 * kHugePage);
   const PackedMatrix matrix{weights.get(), 16000, 1024, MatrixForm::kEightBits};
   static std::vector<size_t> nodes;
+  nodes.clear();
   Kernels kernel = kernels(Arithmetic::kWholeRow);
   kernel.stage = [](const PackedMatrix&, std::span<const QuantizedRow>, StagedRows&) {};
   kernel.multiply = [](const Product& part, const uint8_t*) {
