@@ -61,6 +61,7 @@ struct HubStream {
   uint32_t confirmed = 0;  // positions that every span has
   uint32_t sent = 0;
   std::optional<uint32_t> permitted_until;  // if its runner has a Permit for its next token
+  uint32_t next_permit_at = 0;              // a length of `tokens`
   uint32_t losses = 0;                      // of batches, in a row
   uint32_t setbacks = 0;                    // times since its last token that it had to compute rows again
   Micros sent_at = 0;

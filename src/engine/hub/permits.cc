@@ -2,9 +2,17 @@
 
 #include "base/probe.h"
 #include "model/token_choice.h"
+#include "protocol/backlog.h"
 #include "protocol/driving.h"
 
 namespace moehub {
+namespace {
+
+// A runner that leaves a draw to the hub needs a new permit, and some never draw. So a stream takes a step
+// for every so many tokens in its last permit before it gets another.
+constexpr uint32_t kTextForEachStep = 1024;
+
+}  // namespace
 
 void Permits::update(HubStream& stream, bool may_go_on) {
   const uint32_t length = stream.tokens.size();
@@ -13,20 +21,31 @@ void Permits::update(HubStream& stream, bool may_go_on) {
   const std::optional<uint32_t> before = stream.permitted_until;
   const bool is_running_out = before < length + kMostPermittedSteps / 2;
   if (before && (until == *before || (until > *before && !is_running_out))) return;
+  if (!before) {
+    // The change ends any permit that the runner has kept from an earlier attempt.
+    if (!grant(stream, until)) add_change(stream);
+    return;
+  }
   stream.permitted_until = until;
-  if (!before) return grant(stream);
   if (!may_go_on) MOEHUB_PROBE("draw.permit_ended");
   add_change(stream);
 }
 
-void Permits::grant(HubStream& stream) {
+bool Permits::grant(HubStream& stream, uint32_t until) {
+  const Address runner = stream.route.back().primary;
+  const uint32_t length = stream.tokens.size();
   const bool needs_all_text = stream.extras && has_penalties(*stream.extras);
-  const uint32_t text_from = needs_all_text ? 0 : stream.tokens.size() / kBlockRows * kBlockRows;
+  const uint32_t text_from = needs_all_text ? 0 : length / kBlockRows * kBlockRows;
+  const size_t biases = stream.extras ? stream.extras->biases.size() : 0;
+  const size_t bytes = (length - text_from) * sizeof(Token) + biases * sizeof(LogitBias);
+  if (length < stream.next_permit_at || !has_room_for(bytes, context_.transport, runner)) return false;
+  stream.next_permit_at = length + (length - text_from) / kTextForEachStep;
+  stream.permitted_until = until;
   stream.block_names.extend(stream.tokens);
-  context_.transport.send(stream.route.back().primary,
+  context_.transport.send(runner,
                           Permit{.name = stream.name(),
                                  .stamp = stream.stamp,
-                                 .until = stream.permitted_until.value_or(0),
+                                 .until = until,
                                  .prompt_length = stream.prompt_length,
                                  .final_length = stream.room.final_capacity(),
                                  .ignores_eos = stream.answer.ignores_eos(),
@@ -38,12 +57,14 @@ void Permits::grant(HubStream& stream) {
                                  .last_block = stream.block_names.last(),
                                  .created_wall = stream.created_wall,
                                  .flex = stream.precedence.flex});
+  return true;
 }
 
 // A token that may have to be drawn twice has no mask, and is left to the hub.
 void Permits::send_mask(const HubStream& stream) {
   const std::span<const uint64_t> mask = stream.matcher->mask_for(/*is_redraw=*/false);
   if (mask.empty() || !stream.permitted_until) return;
+  if (!has_room_for(mask.size_bytes(), context_.transport, stream.route.back().primary)) return;
   MOEHUB_PROBE("draw.mask_sent");
   PermitChange& change = add_change(stream);
   change.masked_position = stream.tokens.size();

@@ -22,7 +22,8 @@ class Permits {
   void poll();
 
  private:
-  void grant(HubStream& stream);
+  // False if the link cannot spare the room now. The hub then draws this token.
+  bool grant(HubStream& stream, uint32_t until);
   PermitChange& add_change(const HubStream& stream);
 
   EngineContext context_;
