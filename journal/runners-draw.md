@@ -64,4 +64,7 @@ So the split head and the hub's batches stay, and this change makes the engine l
 - **Five unit tests counted on a step taking a round trip.** In simulated time their answers were now over at once, so their rig lets a draw take that long.
 - **A list's later choices could go unsent for minutes.** With steps no longer paced by a 20 ms link, 66 choices outran a Python client. The API always woke the first choices first, so they took all of the connection, though every choice had its first token after 0.1 s.
   I first blamed the test's limit of 4,000 tokens, which is indeed less than 66 choices make while they are saved. Choices are now woken in turns.
-- **`test_answers_that_outgrow_the_room_pause_for_longer_than_a_stall_and_all_finish` failed once** on an overloaded machine, and the failing assertion was not kept. It has a stall timeout of 1 s. In 25 more runs, of which 11 compared every token, it passed. The cause is unknown.
+- **`test_answers_that_outgrow_the_room_pause_for_longer_than_a_stall_and_all_finish` failed once** on an overloaded machine, and the failing assertion was not kept. It has a stall timeout of 1 s. In 25 more runs, of which 11 compared every token, it passed.
+  With eight copies on two crowded cores it failed in 5 of 8 runs, and with 0.13.1 in 2 of 8, each time with a 429: it asked for eight streams where one was planned, and [slow steps admit no more](../docs/scheduling.md).
+  That is the likely cause, and no run showed a wrong token. With eight streams planned in the same room, 8 of 8 passed.
+- **[Permits with long texts overflowed a link.](bugs/permits-overflow-the-link.md)**
