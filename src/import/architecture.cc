@@ -41,8 +41,9 @@ void set_end_tokens(CheckpointSettings& settings, ModelConfig& config) {
 
 Result<> check(const CheckpointSettings& settings, const ModelConfig& config) {
   return settings.outcome().and_then([&] {
-    return check_supported(config).map_error(
-        [](const Error& error) { return Error{"is not supported: " + error.message}; });
+    return check_supported(config).map_error([&](const Error& error) {
+      return Error{"is not supported: " + settings.with_source(error.message)};
+    });
   });
 }
 
@@ -59,7 +60,7 @@ struct Family : Architecture {
 
 void read_granite(CheckpointSettings& settings, Family& family) {
   ModelConfig& config = family.config;
-  config.expert_width = settings.count("intermediate_size");
+  config.expert_width = settings.count_as("moe_intermediate_size", "intermediate_size");
   config.kv_heads = settings.count("num_key_value_heads", config.query_heads);
   settings.expect("attention_bias", false);
   family.expert_names = {{"block_sparse_moe.router.layer", "block_sparse_moe.input_linear.weight",
@@ -93,15 +94,18 @@ void read_sigmoid_experts(CheckpointSettings& settings, Family& family, uint32_t
   config.expert_width = settings.count("moe_intermediate_size");
   config.shared_width =
       std::min<uint64_t>(uint64_t{config.expert_width} * settings.count("n_shared_experts", 1), UINT32_MAX);
-  config.dense_layers = settings.count("first_k_dense_replace", dense_layers);
-  config.dense_width = config.dense_layers > 0 ? settings.count("intermediate_size") : 0;
+  settings.note_source("shared_intermediate_size", "n_shared_experts times moe_intermediate_size");
+  config.dense_layers = settings.count_as("dense_layers", "first_k_dense_replace", dense_layers);
+  config.dense_width =
+      config.dense_layers > 0 ? settings.count_as("dense_intermediate_size", "intermediate_size") : 0;
   config.sigmoid_router = true;
-  groups = {settings.count("n_group", groups.count), settings.count("topk_group", groups.chosen)};
+  groups = {settings.count_as("expert_groups", "n_group", groups.count),
+            settings.count_as("chosen_groups", "topk_group", groups.chosen)};
   if (groups.chosen > groups.count) settings.refuse("topk_group", groups.chosen, "at most `n_group`");
   if (groups.chosen < groups.count) config.expert_groups = groups;
   settings.expect("norm_topk_prob", true);
   family.expert_names = {{"mlp.gate"}, fused_experts("mlp.gate")};
-  family.draft_layers = settings.count("num_nextn_predict_layers", settings.get("num_mtp_layers", 1));
+  family.draft_layers = settings.count(settings.spelling({"num_nextn_predict_layers", "num_mtp_layers"}), 1);
   family.routed_multiplier = settings.positive("routed_scaling_factor", routed_multiplier);
 }
 
@@ -124,12 +128,13 @@ json for_each_layer(const ModelConfig& config, const auto& name_of) {
 // After the experts.
 void read_latent_attention(CheckpointSettings& settings, Family& family) {
   ModelConfig& config = family.config;
-  config.latent = {.query = settings.count("q_lora_rank"),
-                   .cached = settings.count("kv_lora_rank"),
-                   .plain_key = settings.count("qk_nope_head_dim"),
-                   .value = settings.count("v_head_dim")};
+  settings.note_source("latent_size", "kv_lora_rank");
+  config.latent = {.query = settings.count_as("query_latent_size", "q_lora_rank"),
+                   .cached = settings.at_least_one("kv_lora_rank"),
+                   .plain_key = settings.count_as("plain_key_size", "qk_nope_head_dim"),
+                   .value = settings.count_as("value_size", "v_head_dim")};
   // These families' `head_dim` means nothing.
-  config.head_size = settings.count("qk_rope_head_dim");
+  config.head_size = settings.count_as("head_dim", "qk_rope_head_dim");
   config.kv_heads = 1;
   config.key_bits = latent::kRotatedBits;
   family.rope.is_latent = true;
@@ -148,13 +153,16 @@ void read_latent_attention(CheckpointSettings& settings, Family& family) {
 
 // `types` says for each layer whether it has an index.
 void read_index(CheckpointSettings& settings, const json& types, ModelConfig& config) {
-  config.index = {.heads = settings.count("index_n_heads"), .count = settings.count("index_topk")};
+  settings.note_source("index_count", "index_topk");
+  config.index = {.heads = settings.count_as("index_heads", "index_n_heads"),
+                  .count = settings.at_least_one("index_topk")};
   for (uint32_t layer = 0; types.is_array() && layer < types.size(); ++layer) {
     if (types[layer] == "full") config.index.layers.push_back(layer);
   }
   if (types !=
       for_each_layer(config, [&](uint32_t layer) { return config.has_index(layer) ? "full" : "shared"; }))
     settings.refuse("indexer_types", types, R"("full" or "shared" for each layer)");
+  if (!config.has_index(0)) settings.refuse("indexer_types", types, R"(the first to be "full")");
   settings.expect("index_head_dim", latent::kIndexSize);
 }
 
@@ -174,6 +182,7 @@ void read_glm_5(CheckpointSettings& settings, Family& family) {
     settings.expect("index_topk_pattern", nullptr);
     const uint32_t period = std::max(settings.count("index_topk_freq", 1), 1U);
     const uint32_t offset = settings.count("index_skip_topk_offset", 2);
+    if (offset == 0 && period > 1) settings.refuse("index_skip_topk_offset", offset, "at least 1");
     types = for_each_layer(family.config, [&](uint32_t layer) {
       return layer < offset || (layer + 1 - offset) % period == 0 ? "full" : "shared";
     });
@@ -196,9 +205,9 @@ void read_deepseek_with_index(CheckpointSettings& settings, Family& family) {
 void read_gpt_oss(CheckpointSettings& settings, Family& family) {
   ModelConfig& config = family.config;
   config.arithmetic = Arithmetic::kWholeRow;
-  config.expert_width = settings.count("intermediate_size");
+  config.expert_width = settings.count_as("moe_intermediate_size", "intermediate_size");
   config.kv_heads = settings.count("num_key_value_heads", 8);
-  config.head_size = settings.count("head_dim", 64);
+  config.head_size = settings.count_as("head_dim", "head_dim", 64);
   config.window = settings.count("sliding_window", 128);
   config.full_attention_period = 2;
   const json layer_types = for_each_layer(config, [&](uint32_t layer) {
@@ -237,18 +246,20 @@ const std::map<std::string, void (*)(CheckpointSettings&, Family&)> kFamilies = 
 ModelConfig read_common(CheckpointSettings& settings) {
   settings.expect("transformers_weights", nullptr);
   settings.expect("hidden_act", "silu");
-  const json experts = settings.get("num_local_experts", settings.get("n_routed_experts"));
+  const std::string experts = settings.spelling({"num_experts", "num_local_experts", "n_routed_experts"});
   ModelConfig config{.name = settings.get("model_type"),
-                     .layers = settings.count("num_hidden_layers"),
-                     .experts = settings.count("num_experts", experts),
+                     .layers = settings.at_least_one("num_hidden_layers"),
+                     .experts = settings.count_as("num_experts", experts),
                      .experts_per_token = settings.count("num_experts_per_tok"),
                      .hidden = settings.count("hidden_size"),
-                     .query_heads = settings.count("num_attention_heads"),
+                     .query_heads = settings.at_least_one("num_attention_heads"),
                      .vocabulary = settings.count("vocab_size"),
                      .context_limit = std::min(settings.count("max_position_embeddings"), kLongestContext),
                      .full_attention_period = 1,
                      .arithmetic = Arithmetic::kWide};
   config.head_size = settings.count("head_dim", config.hidden / std::max(config.query_heads, 1U));
+  if (settings.get("head_dim").is_null())
+    settings.note_source("head_dim", "hidden_size / num_attention_heads");
   const json ends = settings.get("eos_token_id");
   config.eos_token = settings.whole("eos_token_id", ends.empty() ? ends : ends.front());
   set_end_tokens(settings, config);
@@ -304,6 +315,7 @@ void settle_arithmetic(CheckpointSettings& settings, const Encoding& encoding, F
   config.expert_bits = expert_bits;
   config.expert_codes.assign(codes.begin(), codes.end());
   config.expert_outliers = outliers_for(config.hidden);
+  settings.note_source("expert_outliers", "with 4-bit experts this narrow, hidden_size / 128");
 }
 
 Result<Architecture> architecture_from_json(std::string_view text, const Encoding& encoding) {

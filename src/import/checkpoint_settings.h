@@ -2,6 +2,8 @@
 
 #include <cmath>
 #include <cstdint>
+#include <initializer_list>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -25,6 +27,30 @@ class CheckpointSettings {
   }
   uint32_t count(const std::string& key, const json& fallback = nullptr) {
     return whole(key, get(key, fallback));
+  }
+  // For a number whose 0 would switch a mechanism off, or spoil other sizes, and so get those blamed.
+  uint32_t at_least_one(const std::string& key) {
+    const uint32_t number = count(key);
+    if (number == 0) refuse(key, number, "at least 1");
+    return number;
+  }
+  // A count that a model folder's config.json calls `field`.
+  uint32_t count_as(const std::string& field, const std::string& key, const json& fallback = nullptr) {
+    note_source(field, key);
+    return count(key, fallback);
+  }
+  void note_source(const std::string& field, std::string source) { sources_[field] = std::move(source); }
+  // A complaint of check_supported() begins with a field. This puts the field's source there.
+  std::string with_source(const std::string& complaint) const {
+    const std::string field = complaint.substr(0, complaint.find(" is "));
+    return sources_.contains(field) ? sources_.at(field) + complaint.substr(field.size()) : complaint;
+  }
+  // Of one setting's spellings, the first that is given, or else the first.
+  std::string spelling(std::initializer_list<const char*> keys) const {
+    for (const char* key : keys) {
+      if (!get(key).is_null()) return key;
+    }
+    return *keys.begin();
   }
   uint32_t whole(const std::string& key, const json& value) {
     const double number = value.is_number() ? value.get<double>() : -1;
@@ -57,6 +83,7 @@ class CheckpointSettings {
 
  private:
   json object_;
+  std::map<std::string, std::string> sources_;
   Result<> outcome_;
 };
 

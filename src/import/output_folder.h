@@ -16,18 +16,19 @@ class OutputFolder {
   explicit OutputFolder(std::filesystem::path dir) : dir_(std::move(dir)) {}
 
   // Creates it, and keeps other imports out while this object lives. Fails if the model would replace files
-  // that no import has left there, or if the disk is known to be too small.
+  // that no import has left there, or if the disk is known to be too small. Removes a killed import's drafts.
   Result<> prepare(const ModelConfig& config, const TextFiles& text);
   // Removes the import's files and folders that were not there before.
   void undo() const;
 
  private:
   Result<> create_and_lock();
-  Result<> note_new_files(const ModelConfig& config, const TextFiles& text);
+  Result<> take_stock(const ModelConfig& config, const TextFiles& text);
   Result<> check_room() const;
 
   std::filesystem::path dir_;
   Descriptor lock_;
+  bool is_locked_ = false;
   std::vector<std::filesystem::path> added_;  // each after its parent
   uint64_t added_bytes_ = 0;
 };

@@ -6,6 +6,7 @@ import math
 import os
 import resource
 import shutil
+import signal
 import subprocess
 import sys
 
@@ -91,7 +92,9 @@ def test_a_refused_import_changes_nothing_however_its_folder_is_spelled(tmp_path
     checkpoint = write_checkpoint(tmp_path / "checkpoint", "qwen3_moe")
     moehub("import", checkpoint, "--out", tmp_path / "model")
     (tmp_path / "link").symlink_to("model")
-    own_files = ["tokenizer.json", "head.safetensors"]
+    for folder in (checkpoint, tmp_path / "model"):
+        (folder / "head.safetensors.1.part").write_text("mine")
+    own_files = ["tokenizer.json", "head.safetensors", "head.safetensors.1.part"]
     for name in own_files:
         (tmp_path / f"with-{name}").mkdir()
         (tmp_path / f"with-{name}" / name).write_text("mine")
@@ -101,6 +104,27 @@ def test_a_refused_import_changes_nothing_however_its_folder_is_spelled(tmp_path
             done = moehub("import", checkpoint, "--out", out, cwd=tmp_path, check=False)
             assert "holds another model" in done.stderr
             assert contents(tmp_path) == before, out
+
+
+def test_a_rerun_removes_a_killed_imports_drafts_and_nothing_else(tmp_path):
+    checkpoint = write_checkpoint(tmp_path / "checkpoint", "qwen3_moe")
+    model = tmp_path / "model"
+
+    def so_that_a_large_write_kills():
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (50_000, 50_000))
+
+    argv = [MOEHUB, "import", checkpoint, "--out", model]
+    killed = subprocess.run(argv, capture_output=True, preexec_fn=so_that_a_large_write_kills, check=False)
+    assert killed.returncode == -signal.SIGXFSZ
+    assert list(model.glob("*.safetensors.*.part"))
+    (model / ".fetching/w0").mkdir(parents=True)
+    others = {model / f"head.safetensors{end}" for end in (".part", "..part", ".1a.part", ".1.old")}
+    others |= {model / "notes.1.part", model / ".fetching/w0/manifest.json.1.part"}
+    for path in others:
+        path.write_text("mine")
+    moehub("import", checkpoint, "--out", model)
+    assert {*model.rglob("*.part"), *model.glob("*.old")} == others
 
 
 def test_two_imports_never_share_a_folder(tmp_path):
