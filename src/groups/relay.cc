@@ -377,10 +377,14 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   give_up(trip, std::move(refused));
 }
 
+bool Relay::has_had_its_wait(const Trip& trip) const {
+  return trip.stage() != kReading && clock_.now() - trip.round_.progress_at >= kHoldTime;
+}
+
 // A gateway's client has nowhere else to go. end_stalls() bounds the wait of a reader that is open.
 bool Relay::wait_for_another_look(Trip& trip) {
-  const bool has_waited = trip.stage() != kReading && clock_.now() - trip.round_.progress_at >= kHoldTime;
-  if (has_waited || !(table().gateway || awaits_census(trip))) return false;
+  const bool may_go_back = std::exchange(trip.round_.left_a_slow_one, false);
+  if ((has_had_its_wait(trip) && !may_go_back) || !(table().gateway || awaits_census(trip))) return false;
   // Its lane can give it another id, but only while no copy may have been saved.
   if (trip.is_misplaced(chooser_) && !trip.may_be_saved() && !trip.round_.left_a_copy) return false;
   MOEHUB_PROBE("groups.waited_for_a_coordinator");
@@ -415,19 +419,27 @@ void Relay::on_link_down(Address peer) {
   if (watch_.knows(peer.node())) leave(peer.node(), Trouble::kGone);
 }
 
+// The one that is left to try may be dead, and a request that has had its wait could not come back.
+bool Relay::has_a_way_on(const Trip& trip) const {
+  const NodeId heir = next_control(trip);
+  return heir != 0 && !(has_had_its_wait(trip) && watch_.doubts(heir));
+}
+
 void Relay::leave(NodeId coordinator, Trouble trouble) {
   watch_.doubt(coordinator);
   const std::optional<uint64_t> departures = transport_.departures(Address::of(coordinator));
   bool any_unsent = false;
   for (const auto& [reader, trip] : trips_) {
     Trip::Round& round = trip->round_;
-    if (round.control != coordinator || (trouble != Trouble::kGone && next_control(*trip) == 0)) continue;
+    if (round.control != coordinator || (trouble != Trouble::kGone && !has_a_way_on(*trip))) continue;
     if (trouble == Trouble::kGone) MOEHUB_PROBE("groups.coordinator_lost");
     if (trouble == Trouble::kSilent) MOEHUB_PROBE("groups.coordinator_silent");
     if (trouble == Trouble::kStarved) MOEHUB_PROBE("groups.coordinator_starved");
     if (trouble == Trouble::kNotServing) MOEHUB_PROBE("groups.coordinator_not_serving");
     if (trouble == Trouble::kLagging) MOEHUB_PROBE("groups.coordinator_lagging");
     round.was_starved = trouble == Trouble::kStarved && round.flow == Trip::Flow::kFlowing;
+    round.left_a_slow_one |=
+        (trouble == Trouble::kSilent || trouble == Trouble::kStarved) && !has_had_its_wait(*trip);
     // Also after a broken link: news of that can come after the reader was sent on a new one.
     transport_.send(Address::of(coordinator), Detach{trip->wire_id()});
     leave_control(*trip);

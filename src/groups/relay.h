@@ -82,7 +82,9 @@ class Relay final : public Actor {
   void on_refused(Trip& trip, Refused refused);
   bool move_to_another_group(Trip& trip);
   void give_up(Trip& trip, Refused refused);
+  bool has_had_its_wait(const Trip& trip) const;
   bool wait_for_another_look(Trip& trip);
+  bool has_a_way_on(const Trip& trip) const;
   void leave(NodeId coordinator, CoordinatorWatch::Trouble trouble);
   void hand_over_if_lagging(Trip& trip);
   void settle_stranded();

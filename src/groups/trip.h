@@ -91,11 +91,12 @@ class Trip {
     std::vector<NodeId> tried;           // since the last new token
     std::vector<GroupId> left;
     uint8_t times_late = 0;
-    uint8_t slow_failures = 0;  // of a keyed request
-    bool left_a_copy = false;   // which a coordinator may have carried out
-    bool may_fit = false;       // somewhere that has refused it
-    bool has_queued = false;    // in vain
-    bool was_starved = false;   // and so left its last coordinator
+    uint8_t slow_failures = 0;     // of a keyed request
+    bool left_a_copy = false;      // which a coordinator may have carried out
+    bool may_fit = false;          // somewhere that has refused it
+    bool has_queued = false;       // in vain
+    bool was_starved = false;      // and so left its last coordinator
+    bool left_a_slow_one = false;  // that may still serve it, since its last wait for another look
     bool lacked_room = false;
     bool may_pause = false;  // its stream is flex, so a lack of tokens says nothing about its coordinator
     Flow flow = Flow::kAwaited;

@@ -44,11 +44,15 @@ class RelayTest : public testing::Test, public RelayListener {
             static_cast<int8_t>(asked_.end()[-2].reader - find.reader) > 0)
           std::swap(asked_.back(), asked_.end()[-2]);
       });
-      if (envelope.kind == AreYouThere::kKind) lane_.send(envelope.from, StillHere{});
+      envelope.handle<AreYouThere>([&](const AreYouThere& question) {
+        lane_.send(envelope.from,
+                   serves ? StillHere{.asked_at = question.asked_at, .serving = true} : StillHere{});
+      });
     }
     Micros poll() override { return kNever; }
 
     std::vector<ReaderId> detached;
+    bool serves = false;
 
    private:
     SimLane& lane_;
@@ -658,6 +662,55 @@ TEST_F(RelayTest, ANewStreamThatAGatewayHoldsMovesWhenAnotherGroupGetsRoom) {
   network_.run_for(2 * kSecond);
   EXPECT_EQ(moved_to_, kAway.in_group(2));
   EXPECT_EQ(refusal_, std::nullopt);
+}
+
+TEST_F(RelayTest, ARequestThatHasHadItsWaitLeavesNoSlowCoordinatorForADeadOne) {
+  GroupTable table = relay_.table();
+  table.gateway = true;
+  lane_.send(lane_.self(), table);
+  for (Control& control : controls_) control.serves = true;
+  begin(Submit{kReader, kAway});
+  const NodeId first = asked_.back().node;
+  const auto hold_up = [&](NodeId node) {
+    network_.pause(node);
+    network_.run_for(400 * kMillisecond);
+    network_.resume(node);
+  };
+  hold_up(first);
+  const auto is_elsewhere = [&](const Asked& one) { return one.node != first; };
+  ASSERT_EQ(std::ranges::count_if(asked_, is_elsewhere), 1);
+  const Asked second = *std::ranges::find_if(asked_, is_elsewhere);
+  for (const uint32_t number : {3, 4, 5}) {
+    if (coordinator(number) != first && coordinator(number) != second.node)
+      network_.crash(coordinator(number));
+  }
+  network_.run_for(kHoldTime);
+  hold_up(second.node);
+  answer(second, Opened{});
+  EXPECT_EQ(refusal_, std::nullopt);
+  EXPECT_EQ(openings_, 1);
+}
+
+TEST_F(RelayTest, ARequestGoesBackOnceToASlowCoordinatorIfTheOthersFailAfterItsWait) {
+  GroupTable table = relay_.table();
+  table.gateway = true;
+  lane_.send(lane_.self(), table);
+  for (Control& control : controls_) control.serves = true;
+  begin(Submit{kReader, kAway});
+  const NodeId first = asked_.back().node;
+  network_.pause(first);
+  network_.run_for(400 * kMillisecond);
+  network_.resume(first);
+  network_.run_for(kHoldTime);
+  for (const uint32_t number : {3, 4, 5}) {
+    if (coordinator(number) != first) network_.crash(coordinator(number));
+  }
+  network_.run_for(kSecond);
+  ASSERT_EQ(refusal_, std::nullopt);
+  EXPECT_EQ(asked_.back().node, first);
+  answer(Refused{});
+  network_.run_for(kSecond);
+  EXPECT_NE(refusal_, std::nullopt);
 }
 
 TEST_F(RelayTest, ATripThatIsSentAgainWhileItWaitsGoesToOneCoordinatorOnly) {
