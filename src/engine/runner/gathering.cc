@@ -20,9 +20,25 @@ constexpr Micros kWaitForAMove = 2 * kMillisecond;
 Gathering::Gathering(const EngineContext& context, const StepQueue& queue)
     : queue_(queue), spans_(context.layout.spans.size()), least_wait_(time_to_ask(context.config)) {}
 
+// A wait in vain was too short only if one of its streams still comes. Where runners draw, most have moved
+// instead, and each would lengthen the wait for the next.
+void Gathering::time_the_hubs(std::span<const QueuedStep> steps, Micros now) {
+  const auto was_missed = [&](const QueuedStep& it) {
+    return std::ranges::count(missed_, it.cache.get()) > 0;
+  };
+  if (std::ranges::any_of(steps, was_missed)) {
+    come_round_.add(last_wait_);
+    missed_.clear();
+  }
+  if (!std::exchange(has_awaited_hubs_, false)) return;
+  last_wait_ = std::min(now, awaited_until_) - finished_at_;
+  missed_ = queue_.expected_from_hubs(begun_at_);
+  if (missed_.empty()) come_round_.add(last_wait_);
+}
+
 void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
+  time_the_hubs(steps, now);
   begun_at_ = now;
-  if (std::exchange(has_awaited_hubs_, false)) come_round_.add(std::min(now, awaited_until_) - finished_at_);
   expected_hubs_.clear();
   if (spans_ == 1 || !steps.front().open->batch.decoding) return;
   ++passes_;
@@ -59,7 +75,7 @@ size_t Gathering::group_size() const {
 
 // A group reaches the later spans in one write, but comes back to the first from each hub in turn.
 bool Gathering::awaits_hubs() const {
-  if (spans_ == 1) return expects_streams() && queue_.expected_from_hubs(begun_at_) > 0;
+  if (spans_ == 1) return expects_streams() && !queue_.expected_from_hubs(begun_at_).empty();
   return std::ranges::any_of(expected_hubs_, [&](Address hub) {
     return std::ranges::count(line_, hub, [](const QueuedStep& step) { return step.open->batch.hub; }) == 0;
   });

@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 #include <span>
+#include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -38,6 +39,7 @@ class Gathering {
   uint32_t rows_to_take() const;
 
  private:
+  void time_the_hubs(std::span<const QueuedStep> steps, Micros now);
   size_t group_size() const;
   bool awaits_hubs() const;
 
@@ -51,6 +53,8 @@ class Gathering {
   std::set<Address> expected_hubs_;
   UsualTime come_round_;           // to the hubs and back
   bool has_awaited_hubs_ = false;  // since the last pass began
+  Micros last_wait_ = 0;
+  std::vector<const StreamCache*> missed_;  // by that wait; they may have been freed
   Micros finished_at_ = 0;
   Micros awaited_until_ = 0;
   Micros move_awaited_until_ = 0;

@@ -64,10 +64,13 @@ void StepQueue::poll(Micros now) {
   std::erase_if(away_, [](const Away& away) { return !away.is_awaited(); });
 }
 
-uint32_t StepQueue::expected_from_hubs(Micros since) const {
-  return std::ranges::count_if(away_, [&](const Away& away) {
-    return away.left_at >= since && away.is_awaited() && !drawer_.needs_no_hub(*away.cache);
-  });
+std::vector<const StreamCache*> StepQueue::expected_from_hubs(Micros since) const {
+  std::vector<const StreamCache*> caches;
+  for (const Away& away : away_) {
+    if (away.left_at >= since && away.is_awaited() && !drawer_.needs_no_hub(*away.cache))
+      caches.push_back(away.cache.get());
+  }
+  return caches;
 }
 
 void StepQueue::go_on(StepBatch& next, Micros now) {

@@ -61,7 +61,7 @@ class StepQueue {
   uint32_t drawing() const { return drawer_.streams(); }
   // If the runner gathers: the streams that have left the first span since then, and whose next step is to
   // come from their hub.
-  uint32_t expected_from_hubs(Micros since) const;
+  std::vector<const StreamCache*> expected_from_hubs(Micros since) const;
   uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
   const std::deque<QueuedStep>& ready_steps(bool decoding) const { return line(decoding).steps; }
   // Those of the first batch in the decoding line. Batches that shared a pass would stay together at every

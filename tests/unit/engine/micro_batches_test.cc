@@ -30,7 +30,9 @@ class TimedCluster : public EngineCluster {
     set_wire(wire);
     network.on_send = [this](Address, const Envelope& envelope) {
       envelope.handle<ExpertCall>([&](const ExpertCall& call) {
-        if (!call.choices.empty()) callers[call.tick].insert(envelope.from);
+        if (call.choices.empty()) return;
+        callers[call.tick].insert(envelope.from);
+        longest_lull = std::max(longest_lull, network.now() - std::exchange(called_at_, network.now()));
       });
     };
   }
@@ -52,6 +54,7 @@ class TimedCluster : public EngineCluster {
   }
 
   std::map<Tick, std::set<Address>> callers;
+  Micros longest_lull = 0;  // between any two calls
 
  private:
   static Layout in_step(Cut cut, const ModelConfig& model) {
@@ -59,6 +62,8 @@ class TimedCluster : public EngineCluster {
     layout.in_step = true;
     return layout;
   }
+
+  Micros called_at_ = 0;
 };
 
 TEST(MicroBatches, TheirNumberFollowsTheWireAndChangesWithoutAGap) {
@@ -117,6 +122,21 @@ TEST(MicroBatches, NoPauseExceedsThreeRoundsWhicheverWorkerStopsAndWhen) {
     cluster.expect_reference_answers();
     EXPECT_LT(cluster.control().longest_pause, 3 * round) << trial;
   }
+}
+
+TEST(MicroBatches, StreamsThatMoveAwayDoNotLengthenTheWaitForTheNext) {
+  constexpr uint32_t kLayers = 24;
+  constexpr uint32_t kDrains = 4 * kWorkers;
+  TimedCluster cluster(kLongWire, 1, kLayers);
+  cluster.start_many(2 * kWorkers, 2, 10 + 4 * kDrains);
+  const Micros layer = cluster.time_a_round(4) / kLayers;
+  cluster.longest_lull = 0;
+  for (uint32_t drain = 0; drain < kDrains; ++drain) {
+    cluster.publish_roster(EngineCluster::kFirstWorker + drain % kWorkers);
+    ASSERT_TRUE(cluster.run_to_token(9 + 4 * drain));
+  }
+  EXPECT_LT(cluster.longest_lull, 4 * layer);
+  cluster.expect_reference_answers();
 }
 
 TEST(MicroBatches, RandomFaultsAndWiresChangeNoTokenInAnyNumberOfStages) {
