@@ -20,5 +20,10 @@ Seed 948273424, with large experts at c36e90c8, looked like that other case: the
 
 **The limit.** The error is at most 64 tokens that were computed for that client, and [the guarantees](../../docs/guarantees.md#retries-usage-and-a-keys-limits) state it.
 
-**Tests.** The simulator demanded the exact length of every stream whose ending a reader was told. It still does, unless the stream may have been erased or have expired and every coordinator that knew
-its voted ending has stopped since. Whoever has learned it by then counts as knowing it. It then demands no more than the tokens that were computed.
+**Tests.** The simulator demanded the exact length of every stream whose ending a reader was told. It still does, unless all of these hold:
+
+- Its erasure was ordered, or it may have expired.
+- Every coordinator that knew its voted ending has stopped since. Whoever has learned it by then counts as knowing it.
+- The ending was not seen on a majority of disks that have come to no harm since.
+
+It then demands no more than the tokens that were computed, and at most 64 above the length. A first form of this rule lacked the last condition, and so excused a stream after any restart of all coordinators.

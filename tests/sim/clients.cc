@@ -494,6 +494,7 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
                                    user.id.to_string(), ended.length));
   }
   if (told.ending == Finish::kNone) last_news_at_ = cluster_.network.now();
+  if (told.ending == Finish::kNone && !is_complete(ended.finish)) watch_who_saves_the_ending(user);
   told = {ended.length, ended.finish};
   if (!is_complete(ended.finish)) note_who_knows_the_ending(user);
   if (ended.finish == Finish::kCancelled) MOEHUB_PROBE("sim.ended_by_cancel");

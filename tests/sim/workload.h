@@ -61,9 +61,10 @@ struct Workloads {
 
   Workload& for_seed(uint64_t seed, bool wants_large_experts) {
     // The checks that always run the first seeds keep their models.
-    if (seed > 1000 && seed % 11 == 0) return latent.with_large_experts(wants_large_experts || seed % 2 == 0);
+    const bool is_pinned = seed <= 1000;
+    const bool are_large = wants_large_experts || (!is_pinned && seed % 2 == 0);
+    if (!is_pinned && seed % 11 == 0) return latent.with_large_experts(are_large);
     if (seed % 3 != 0 && !wants_large_experts) return seed % 5 == 0 ? light_split : light;
-    const bool are_large = wants_large_experts || seed % 2 == 0;
     const bool splits_head = seed % 5 == 0 || (are_large && seed % 5 < 3);
     return (splits_head ? heavy_split : heavy).with_large_experts(are_large);
   }

@@ -85,7 +85,7 @@ TEST(AnyModel, RowsTooLargeForOneMessageAreMirroredInSeveral) {
   model.head_size = 64;
   ASSERT_GT(100 * SpanCache(model, 0, 64, 1).row_bytes(true), kMaxMessageBytes);
   EngineCluster cluster({LayoutKind::kSpans, {{0, 64}}, {}}, 2, 2, 1, model);
-  cluster.let_draws_take(kMillisecond);
+  cluster.let_draws_take(2 * LinkDelay{}.least);
   cluster.start(cluster.random_generation(100, 200));
   ASSERT_TRUE(cluster.run_to_token(150));
   const NodeId primary = kWorker + (cluster.holdings(kWorker).parts[0].rows == 0);

@@ -151,6 +151,7 @@ TEST(ThreadPoolTest, WipingEmptiesAWorkspaceWhetherOrNotItIsLent) {
     ThreadPool::Loan<Workspace> workspace = pool.borrow_workspace();
     workspace->get<std::shared_ptr<int>>() = secret;
     if (!is_lent) workspace.reset();
+    EXPECT_EQ(secret.use_count(), 2) << "it is kept for the next borrower";
     pool.wipe_threads();
     workspace.reset();
     while (secret.use_count() > 1) std::this_thread::yield();
