@@ -298,6 +298,20 @@ class Node:
             return False
 
 
+def listed(values):
+    return values if isinstance(values, list) else [values]
+
+
+def with_a_trip_for_each_token(options):
+    """Tests slow their streams with `rtt_ms`. Two workers would get one span, where no token waits for it."""
+    settings = listed(options.get("set") or [])
+    groups = options.get("groups") or len(listed(options.get("model") or options.get("preset")))
+    is_open = options["layout"] == "spans" and not any(str(it).startswith("spans=") for it in settings)
+    if options.get("rtt_ms") and is_open and options["workers"] <= 2 * groups:
+        return options | {"set": [*settings, "spans=2"]}
+    return options
+
+
 class Cluster:
     """`moehub up` in a folder, as a context manager.
 
@@ -318,8 +332,8 @@ class Cluster:
         defaults = {"workers": 4, "port": 0, "layout": "spans"}
         defaults |= {} if "model" in options else {"preset": "tiny"}
         self._argv = [str(program or MOEHUB), "up", "--dir", str(self.dir), *map(str, arguments)]
-        for name, values in (defaults | options).items():
-            for value in values if isinstance(values, list) else [values]:
+        for name, values in with_a_trip_for_each_token(defaults | options).items():
+            for value in listed(values):
                 if value is not None:
                     self._argv += [f"--{name.replace('_', '-')}", str(value)]
 

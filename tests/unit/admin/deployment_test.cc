@@ -28,11 +28,11 @@ ClusterConfig eleven_machines(uint32_t streams, const std::string& layout = "aut
 }
 
 // What `init` writes for the machines of docs/full-model.md, with the settings that preflight then advises.
-ClusterConfig advised_on_sixteen_machines(uint32_t streams) {
+ClusterConfig advised_on_sixteen_machines(uint32_t streams, const std::string& layout = "auto") {
   Deployment deployment{.model = "/model",
                         .machine_memory = uint64_t{32} << 30,
                         .threads = 8,
-                        .overrides = {"planned_streams=" + std::to_string(streams)}};
+                        .overrides = {"layout=" + layout, "planned_streams=" + std::to_string(streams)}};
   for (int i = 1; i <= 16; ++i) deployment.hosts.push_back({"10.0.0." + std::to_string(i)});
   ClusterConfig config = design_deployment(deployment, full()).value();
   const std::vector<uint32_t> speeds{137, 67, 96, 167, 125, 110, 71, 139, 100, 57, 81, 116, 97, 76, 115};
@@ -59,7 +59,8 @@ TEST(Deployment, PreflightLeadsToSpansOnTheMeasuredMachinesOnlyForFewStreams) {
 }
 
 TEST(Deployment, PreflightsAdviceGivesEverySpanQuickAndSlowWorkers) {
-  ClusterConfig config = advised_on_sixteen_machines(2);
+  ClusterConfig config = advised_on_sixteen_machines(2, "mixed");
+  ASSERT_EQ(config.cut, (Cut{LayoutKind::kSpans, 5, 0}));
   config.settings.planned_streams = 400;
   const Layout layout = make_layout(config.cut, full());
   std::vector<double> speed_for_a_layer(layout.spans.size());
