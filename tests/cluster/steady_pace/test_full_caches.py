@@ -50,7 +50,8 @@ def test_a_streamed_list_that_fits_only_without_mirrors_is_served_by_an_idle_clu
 
 
 def test_answers_that_outgrow_the_room_pause_for_longer_than_a_stall_and_all_finish(start_cluster):
-    settings = ["spans=1", "planned_streams=1", "stall_timeout_s=1"]
+    # Only planned streams are admitted however slow the machine is.
+    settings = ["spans=1", "planned_streams=8", "planned_context=375", "stall_timeout_s=1"]
     cluster = start_cluster(workers=2, worker_memory="2MiB", rtt_ms=0.3, set=settings)
     bodies = [completion(seed, max_tokens=7000) for seed in range(8)]
     streams = [cluster.coordinators[seed % 3].stream(body) for seed, body in enumerate(bodies)]
