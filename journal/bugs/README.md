@@ -25,6 +25,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [A key from before the upgrade gets 503 for another body, just after a retry](old-key-with-another-body-gets-503-after-a-retry.md) |
 | 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
+| 3 | Open | [The planner keeps one stage for a few streams on slow links](planner-keeps-one-stage-on-slow-links.md) |
 | 3 | Open | [The simulator did not catch the planted bug `overlook-a-rollback`](simulator-misses-an-overlooked-rollback.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
 | 2 | Partly fixed | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
@@ -406,6 +407,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A passing disk error stopped a lone coordinator until a restart](passing-disk-error-stops-lone-coordinator-for-good.md) |
 | 2 | Fixed | [Peers confirmed a jump of one member's monotonic clock](peers-confirm-a-monotonic-jump.md) |
 | 2 | Fixed | [In `per-layer`, streams stalled at a healthy coordinator while another was cut off from the workers](per-layer-streams-stick-to-cut-off-coordinator.md) |
+| 2 | Fixed | [Permits with long texts overflow a link, and all of its streams stop](permits-overflow-the-link.md) |
 | 2 | Fixed | [A node with an old file gave a running response a final `wrong_model`](poll-of-running-response-gets-wrong-model.md) |
 | 2 | Fixed | [Polls flooded the coordinators' links until the majority was lost](polls-flood-coordinators-links-until-majority-is-lost.md) |
 | 2 | Fixed | [A worker that had been dismissed as a spare was never given parts](promoted-spare-is-never-given-parts.md) |
@@ -575,6 +577,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A draining gateway dropped a request whose body was still arriving](gateway-drops-a-request-that-is-arriving-at-sigterm.md) |
 | 3 | Fixed | [A gateway gave 429 while two coordinators were idle](gateway-gives-429-while-other-coordinators-are-idle.md) |
 | 3 | Fixed | [Only its own log showed that a gateway ignored the cluster file](gateway-ignores-the-cluster-file-unseen.md) |
+| 3 | Fixed | [A gateway left two slow coordinators for a dead one, and gave 503](gateway-leaves-slow-coordinators-for-a-dead-one.md) |
 | 3 | Fixed | [A gateway moved a slow model's stream at every token](gateway-moves-a-slow-models-stream-at-every-token.md) |
 | 3 | Fixed | [A gateway preferred a stale `gateway-secret` to the cluster's new secret](gateway-prefers-stale-secret.md) |
 | 3 | Fixed | [A gateway with a right clock took one coordinator's wrong one](gateway-with-right-clock-takes-a-coordinators-wrong-one.md) |
@@ -593,6 +596,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A log that was held up dropped the erasures that a restore needs](held-up-log-drops-erasures.md) |
 | 3 | Fixed | [An idle cluster refused a long streamed list on every try](idle-cluster-never-serves-a-long-list.md) |
 | 3 | Fixed | [The test of an idle cluster measured the host](idle-test-measures-the-host.md) |
+| 3 | Fixed | [An import blamed a key that the checkpoint does not have](import-blames-a-key-that-the-checkpoint-lacks.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [`moehub init` took an inventory's heading for a host](init-takes-a-heading-for-a-host.md) |
 | 3 | Fixed | [`/input_items` left out a message's calls and reasoning](input-items-leave-out-a-messages-calls-and-reasoning.md) |
@@ -612,6 +616,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](keyed-retry-moves-deadline.md) |
 | 3 | Fixed | [A keys file with `[key.NAME]` or `[[keys]]` was read as having no keys](keys-in-wrong-table-read-as-none.md) |
 | 3 | Fixed | [A `certify` that was killed between its two files refused to run again](killed-certify-cannot-be-run-again.md) |
+| 3 | Fixed | [A killed import's drafts stayed after the rerun](killed-import-leaves-its-drafts.md) |
 | 3 | Fixed | [A healthy cluster could give `stalled` when `threads` or `speed` was overstated](known-17-overstated-speed-gives-stalled.md) |
 | 3 | Fixed | [A coordinator that was cut off only from its peers kept its readers for 30 s](known-18-cut-off-from-peers-keeps-readers.md) |
 | 3 | Fixed | [A lagging coordinator refused a conversation that had passed through a dead group](lagging-coordinator-waits-for-a-needless-mark.md) |
@@ -631,6 +636,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [`--max-streams` was still escaped by resuming and hanging up](max-streams-escaped-by-polling-the-resume-route.md) |
 | 3 | Fixed | [`--max-streams` refused a client that was within its limit](max-streams-refuses-sequential-client.md) |
 | 3 | Fixed | [The steps for changing the model called `machine` by ssh](model-change-calls-racks-by-ssh.md) |
+| 3 | Fixed | [Each stream that moved made a team in step wait longer for the next](moves-lengthen-the-wait-between-rounds.md) |
 | 3 | Fixed | [`multipleOf: 999` with a bound was refused as too large](multiple-under-1000-with-a-bound-is-too-large.md) |
 | 3 | Fixed | [Making a plain added token an end token makes finished streams `wrong_model`](new-end-token-makes-same-tokenizer-wrong-model.md) |
 | 3 | Fixed | [After `moehub erase`, a group whose clocks were ahead refused follow-ups of new responses](new-follow-ups-get-503-after-erase-with-skewed-group.md) |

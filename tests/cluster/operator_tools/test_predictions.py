@@ -93,3 +93,17 @@ def test_a_file_without_a_cut_serves_large_experts(start_cluster, tmp_path):
     cluster.wait_healthy()
     body = completion(1, max_tokens=5)
     assert cluster.coordinators[0].stream(body).read().tokens == cluster.expected(body)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/planner-keeps-one-stage-on-slow-links.md")
+def test_a_few_streams_on_slow_links_get_spans():
+    settings = [
+        "workers.threads=8",
+        "planned_streams=32",
+        "core_multiply_adds_per_us=180000",
+        "network_round_trip_us=2200",
+        "network_spread_us=1100",
+        "network_mbit_s=1450",
+    ]
+    options = ("--preset", "full", "--worker-memory", "30GiB", *(f"--set={it}" for it in settings))
+    assert "spans layout" in moehub("plan", *options).stdout
