@@ -87,7 +87,7 @@ std::vector<uint32_t> RopeSettings::turns(uint32_t head_size) const {
 
 // transformers 5 moved `rope_theta` and `partial_rotary_factor` into `rope_parameters`, and merged
 // `rope_scaling` with it.
-RopeSettings read_rope(CheckpointSettings& settings, RopeSettings defaults) {
+RopeSettings read_rope(CheckpointSettings& settings, const RopeSettings& defaults) {
   RopeSettings rope = defaults;
   json base = settings.get("rope_theta", defaults.base);
   json share = settings.get("partial_rotary_factor", defaults.turned_share);

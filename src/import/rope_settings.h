@@ -36,6 +36,6 @@ struct RopeSettings {
 };
 
 // `defaults` has the family's base and share.
-RopeSettings read_rope(CheckpointSettings& settings, RopeSettings defaults);
+RopeSettings read_rope(CheckpointSettings& settings, const RopeSettings& defaults);
 
 }  // namespace moehub

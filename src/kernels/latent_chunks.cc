@@ -62,7 +62,7 @@ inline uint8_t widen(const uint8_t* __restrict from, size_t count, int16_t* __re
   uint8_t parity = 0;
   for (size_t i = 0; i < count; ++i) {
     parity ^= from[i];
-    to[i] = static_cast<int8_t>(from[i]);
+    to[i] = static_cast<int8_t>(from[i]);  // NOLINT(bugprone-signed-char-misuse): a signed number
   }
   return parity;
 }

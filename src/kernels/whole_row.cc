@@ -236,6 +236,7 @@ void make_cache_row(ValueView key, ValueView value, HeadShape shape, uint8_t* ro
 Values attend(ValueView queries, ValueView sinks, HeadShape shape, uint32_t first, uint32_t last,
               const CacheRows& rows) {
   std::vector<std::pair<Quantized, ChunkFolder>> heads;
+  heads.reserve(sinks.size());
   for (size_t head = 0; head < sinks.size(); ++head) {
     heads.emplace_back(quantize_mixed(queries.subspan(head * shape.size, shape.size), shape.key_limit()),
                        ChunkFolder(shape.size, sinks[head]));

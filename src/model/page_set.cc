@@ -128,6 +128,7 @@ PageSet::PageSet(const PageSet& other) : rows_(other.rows_), pages_(take_pages(*
   for (size_t i = 0; i < pages_.size(); ++i) std::memcpy(pages_[i], other.pages_[i], page_bytes(i));
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a row's shape always holds one of its kinds
 PageSet::~PageSet() {
   for (size_t i = 0; i < pages_.size() && is_wiping(); ++i) std::memset(pages_[i], 0, page_bytes(i));
   in_runs(*rows_, pages_, [](Slabs& slabs, std::span<uint8_t*> run) { slabs.give_back(run); });

@@ -240,7 +240,7 @@ class AnswerWriter {
   State add_any_pairs(const PairSyntax& syntax) {
     const State between = sketch_.add_state();
     const State key = syntax.before_key(between);
-    const uint32_t closing = syntax.not_in_key[0];
+    const uint32_t closing = static_cast<uint8_t>(syntax.not_in_key[0]);
     for (const Interval bytes : without(without({{' ', 0xFF}}, {{'<', '<'}}), {{closing, closing}}))
       sketch_.step(key, bytes, key);
     sketch_.skip(add_text_until(syntax.before_value(key), {is_xml() ? "</parameter>" : "</arg_value>"}),

@@ -76,7 +76,8 @@ class XmlCallReader final : public CallReader {
 
   Step take_in_opening(char byte) {
     if (text_.empty() && kBlanks.find(byte) != kBlanks.npos) return Step::kMore;
-    if (!kStartOfFunction.starts_with(text_ += byte)) return Step::kBroken;
+    text_ += byte;
+    if (!kStartOfFunction.starts_with(text_)) return Step::kBroken;
     if (text_.size() < kStartOfFunction.size()) return Step::kMore;
     text_.clear();
     place_ = Place::kName;
