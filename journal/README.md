@@ -42,6 +42,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Tracing a round](tracing-a-round.md) | Time a layer's phases in every worker, and emulate 16 servers by slowing the wire |
 | [Runners draw](runners-draw.md) | In one stage, let a runner draw its own tokens under a permit. It lost with several spans |
 | [Two micro-batches](two-micro-batches.md) | Plan each round with one function, and divide the runners where the wire is slow |
+| [The new round, measured](the-new-round-measured.md) | Compare the whole with 0.13.1. It gains on a slow wire, and misses its floors |
 | [Compact replies](compact-replies.md) | Send an expert's output unweighted, in half the bytes |
 | [Cheaper messages](cheaper-messages.md) | Give OpenSSL a quicker AES-GCM |
 | [Planning the round](planning-the-round.md) | Choose the layout of large experts by its p99 gap |
