@@ -215,7 +215,11 @@ class Bench:
 
     def __init__(self, arguments: argparse.Namespace, model: Path) -> None:
         self.arguments, self.model, self.moehub = arguments, model, arguments.programs[0].path
-        self.shape = SHAPES[arguments.shape]
+        whole = SHAPES[arguments.shape]
+        self.part = (arguments.workers or whole.workers) / whole.workers
+        self.shape = replace(
+            whole, workers=arguments.workers or whole.workers, users=round(whole.users * self.part)
+        )
         self.cores = sorted(os.sched_getaffinity(0))
         self.threads = (len(self.cores) - CORES_FOR_THE_REST) // self.shape.workers
         if self.threads < 1:
@@ -237,6 +241,7 @@ class Bench:
         config = json.loads((self.model / "config.json").read_text())
         if self.arguments.emulate:
             config |= PROPORTIONS[self.arguments.emulate].shrunken
+        config["num_experts"] = round(config["num_experts"] * self.part)
         if self.arguments.layers:
             config["num_hidden_layers"] = self.arguments.layers
         (self.model / "config.json").write_text(json.dumps(config))
@@ -353,6 +358,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--server-t", type=float, default=15, help="an emulated server's T multiply-adds/s [15]")
     add("--expert-bits", choices=["4", "8"], default="4")
     add("--layers", type=int, help="[the model's]")
+    add("--workers", type=int, help="for a smaller machine. Experts and users shrink in proportion")
     add("--fault", choices=FAULTS, help="what happens to one worker")
     add("--trace", metavar="FILE", help="run the first program's `moehub trace`, and keep its events here")
     add("--planned-layout", action="store_true", help="let the planner choose [mixed, in one stage]")
@@ -374,8 +380,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.emulate and arguments.shape != "wire":
         parser.error("--emulate needs the shape wire")
-    if arguments.emulate and arguments.layers:
-        parser.error("--emulate needs all the model's layers, so it takes neither --quick nor --layers")
+    if arguments.emulate and (arguments.layers or arguments.workers):
+        parser.error("--emulate needs the whole shape, so it takes none of --quick, --layers and --workers")
     return arguments
 
 
