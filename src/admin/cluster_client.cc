@@ -391,6 +391,30 @@ Result<std::string> ClusterClient::erase_streams_of(const std::string& name) con
   }
 }
 
+// Those that lack the stream say so, and any other failure says more than that.
+Result<json> ClusterClient::cancel_stream(const std::string& id) const {
+  return urls_by_group().and_then([&](const auto& groups) -> Result<json> {
+    const std::string path = fmt::format("/admin/streams/{}/cancel", escaped(id));
+    std::vector<std::string> urls;
+    for (const auto& [group, its_urls] : groups) urls.insert(urls.end(), its_urls.begin(), its_urls.end());
+    std::vector<std::future<Result<json>>> asked;
+    asked.reserve(urls.size());
+    for (const std::string& url : urls) {
+      asked.push_back(std::async(std::launch::async,
+                                 [&] { return fetch(url, path, ClientMethod::kPost, kCommandTimeout); }));
+    }
+    const std::vector<Result<json>> replies = await_all(asked);
+    std::string failures;
+    for (size_t i = 0; i < urls.size(); ++i) {
+      if (replies[i]) return replies[i];
+      if (server_error(replies[i].error())["code"] != "stream_not_found")
+        failures += "\n  " + in_the_servers_words(urls[i], replies[i].error()).message;
+    }
+    return fail(failures.empty() ? "no unfinished stream has that id; it may have ended already"
+                                 : "no coordinator confirmed the cancel:" + failures);
+  });
+}
+
 Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout) {
   const SystemClock clock;
   const Micros began = clock.now();

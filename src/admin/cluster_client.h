@@ -71,6 +71,8 @@ class ClusterClient {
   Result<std::string> command(const std::string& node, const std::string& action) const;
   // POST /admin/keys/NAME/erase, likewise.
   Result<std::string> erase_streams_of(const std::string& name) const;
+  // POST /admin/streams/ID/cancel, to every coordinator. Returns the saved ending.
+  Result<nlohmann::json> cancel_stream(const std::string& id) const;
 
  private:
   // The status, and the address that gave it.

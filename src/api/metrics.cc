@@ -63,13 +63,21 @@ struct ModelMetrics::Families {
   prometheus::Gauge& running = gauge("vllm:num_requests_running", "Readers here that have had a token.");
   prometheus::Counter& prompt_tokens =
       counters("vllm:prompt_tokens_total", "Prompt tokens of requests accepted here.").Add({});
+  prometheus::Counter& cache_queries =
+      counters("vllm:prefix_cache_queries_total", "Prompt tokens that were looked for in the caches.")
+          .Add({});
+  prometheus::Counter& cache_hits =
+      counters("vllm:prefix_cache_hits_total", "Those of them that were found there.").Add({});
   prometheus::Counter& tokens =
       counters("vllm:generation_tokens_total", "New tokens delivered to this node's clients.").Add({});
   Counters& endings = counters("vllm:request_success_total", "Requests accepted here and read to their end.");
   Counters& errors = counters("moehub_api_errors_total", "Refusals and errors that the routes sent.");
   prometheus::Histogram& first_token =
       histogram("vllm:time_to_first_token_seconds", "From a request to its first token.",
-                {.01, .02, .04, .06, .08, .1, .15, .25, .5, .75, 1, 2.5, 5, 10, 20, 40, 80});
+                {.01, .02, .04, .06, .08, .1, .15, .25, .5, .75, 1, 2.5, 5, 10, 20, 40, 80, 160, 640});
+  prometheus::Histogram& queue_time =
+      histogram("vllm:request_queue_time_seconds", "From a request until it was admitted and saved.",
+                {.005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 20, 40, 80, 160, 640});
   prometheus::Histogram& gap =
       histogram("vllm:inter_token_latency_seconds", "The gap between a stream's tokens.",
                 {.001, .002, .003, .004, .005, .006, .008, .01, .012, .015, .02, .025,
@@ -97,7 +105,12 @@ void ModelMetrics::add_waiting(int requests) { families_->waiting.Increment(requ
 
 void ModelMetrics::add_running(int requests) { families_->running.Increment(requests); }
 
-void ModelMetrics::count_accepted(size_t prompt_tokens) { families_->prompt_tokens.Increment(prompt_tokens); }
+void ModelMetrics::count_accepted(const Request& request, Micros wait) {
+  families_->prompt_tokens.Increment(request.generation.prompt.size());
+  families_->cache_queries.Increment(request.generation.prompt.size());
+  families_->cache_hits.Increment(request.cached_tokens.value_or(0));
+  families_->queue_time.Observe(seconds(wait));
+}
 
 void ModelMetrics::count_first_token(Micros wait) {
   families_->tokens.Increment();

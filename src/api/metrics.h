@@ -23,7 +23,8 @@ class ModelMetrics {
 
   void add_waiting(int requests);
   void add_running(int requests);
-  void count_accepted(size_t prompt_tokens);
+  // `wait` is from its arrival until it was saved.
+  void count_accepted(const Request& request, Micros wait);
   void count_first_token(Micros wait);
   // `count` new tokens came together, `gap` after the one before them.
   void count_tokens(size_t count, Micros gap);

@@ -108,8 +108,8 @@ void Readers::attach(Reading reading) {
   begin(std::move(reading), order);
 }
 
-void Readers::cancel(Reading reading) {
-  const Cancel order{.id = reading.id, .owner = reading.caller->owner()};
+void Readers::cancel(Reading reading, std::optional<OwnerId> owner) {
+  const Cancel order{.id = reading.id, .owner = owner.value_or(reading.caller->owner())};
   begin(std::move(reading), order);
 }
 

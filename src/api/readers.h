@@ -36,8 +36,8 @@ class Readers final : public Actor, private RelayListener {
   // Empty unless the order has an Idempotency-Key.
   SlotLines::FindStreams search_for(const Order& order, const Reading& clients);
   void attach(Reading reading);
-  // Cancels, then reads the stream unless the form is kEnding.
-  void cancel(Reading reading);
+  // Cancels, then reads the stream unless the form is kEnding. Only an admin's may name another `owner`.
+  void cancel(Reading reading, std::optional<OwnerId> owner = {});
   // Its answer or refusal goes to `reading.take_erasure`, unless the client has left.
   void erase(Reading reading, Erase order);
   // For an answer that may be large, and that the client can simply ask for again.

@@ -92,6 +92,8 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"POST", "/admin/keys/*/erase", Access::kAdmin, &ApiServer::erase_streams_of_key},
     {"POST", "/admin/groups/*/forget", Access::kAdmin, &ApiServer::administer<AdminAction::kForgetGroup>,
      Outage::kWorks},
+    {"GET", "/admin/streams", Access::kAdmin, &ApiServer::list_streams},
+    {"POST", "/admin/streams/*/cancel", Access::kAdmin, &ApiServer::cancel_any_stream},
     {"GET", "/admin/nodes/*/zones", Access::kAdmin, &ApiServer::get_zones},
     {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>,
      Outage::kWorks},

@@ -63,6 +63,9 @@ void ApiServer::on_message(const Envelope& envelope) {
   envelope.handle<KeyFactsSaved>([this](const KeyFactsSaved& reply) {
     if (const auto query = key_queries_.extract(reply.query)) query.mapped()(reply);
   });
+  envelope.handle<StreamList>([this](StreamList& list) {
+    if (const auto query = stream_queries_.extract(list.query)) query.mapped()(std::move(list));
+  });
   envelope.handle<ClosureReply>([this](const ClosureReply& reply) { on_closure_reply(reply); });
   envelope.handle<AdminReply>([this](const AdminReply& reply) {
     const auto query = admin_queries_.extract(reply.query);

@@ -10,6 +10,7 @@
 #include "api/zone_queries.h"
 #include "protocol/closure.h"
 #include "protocol/status.h"
+#include "protocol/stream_list.h"
 
 namespace moehub {
 
@@ -104,6 +105,10 @@ class ApiServer final : public Actor, public HttpHandler {
   ApiResult<> read(Call& call, Reading::Form form, Cursor cursor);
   static ApiResult<Reading> reading_of(const Call& call, Reading::Form form);
 
+  ApiResult<> list_streams(Call& call);
+  ApiResult<> cancel_any_stream(Call& call);
+  void query_streams(std::optional<StreamId> only, std::function<void(StreamList)> then);
+
   ApiResult<> erase_stream(Call& call);
   ApiResult<> erase_streams_of_key(Call& call);
 
@@ -142,6 +147,7 @@ class ApiServer final : public Actor, public HttpHandler {
   std::vector<std::function<void(const std::string&)>> awaiting_next_status_;
   std::unordered_map<uint64_t, std::shared_ptr<HttpExchange>> admin_queries_;
   std::unordered_map<uint64_t, std::function<void(const KeyFactsSaved&)>> key_queries_;
+  std::unordered_map<uint64_t, std::function<void(StreamList)>> stream_queries_;
   std::vector<HeldCall> held_calls_;
   // The clients of each owner's DELETEs. A deletion keeps its client until it has ended.
   std::unordered_map<OwnerId, std::vector<std::weak_ptr<HttpExchange>>> deleting_;

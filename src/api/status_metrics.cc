@@ -43,10 +43,17 @@ constexpr Source kGroupSources[] = {
     {"/counters/timed_steps", "moehub_group_steps_total", "Decoding steps that were timed."},
     {"/counters/step_us", "moehub_group_step_seconds_total", "Time in those steps.", kMicros},
     {"/counters/wire_us", "moehub_group_wire_seconds_total", "Their time on the wire.", kMicros},
+    {"/counters/sample_us", "moehub_group_sample_seconds_total", "Time in drawing their tokens.", kMicros},
     {"/counters/paced_us", "moehub_group_paced_seconds_total", "Time that streams waited for their turn.",
      kMicros},
     {"/counters/timed_saves", "moehub_group_saves_total", "Saves on a majority that were timed."},
     {"/counters/save_us", "moehub_group_save_seconds_total", "Time in those saves.", kMicros},
+};
+
+constexpr Source kSpanSources[] = {
+    {"/queue_us", "moehub_group_span_queue_seconds_total", "Time that timed steps waited at this span.",
+     kMicros},
+    {"/compute_us", "moehub_group_span_compute_seconds_total", "Time in computing them there.", kMicros},
 };
 
 constexpr Source kNodeSources[] = {
@@ -116,6 +123,10 @@ std::vector<MetricSample> samples_from_status(const std::string& status_json) {
   });
   if (is_meant_to_compute_nothing) status.erase("coverage");
   for (const Source& source : kGroupSources) add(source, status, {{"group", group}}, samples);
+  for (size_t span = 0; const json& times : status.value("/counters/spans"_json_pointer, json::array())) {
+    const Labels labels{{"group", group}, {"span", std::to_string(span++)}};
+    for (const Source& source : kSpanSources) add(source, times, labels, samples);
+  }
   add({"/queued_requests", "moehub_queued_requests", "Requests that wait for admission at this coordinator."},
       status, {}, samples);
   samples.push_back({"moehub_group_pending_changes",

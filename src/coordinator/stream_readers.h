@@ -22,6 +22,7 @@ class StreamReaders {
   Reader& add(Reader reader);
   Reader& at(ReaderKey key) { return readers_.at(key); }
   Reader* find(ReaderKey key) { return readers_.contains(key) ? &readers_.at(key) : nullptr; }
+  const std::map<ReaderKey, Reader>& all() const { return readers_; }
   bool empty() const { return readers_.empty(); }
   // Watches its stream, and welcomes it once that is opened.
   void join(Reader& reader);

@@ -8,6 +8,7 @@
 #include "coordinator/erase_orders.h"
 #include "coordinator/keyed_lists.h"
 #include "coordinator/replica_options.h"
+#include "coordinator/stream_listing.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/ledger/usage.h"
 
@@ -71,6 +72,10 @@ void StreamService::on_message(const Envelope& envelope) {
     default:
       envelope.handle<ClosureQuery>(
           [&](const ClosureQuery& query) { on_closure_query(envelope.from, query); });
+      envelope.handle<ListStreams>([&](const ListStreams& query) {
+        if (envelope.from.node() != transport_.self().node()) return;
+        transport_.send(envelope.from, list_streams(query, replica_, streams_, readers_, clock_));
+      });
       return replica_.on_message(envelope);
   }
 }

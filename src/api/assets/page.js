@@ -7,6 +7,10 @@ const POLL_MS = 1000;
 const SILENCE_MS = 15000;
 const TRIES_IN_A_ROW = 20;
 const HISTORY_POINTS = 60;
+// Requests are far rarer than tokens, so their figures cover this many polls.
+const POLLS_FOR_REQUESTS = 30;
+const ZONES_POLL_MS = 3000;
+const HUES = ["#2f6fde", "#e08a1e", "#2a9d6f", "#c94f7c", "#7b61c9", "#2aa7c0", "#9a7b3c"];
 const WARNINGS_SHOWN = 4;
 // At the API's default temperature of 1, a small trained model often talks nonsense.
 const ANSWER_SETTINGS = { max_tokens: 200, temperature: 0.6, top_p: 0.9 };
@@ -14,6 +18,10 @@ const ANSWER_SETTINGS = { max_tokens: 200, temperature: 0.6, top_p: 0.9 };
 const byId = (id) => document.getElementById(id);
 const count = (value) => Math.round(value).toLocaleString("en");
 const milliseconds = (micros) => (micros ? `${(micros / 1000).toFixed(2)} ms` : "–");
+
+const duration = (seconds) => (!seconds ? "–" : seconds < 1 ? `${(1000 * seconds).toFixed(1)} ms` : `${seconds.toFixed(1)} s`);
+const percent = (share) => `${count(100 * share)}%`;
+const total = (numbers) => numbers.reduce((sum, number) => sum + number, 0);
 
 function element(tag, content, className = "") {
   const made = document.createElement(tag);
@@ -31,7 +39,7 @@ async function request(path, options = {}) {
   const response = await fetch(path, { signal: AbortSignal.timeout(SILENCE_MS), ...options, headers });
   byId("sign-in").hidden = response.status !== 401;
   if (response.status === 401) throw new Error("an API key is needed");
-  if (!response.ok) throw failure((await response.json()).error);
+  if (!response.ok) throw Object.assign(failure((await response.json()).error), { status: response.status });
   return response;
 }
 
@@ -40,10 +48,10 @@ function showHealth(text, className) {
   byId("health").className = `badge ${className}`;
 }
 
-const histories = { rate: [], gap: [], streams: [] };
+const histories = {};
 
 function showTrend(name, value, text) {
-  const history = (histories[name] = [...histories[name], value].slice(-HISTORY_POINTS));
+  const history = (histories[name] = [...(histories[name] ?? []), value].slice(-HISTORY_POINTS));
   const top = Math.max(...history) || 1;
   const line = document.createElementNS("http://www.w3.org/2000/svg", "polyline");
   const x = (index) => (100 * index) / Math.max(history.length - 1, 10);
@@ -52,17 +60,23 @@ function showTrend(name, value, text) {
   byId(name).textContent = text;
 }
 
-function gapBuckets(metrics) {
-  const lines = metrics.matchAll(/^vllm:inter_token_latency_seconds_bucket\{.*le="([^"]+)"\} (\S+)$/gm);
+// Both add up all models.
+function bucketsOf(metrics, name) {
+  const lines = metrics.matchAll(new RegExp(`^${name}_bucket\\{.*le="([^"]+)"\\} (\\S+)$`, "gm"));
   const ofAllModels = new Map();
   for (const [, bound, total] of lines) ofAllModels.set(bound, (ofAllModels.get(bound) ?? 0) + Number(total));
   return [...ofAllModels].map(([bound, total]) => ({ bound: Number(bound), total }));
 }
 
-// In seconds, interpolated within its bucket as Prometheus does; 0 if no token came.
-function p99Between(before, after) {
+function valueOf(metrics, name, labels = "") {
+  const lines = metrics.matchAll(new RegExp(`^${name}\\{.*${labels}.*\\} (\\S+)$`, "gm"));
+  return total([...lines].map(([, value]) => Number(value)));
+}
+
+// In seconds, interpolated within its bucket as Prometheus does; 0 if nothing was counted.
+function quantileBetween(quantile, before, after) {
   const counts = after.map((bucket, index) => bucket.total - before[index].total);
-  const rank = 0.99 * counts.at(-1);
+  const rank = quantile * counts.at(-1);
   if (!(rank > 0)) return 0;
   const index = counts.findIndex((total) => total >= rank);
   const low = after[index - 1]?.bound ?? 0;
@@ -71,20 +85,96 @@ function p99Between(before, after) {
   return low + ((after[index].bound - low) * (rank - below)) / (counts[index] - below);
 }
 
-let earlier = null;
+let polls = [];
+
+function showRequests(earlier, now) {
+  const first = (quantile) => quantileBetween(quantile, earlier.firstTokens, now.firstTokens);
+  showTrend("first", first(0.5), duration(first(0.5)));
+  byId("first-note").textContent = `p99 ${duration(first(0.99))}`;
+  byId("queue-note").textContent =
+    `p99 wait ${duration(quantileBetween(0.99, earlier.waits, now.waits))} · ${count(now.refused - earlier.refused)} refused`;
+  byId("queue-note").className = now.refused > earlier.refused ? "bad" : "muted";
+  const [reused, computed] = ["reused_prompt_tokens", "prompt_tokens"].map((name) => now.counters[name] - earlier.counters[name]);
+  const hits = reused / (reused + computed);
+  showTrend("hits", hits || 0, Number.isNaN(hits) ? "–" : percent(hits));
+}
 
 function showPace(status, metrics) {
-  const now = { time: performance.now(), coordinator: status.coordinator, tokens: status.counters.tokens, buckets: gapBuckets(metrics) };
+  const now = {
+    time: performance.now(),
+    coordinator: status.coordinator,
+    counters: status.counters,
+    gaps: bucketsOf(metrics, "vllm:inter_token_latency_seconds"),
+    firstTokens: bucketsOf(metrics, "vllm:time_to_first_token_seconds"),
+    waits: bucketsOf(metrics, "vllm:request_queue_time_seconds"),
+    refused: valueOf(metrics, "moehub_api_errors_total", 'code="overloaded"'),
+  };
   // Behind a proxy the next poll may reach another coordinator, whose counters are its own.
-  if (earlier?.coordinator === now.coordinator && now.tokens >= earlier.tokens) {
-    const rate = (1000 * (now.tokens - earlier.tokens)) / (now.time - earlier.time);
-    const gap = p99Between(earlier.buckets, now.buckets);
+  const comparable = polls.filter((poll) => poll.coordinator === now.coordinator && poll.counters.tokens <= now.counters.tokens);
+  if (comparable.length > 0) {
+    const last = comparable.at(-1);
+    const rate = (1000 * (now.counters.tokens - last.counters.tokens)) / (now.time - last.time);
+    const gap = quantileBetween(0.99, last.gaps, now.gaps);
     showTrend("rate", rate, count(rate));
-    showTrend("gap", gap, gap ? `${(1000 * gap).toFixed(1)} ms` : "–");
+    showTrend("gap", gap, duration(gap));
+    showRequests(comparable[0], now);
   }
-  earlier = now;
+  polls = [...polls, now].slice(-POLLS_FOR_REQUESTS);
   const waiting = status.waiting_streams ? ` + ${count(status.waiting_streams)} waiting` : "";
   showTrend("streams", status.running_streams, count(status.running_streams) + waiting);
+  showTrend("queue", status.queued_requests, count(status.queued_requests));
+  const cache = valueOf(metrics, "vllm:kv_cache_usage_perc");
+  showTrend("cache", cache, percent(cache));
+}
+
+// A bar of `parts`, which are [name, amount], over their legend.
+function showShares(id, parts, word, note) {
+  const tinted = (made, index) => (made.style.setProperty("--hue", HUES[index % HUES.length]), made);
+  const whole = total(parts.map(([, amount]) => amount)) || 1;
+  const bar = parts.map(([name, amount], index) => {
+    const piece = Object.assign(tinted(element("i", []), index), { title: name });
+    piece.style.flexGrow = amount / whole;
+    return piece;
+  });
+  const legend = parts.map(([name, amount], index) => tinted(element("span", `${name} ${word(amount, whole)}`), index));
+  byId(id).replaceChildren(element("div", bar), element("p", [...legend, element("em", note, "muted")]));
+}
+
+function showTokenTime({ token_time: time }) {
+  if (!time) return byId("token-time").replaceChildren(element("p", "No token in the last few seconds.", "muted"));
+  const ofSpans = (field) => total(time.spans.map((span) => span[field]));
+  const parts = [
+    ["computing", ofSpans("compute_us")],
+    ["queued at workers", ofSpans("queue_us")],
+    ["on the wire", time.wire_us],
+    ["sampling", time.sample_us],
+    ["waiting its turn", time.paced_us],
+  ];
+  showShares("token-time", parts, milliseconds, `in all ${milliseconds(time.gap_us)}, then saving ${milliseconds(time.save_us)}`);
+}
+
+let workersUp = [];
+const zoneTotals = new Map();
+
+async function zonesSinceLastPoll(worker) {
+  const { totals_us: now } = await (await request(`admin/nodes/${encodeURIComponent(worker)}/zones`)).json();
+  const gains = Object.entries(now).map(([zone, micros]) => [zone, micros - zoneTotals.get(worker)?.[zone]]);
+  zoneTotals.set(worker, now);
+  return gains.every(([, micros]) => micros >= 0) ? gains : [];
+}
+
+// Only a coordinator tells this, and only to an admin.
+async function refreshZones() {
+  const answers = await Promise.allSettled(workersUp.map(zonesSinceLastPoll));
+  if (answers.length > 0 && answers.every(({ reason }) => [403, 404].includes(reason?.status))) return;
+  const sums = new Map();
+  for (const [zone, micros] of answers.flatMap(({ value }) => value ?? [])) sums.set(zone, (sums.get(zone) ?? 0) + micros);
+  const whole = total([...sums.values()]);
+  const named = [...sums].filter(([, micros]) => micros >= whole / 100).sort((a, b) => b[1] - a[1]).slice(0, HUES.length);
+  const rest = whole - total(named.map(([, micros]) => micros));
+  byId("zones-title").hidden = byId("zones").hidden = !whole;
+  if (whole) showShares("zones", named.map(([zone, micros]) => [zone.replaceAll("_", " "), micros]), (micros) => percent(micros / whole), `the rest ${percent(rest / whole)}`);
+  setTimeout(refreshZones, whole ? ZONES_POLL_MS : POLL_MS);
 }
 
 function layerMap(node, status) {
@@ -135,7 +225,7 @@ function groupRow(name, group) {
 
 function showGroups({ groups, group: home, spares }) {
   byId("cluster").hidden = groups.length < 2;
-  const sum = (field) => groups.reduce((total, group) => total + group[field], 0);
+  const sum = (field) => total(groups.map((group) => group[field]));
   const serving = groups.filter(({ state }) => state === "serving").length;
   const all = {
     ...Object.fromEntries(["nodes", "nodes_up", "streams", "tokens_per_second"].map((field) => [field, sum(field)])),
@@ -167,6 +257,8 @@ function showCluster(status) {
   byId("warnings").hidden = warnings.length === 0;
 
   showGroups(status);
+  showTokenTime(status);
+  workersUp = status.nodes.filter(({ role, state }) => role === "worker" && state === "up").map(({ name }) => name);
 }
 
 async function refresh() {
@@ -273,3 +365,4 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 
 refresh();
+refreshZones();

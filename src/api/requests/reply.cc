@@ -99,7 +99,7 @@ void Reply::on_opened(Opened opened, Micros now) {
   needs_a_reader_ = !draft_->ended_at_opening() && !request.background;
   last_token_at_ = now;
   if (draft_->saved_at_opening() > 0) reading_.submitted_at = 0;  // a retry that joined
-  if (reading_.submitted_at != 0) metrics_->count_accepted(request.generation.prompt.size());
+  if (reading_.submitted_at != 0) metrics_->count_accepted(request, now - reading_.submitted_at);
 }
 
 void Reply::on_delivered(const Delivered& delivered, Micros now) {

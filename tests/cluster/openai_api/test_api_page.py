@@ -2,11 +2,12 @@
 
 import functools
 import http.server
+import re
 import shutil
 import threading
 
 import pytest
-from harness import PATIENCE, completion
+from harness import PATIENCE, completion, wait_until
 from playwright.sync_api import expect, sync_playwright
 
 POST_WITHOUT_PREFLIGHT = """url =>
@@ -51,6 +52,34 @@ def test_the_page_signs_in_follows_the_cluster_and_answers(start_cluster, page):
     expect(page.locator("#health")).to_contain_text("no answer")
     assert not errors
     assert all(url.startswith(node.url) for url in fetched)
+
+
+def test_the_page_of_an_overloaded_cluster_shows_what_is_slow(start_cluster, page):
+    cluster = start_cluster(rtt_ms=2, set=["max_running_streams=6", "max_queued_streams=6"])
+    errors = []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.goto(cluster.coordinators[0].url)
+    expect(page.locator("#token-time")).to_contain_text("No token")
+    expect(page.locator("#first")).to_have_text("–")
+    node, sent = cluster.coordinators[0], []
+
+    def shows(selector, pattern):
+        sent.extend(node.send_only(completion(1, prompt_tokens=300, max_tokens=100)) for _ in range(20))
+        while len(sent) > 100:
+            sent.pop(0).close()
+        return re.search(pattern, page.locator(selector).text_content())
+
+    for selector, pattern in {
+        "#queue": r"^[1-9]",
+        "#queue-note": r"p99 wait \d.* [1-9][\d,]* refused",
+        "#first": r"^\d.*s$",
+        "#hits": r"^[1-9]\d*%$",
+        "#cache": r"^\d+%$",
+        "#token-time": r"computing \d.*on the wire \d",
+        "#zones": r"between rounds \d+%",
+    }.items():
+        wait_until(functools.partial(shows, selector, pattern), selector, interval=0.3)
+    assert not errors
 
 
 def test_the_page_gives_up_on_a_frozen_node_and_resumes_its_answer(start_cluster, page):

@@ -2,11 +2,9 @@
 
 import json
 import re
-import shutil
 import subprocess
 import urllib.request
 
-import pytest
 from harness import REPOSITORY, completion
 
 ALERTS = REPOSITORY / "deploy/alerts.yml"
@@ -38,7 +36,6 @@ def test_every_node_has_metrics_and_the_alerts_use_real_ones(cluster):
             assert b"moehub_serving 1" in response.read()
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool comes with packages-dev.txt")
 def test_the_alerts_fire_when_they_should_and_each_has_a_runbook():
     subprocess.run(["promtool", "test", "rules", REPOSITORY / "tests/cluster/alerts_test.yml"], check=True)
     runbook = (REPOSITORY / "docs/monitoring.md").read_text()
