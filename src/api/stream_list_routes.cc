@@ -25,7 +25,7 @@ std::string list_json(const StreamList& list, const Front& front) {
     streams.push_back({{"id", row.id.to_string()},
                        {"key", key_name(*front.keyring, row.owner)},
                        {"state", kActivityNames.at(static_cast<size_t>(row.activity))},
-                       {"age_s", static_cast<double>(row.age / kMillisecond) / 1000},
+                       {"age_s", static_cast<double>(row.age) / kSecond},
                        {"prompt_tokens", row.prompt_tokens},
                        {"tokens", row.tokens},
                        {"max_tokens", row.max_tokens},
