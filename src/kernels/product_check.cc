@@ -10,7 +10,7 @@ namespace {
 
 // A whole panel and a narrow one, several runs of blocks, and two uneven passes of tiles.
 constexpr size_t kOutputs = 80;
-constexpr size_t kInputs = 384;
+constexpr size_t kInputs = 704;
 constexpr size_t kRows = 19;
 constexpr uint32_t kOutliers = 3;
 
@@ -64,7 +64,11 @@ bool multiplies_whole_rows_rightly(const Kernels& kernel, MatrixForm form) {
   const auto biases = draws.some<int32_t>(kOutputs, -4000, 4000);
   auto factors = draws.some<int8_t>(has_codes ? kOutputs * kInputs / kFactorBlock : 0, -8, 9);
   std::ranges::replace(factors, 9, kLargestWholeFactor + 1);
-  const auto codes = draws.some<int8_t>(16, -15, 15);
+  auto codes = draws.some<int8_t>(16, -15, 15);
+  // The first panel is like MXFP4, which has a quicker path.
+  codes[0] = 0;
+  for (int8_t& factor : std::span(factors).first(factors.size() / kOutputs * PackedMatrix::kPanelOutputs))
+    factor = factor > kLargestWholeFactor ? factor : 1 << (factor & 3);
   const MatrixView matrix{weights, scales, biases, factors, codes};
   QuantizedRows rows;
   rows.reshape(kRows, kInputs, has_codes ? kOutliers : 0);

@@ -1,6 +1,7 @@
 #include "kernels/staged_rows.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/wiping.h"
 
@@ -8,15 +9,18 @@ namespace moehub {
 
 void RowGroup::reshape(size_t rows, uint32_t inputs) {
   count = rows;
-  has_extras = false;
   const size_t places = rows * block_count(inputs);
   // A tile may be read past the last row.
   bytes.reshape(places + kTile, kBlockSize);
   scales.resize(std::max(scales.size(), places));
   tops.resize(kMostRows);
   steps.resize(kMostRows);
-  extras.resize(std::max<size_t>(extras.size(), inputs / kBlockSize));
-  for (std::vector<Extra>& some : std::span(extras).first(inputs / kBlockSize)) some.clear();
+  extras.clear();
+}
+
+void RowGroup::sort_extras_by_block(uint32_t inputs) {
+  const auto block_of = [](const Extra& extra) { return extra.input / kBlockSize; };
+  extras_by_block.sort(extras, block_count(inputs), block_of, std::identity());
 }
 
 std::span<RowGroup> StagedRows::regroup(size_t rows, size_t most_in_a_group, uint32_t inputs) {

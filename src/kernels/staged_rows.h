@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -14,8 +15,37 @@ namespace moehub {
 // A part of an input that is not among its row's bytes, and is multiplied on its own.
 struct Extra {
   uint16_t row = 0;
-  uint16_t input = 0;  // within its block
-  int32_t value = 0;   // an int16, below 16 zero bits
+  uint16_t input = 0;
+  int32_t value = 0;  // an int16, below 16 zero bits
+};
+
+// An outlier's high byte, as a kernel for 4-bit weights reads it.
+struct PlacedOutlier {
+  uint32_t nibbles = 0;  // where its weights are, from the start of a run of blocks
+  uint32_t keys = 0;     // and the first key for their factors
+  int32_t shift = 0;     // that makes them the low nibbles
+  int32_t quad = 0;      // of inputs, the other three of which are 0
+};
+
+// Extras, or what is made of them, in the order of numbered buckets.
+template <typename Item>
+class SortedExtras {
+ public:
+  __attribute__((always_inline)) void sort(std::span<const Extra> extras, size_t buckets,
+                                           const auto& bucket_of, const auto& item_of) {
+    starts_.assign(buckets + 1, 0);
+    for (const Extra& extra : extras) ++starts_[bucket_of(extra)];
+    std::inclusive_scan(starts_.begin(), starts_.end(), starts_.begin());
+    items_.resize(std::max(items_.size(), extras.size()));
+    for (const Extra& extra : extras) items_[--starts_[bucket_of(extra)]] = item_of(extra);
+  }
+  std::span<const Item> in(size_t first_bucket, size_t buckets = 1) const {
+    return {items_.data() + starts_[first_bucket], items_.data() + starts_[first_bucket + buckets]};
+  }
+
+ private:
+  std::vector<Item> items_;
+  std::vector<uint32_t> starts_;
 };
 
 // Few enough rows that their sums for one panel stay in the first-level cache.
@@ -23,23 +53,23 @@ struct RowGroup {
   static constexpr size_t kMostRows = 64;
 
   size_t count = 0;
-  Rows<int8_t> bytes;                      // one block of one row at each place()
-  std::vector<BlockScale> scales;          // by place(); in version 4 the first block's stand for the row
-  std::vector<int32_t> tops;               // by row, before version 4: the octaves of its largest block
-  std::vector<double> steps;               // by row, in version 4
-  std::vector<std::vector<Extra>> extras;  // by block
-  bool has_extras = false;
-  Rows<int8_t> prepared;  // what else a Multiplier keeps at each place()
+  Rows<int8_t> bytes;              // one block of one row at each place()
+  std::vector<BlockScale> scales;  // by place(); in version 4 the first block's stand for the row
+  std::vector<int32_t> tops;       // by row, before version 4: the octaves of its largest block
+  std::vector<double> steps;       // by row, in version 4
+  std::vector<Extra> extras;
+  SortedExtras<Extra> extras_by_block;
+  SortedExtras<PlacedOutlier> outliers;  // by run of blocks and then row, if a Multiplier wants them so
+  Rows<int8_t> prepared;                 // what else it keeps at each place()
 
   size_t place(size_t block, size_t row) const { return block * count + row; }
   // With no extras.
   void reshape(size_t rows, uint32_t inputs);
   void add_extra(size_t row, size_t input, int16_t value) {
-    has_extras = true;
-    extras[input / kBlockSize].push_back({static_cast<uint16_t>(row),
-                                          static_cast<uint16_t>(input % kBlockSize),
-                                          static_cast<uint16_t>(value)});
+    extras.push_back(
+        {static_cast<uint16_t>(row), static_cast<uint16_t>(input), static_cast<uint16_t>(value)});
   }
+  void sort_extras_by_block(uint32_t inputs);
 };
 
 // Reusable. It grows to the largest product seen and never shrinks.

@@ -161,6 +161,8 @@ MOEHUB_INLINE Vec settled(Vec sum) {
   return sum;
 }
 
+MOEHUB_INLINE Vec add_to_parity(Vec parity, Vec a, Vec b) { return settled(parity ^ (a ^ b)); }
+
 MOEHUB_INLINE Vec add_pairs_by(Vec sum, Vec a, const int32_t& pair) {
   return add_pairs_in_place(sum, a, Vec{} + pair);
 }

@@ -13,10 +13,11 @@ namespace {
 #include "kernels/vector/panels.inc"
 #include "kernels/vector/quad_inputs.inc"
 #include "kernels/vector/quad_multiplier.inc"
+#include "kernels/vector/look_up_multiplier.inc"
 // clang-format on
 using FineWeights = LookedUpWeights;
 using ShortInputs = QuadInputs;
-using Multiplier = QuadMultiplier;
+using Multiplier = LookUpMultiplier;
 }  // namespace
 
 #include "kernels/vector/every_arithmetic.inc"

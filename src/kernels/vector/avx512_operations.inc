@@ -104,3 +104,7 @@ MOEHUB_INLINE Vec add_pairs_by(Vec sum, Vec a, const int32_t& pair) {
   return sum;
 }
 MOEHUB_INLINE Vec settled(Vec sum) { return sum; }
+MOEHUB_INLINE Vec add_to_parity(Vec parity, Vec a, Vec b) {
+  asm("vpternlogd $0x96, %2, %1, %0" : "+v"(parity) : "v"(a), "v"(b));
+  return parity;
+}

@@ -58,6 +58,22 @@ class CodeScaler {
   Halves offsets_;
 };
 
+// A decoder turns the low nibble of each byte into an int8 weight, plus kUnsignedOffset. For that it needs a key,
+// which stands for the factors of one vector of outputs in one block. This one knows all factors.
+class MultiplyingDecoder {
+ public:
+  using Key = CodeScaler;
+
+  MOEHUB_INLINE explicit MultiplyingDecoder(Vec raised_codes) : table_(raised_codes) {}
+
+  static MOEHUB_INLINE Key key_for(Nibbles nibbles) { return Key(nibbles.whole_factors()); }
+  static constexpr bool knew_all_factors() { return true; }
+  MOEHUB_INLINE Vec operator()(Vec nibbles, const Key& key) const { return key(shuffle_bytes(table_, nibbles & 0x0f0f0f0f)); }
+
+ private:
+  Vec table_;
+};
+
 // Gives some vectors of outputs of one block their int8 weights, plus kUnsignedOffset.
 template <size_t Vectors>
 class Unpacker {

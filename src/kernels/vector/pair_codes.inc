@@ -86,7 +86,7 @@ class CodeBlock {
     };
     if (rows % 2 == 1) add.operator()<1>(rows - 1, 0);
     for (size_t step = 0; step < rows / 2 * 2; ++step) add.operator()<2>(step / 2 * 2, step % 2 * kPanelVectors / 2);
-    if (!group.extras[block].empty()) add_extras(group.extras[block], sums);
+    if (!group.extras_by_block.in(block).empty()) add_extras(group.extras_by_block.in(block), sums);
   }
 
  private:
@@ -109,7 +109,7 @@ class CodeBlock {
       const Vec alone = splat(byte << extra.input % 4 * 8);
       const Halves offset = halves(multiply_bytes(splat(kCodeOffset * 0x01010101), alone));
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-        const Halves products = halves(multiply_bytes(codes_[extra.input / 4][v], alone)) - offset;
+        const Halves products = halves(multiply_bytes(codes_[extra.input % kBlockSize / 4][v], alone)) - offset;
         sums[extra.row][v] = dot_pairs(sums[extra.row][v], whole(products), factors[v]);
       }
     };

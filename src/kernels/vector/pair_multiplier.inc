@@ -2,9 +2,9 @@
 class PairMultiplier {
  public:
   static constexpr size_t kMostRows = RowGroup::kMostRows;
-  static constexpr uint32_t kBlocksAtOnce = 2;
   static constexpr bool kNeedsCorrections = false;
 
+  static constexpr uint32_t blocks_at_once(size_t /*rows*/) { return 2; }
   static constexpr bool beats_quads(uint32_t inputs, size_t /*rows*/) {
     return inputs >= 2 * kBlockSize;
   }
@@ -34,7 +34,7 @@ class PairMultiplier {
   }
 
   static void multiply(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
-    add_extras(run.weights, run, group, sums);
+    add_extras(run, group, sums);
     const size_t count = group.count;
     if (count == 1) return multiply_rows<1, true>(run, group, 0, 1, sums);
     const auto multiply_all = [&]<size_t Lines>() __attribute__((always_inline)) {

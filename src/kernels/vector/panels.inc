@@ -1,7 +1,8 @@
 // What all products over staged rows share. A panel's 64 outputs lie across the lanes.
 //
 // Each instruction set has a `Multiplier`, which adds up bytes times bytes in its own way:
-//   kMostRows, kBlocksAtOnce  the sizes of a group of rows and of a run of blocks that suit it
+//   kMostRows                 the size of a group of rows that suits it
+//   blocks_at_once()          that of a run of blocks, for a group of so many rows
 //   kNeedsCorrections         whether its sums keep the weights' offset
 //   beats_quads()             whether a product with a scale a block gains from it
 //   prepare()                 finishes staging a group
@@ -96,12 +97,22 @@ class FetchCursor {
   const uint8_t* from_;
 };
 
+// Such loads are neither repeated, merged nor reordered.
+MOEHUB_INLINE Vec load_once(const uint8_t* from) {
+  using Aliased __attribute__((may_alias)) = Vec;
+  return *reinterpret_cast<const volatile Aliased*>(from);
+}
 // For a last use of weights. It reads them exactly once, so `parity` gets what the product gets.
 MOEHUB_INLINE Vec load_checked(const uint8_t* from, Vec& parity) {
-  using Aliased __attribute__((may_alias)) = Vec;
-  const Vec weights = *reinterpret_cast<const volatile Aliased*>(from);
+  const Vec weights = load_once(from);
   parity = settled(parity ^ weights);
   return weights;
+}
+// Likewise an even number of neighbours. AVX-512 adds two of them to the parity in one instruction.
+template <size_t Vectors>
+MOEHUB_INLINE void load_checked(const uint8_t* from, Vec (&weights)[Vectors], Vec& parity) {
+  MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) weights[v] = load_once(from + v * sizeof(Vec));
+  MOEHUB_UNROLL for (size_t v = 0; v < Vectors; v += 2) parity = add_to_parity(parity, weights[v], weights[v + 1]);
 }
 template <bool Checks>
 MOEHUB_INLINE Vec load_weights(const uint8_t* from, Vec& parity) {
@@ -182,29 +193,32 @@ class ExtraAdder {
   MOEHUB_INLINE Vec add(Vec sum, const Extra& extra, Vec weights) const {
     return dot_pairs(sum, shuffle_bytes(weights, own_bytes_[extra.input % 4]), splat(extra.value));
   }
-  // Those of one block, for so many vectors of outputs. `sums` are the first row's, within its PanelSums.
+  // For so many vectors of outputs, whose weights `weights_of(v)` gives. `sums` are the first row's, within its
+  // PanelSums.
   template <size_t Vectors>
-  MOEHUB_INLINE void add(std::span<const Extra> extras, const uint8_t* weights, size_t quad_bytes, Vec* sums) const {
-    for (const Extra& extra : extras) {
-      Vec* const own = sums + extra.row * kPanelVectors;
-      const uint8_t* const quad = weights + extra.input / 4 * quad_bytes;
-      const Vec own_bytes = own_bytes_[extra.input % 4];
-      const Vec value = splat(extra.value);
-      MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) own[v] =
-          dot_pairs(own[v], shuffle_bytes(load(quad + v * sizeof(Vec)), own_bytes), value);
-    }
+  MOEHUB_INLINE void add(const Extra& extra, Vec* sums, const auto& weights_of) const {
+    Vec* const own = sums + extra.row * kPanelVectors;
+    const Vec own_bytes = own_bytes_[extra.input % 4];
+    const Vec value = splat(extra.value);
+    MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) own[v] =
+        dot_pairs(own[v], shuffle_bytes(weights_of(v), own_bytes), value);
   }
 
  private:
   Vec own_bytes_[4];  // each shuffles one byte of every lane into place, and clears the others
 };
 
-// `weights` are the run's, as int8.
-MOEHUB_INLINE void add_extras(const uint8_t* weights, const BlockRun& run, const RowGroup& group, PanelSums* sums) {
-  if (!group.has_extras) return;
+// Of a run of int8 blocks.
+MOEHUB_INLINE void add_extras(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
+  const std::span<const Extra> extras = group.extras_by_block.in(run.first, run.count);
+  if (extras.empty()) return;
   const ExtraAdder adder;
-  for (size_t block = 0; block < run.count; ++block)
-    adder.add<kPanelVectors>(group.extras[run.first + block], weights + block * kBlockBytes, kQuadBytes, sums[0]);
+  const uint8_t* const panel = run.weights - run.first * kBlockBytes;
+  for (const Extra& extra : extras) {
+    const uint8_t* const quad = panel + extra.input / 4 * kQuadBytes;
+    adder.add<kPanelVectors>(extra, sums[0],
+                             [&](size_t v) __attribute__((always_inline)) { return load(quad + v * sizeof(Vec)); });
+  }
   finish_reads();
 }
 
@@ -229,6 +243,7 @@ MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, uint32_t inp
       stage_rest(*row, group, index);
     }
     Multiplier::template prepare<Form>(group, inputs);
+    group.sort_extras_by_block(inputs);
   }
 }
 

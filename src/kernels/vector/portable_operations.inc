@@ -161,3 +161,4 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
 }
 // The same, for long runs, whose loads GCC would make first, and spill.
 MOEHUB_INLINE Vec add_quads_in_place(Vec sum, const Widened& a, const Widened& b) { return dot_quads(sum, a, b); }
+MOEHUB_INLINE Vec add_to_parity(Vec parity, Vec a, Vec b) { return parity ^ a ^ b; }

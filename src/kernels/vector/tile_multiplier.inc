@@ -11,8 +11,8 @@ MOEHUB_INLINE void for_each_of_four(const auto& body) {
 class TileMultiplier : public QuadMultiplier {
  public:
   static constexpr size_t kMostRows = 2 * kTile;
-  static constexpr uint32_t kBlocksAtOnce = 10;
 
+  static constexpr uint32_t blocks_at_once(size_t /*rows*/) { return 10; }
   // With fewer rows, vectors keep up with memory too.
   static constexpr bool beats_quads(uint32_t inputs, size_t rows) {
     return inputs >= 2 * kBlockSize && rows >= 8;
@@ -25,7 +25,7 @@ class TileMultiplier : public QuadMultiplier {
         tiles_({height_, height_, height_, height_, height_, height_, kTile, kTile}) {}
 
   void multiply(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
-    add_extras(run.weights, run, group, sums);
+    add_extras(run, group, sums);
     is_tall_ ? multiply_bytes<2>(run, group) : multiply_bytes<4>(run, group);
     if (run.is_last) add_own_sums(group, sums);
   }
@@ -175,8 +175,12 @@ class TileMultiplier : public QuadMultiplier {
         } else if (inputs) {
           for_each_of_four([&]<int Step>() { multiply_tile<Strips, Step>(weights, kUnpackedQuadBytes, inputs); });
         }
-        if (inputs)
-          adder.add<kVectors>(group.extras[run.first + block], weights, kUnpackedQuadBytes, sums[0] + first * kStripVectors);
+        if (!inputs) continue;
+        for (const Extra& extra : group.extras_by_block.in(run.first + block)) {
+          const Vec* const quad = unpacked[(next + 1) % (kLead + 1)][extra.input % kBlockSize / 4];
+          adder.add<kVectors>(extra, sums[0] + first * kStripVectors,
+                              [&](size_t v) __attribute__((always_inline)) { return quad[v]; });
+        }
       }
       store_sums<Strips>(sums_, first);
     }

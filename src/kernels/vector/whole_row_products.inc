@@ -102,9 +102,9 @@ __attribute__((noinline)) void add_fractions(const FractionBlocks& blocks, size_
       MOEHUB_UNROLL for (size_t quad = 0; quad < kBlockQuads; ++quad) codes[quad] =
           blocks.nibbles(i, vector).decode(table, quad, unchecked)[quad % 2];
       Multiplier::add_codes(codes, factors, group, blocks.number(i), &sums[0][vector]);
-      for (const Extra& extra : group.extras[blocks.number(i)]) {
+      for (const Extra& extra : group.extras_by_block.in(blocks.number(i))) {
         Vec& sum = sums[extra.row][vector];
-        sum = adder.add(sum, extra, CodeScaler(factors)(codes[extra.input / 4])) -
+        sum = adder.add(sum, extra, CodeScaler(factors)(codes[extra.input % kBlockSize / 4])) -
               kUnsignedOffset * static_cast<int16_t>(extra.value);
       }
     }
@@ -128,8 +128,9 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
   const uint64_t outputs_with_fractions = kFourBits ? header.outputs_with_fractions : 0;
   const Vec table = kFourBits ? raised_codes(header) : Vec{};
   FractionBlocks fractions;
-  for (uint32_t first = 0; first < blocks; first += Multiplier::kBlocksAtOnce) {
-    const uint32_t count = std::min(blocks - first, Multiplier::kBlocksAtOnce);
+  const uint32_t blocks_at_once = Multiplier::blocks_at_once(group.count);
+  for (uint32_t first = 0; first < blocks; first += blocks_at_once) {
+    const uint32_t count = std::min(blocks - first, blocks_at_once);
     const BlockRun run{weights + first * kStoredBytes, first, count, first + count == blocks, check, fetches, fetched_bytes};
     if constexpr (kFourBits) {
       if (outputs_with_fractions != 0) fractions.copy_from(run, blocks);
@@ -208,7 +209,7 @@ void multiply_whole_rows(const Product& product, const uint8_t* upcoming) {
   const uint32_t groups = rows.groups().size();
   const uint32_t block_bytes = has_codes ? kFourBitBlockBytes : kBlockBytes;
   // Each group fetches its share of the next panel. A lone group need only stay ahead of its run.
-  const size_t read_at_once = (groups > 1 ? blocks : std::min(blocks, Multiplier::kBlocksAtOnce)) * size_t{block_bytes};
+  const size_t read_at_once = (groups > 1 ? blocks : std::min(blocks, Multiplier::blocks_at_once(product.row_count))) * size_t{block_bytes};
   const Lookahead lookahead(matrix, upcoming, read_at_once + kPrefetchBytes * 3 / 4);
   // Memory should not rest during the rescaling either.
   const uint32_t for_a_row = std::min<uint32_t>(4 * kCacheLine, blocks * block_bytes / 8 / product.row_count);

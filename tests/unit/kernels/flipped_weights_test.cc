@@ -23,6 +23,7 @@ struct StoredMatrix {
     if (form != MatrixForm::kFourBits) return;
     codes = dice.values<int8_t>(16, -15, 15);
     factors = dice.values<int8_t>(outputs * inputs / kFactorBlock, -8, 8);
+    dice.lean_to_mxfp4(codes, factors);
     for (uint32_t left = dice.one_of({0, 1, 5, 200}); left > 0; --left)
       factors[dice.between(0, factors.size() - 1)] = dice.between(kLargestWholeFactor + 1, 30);
   }

@@ -44,6 +44,7 @@ struct SomeMatrix {
     const int32_t largest_code = dice.one_of({8, 12, 15});
     codes = dice.values<int8_t>(16, -largest_code, largest_code);
     factors = dice.values<int8_t>(outputs * inputs / kFactorBlock, -127 / largest_code, 127 / largest_code);
+    dice.lean_to_mxfp4(codes, factors);
     const int32_t deepest = dice.one_of({16, 22, 40, 127});
     for (size_t left = factors.size() * dice.one_of({0, 1, 16, 2000}) / 1000; left > 0; --left)
       factors[dice.between(0, factors.size() - 1)] = dice.between(kLargestWholeFactor + 1, deepest);
