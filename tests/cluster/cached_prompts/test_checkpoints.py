@@ -10,8 +10,6 @@ import pytest
 from harness import MOEHUB, PATIENCE, assert_no_crash_in_logs, completion, moehub, wait_until
 
 PAST_TWO_CHECKPOINTS = 1100
-# Eight blocks of one full layer, and two of seven window layers.
-TWO_CHECKPOINTS_BYTES = (8 + 2 * 7) * 128 * 33
 
 
 def checkpoints(workers):
@@ -26,10 +24,10 @@ def bytes_kept(worker):
     return total
 
 
-def times_taken(cluster, path):
-    """How often the workers have taken a rare path since they started."""
+def times_taken(workers, path):
+    """How often they have taken a rare path since they started."""
     total = 0
-    for worker in cluster.workers:
+    for worker in workers:
         with urllib.request.urlopen(f"{worker.metrics_url}/metrics") as response:
             total += sum(map(int, re.findall(rf'name="{path}"}} (\d+)', response.read().decode())))
     return total
@@ -100,11 +98,13 @@ def test_a_finished_turns_prefix_outlasts_every_worker(start_cluster):
     for worker in cluster.workers:
         worker.restart()
     cluster.wait_calm()
-    wait_until(lambda: times_taken(cluster, "engine.disk_vouched_for"), "a coordinator to vouch for them")
+    wait_until(
+        lambda: times_taken(cluster.workers, "engine.disk_vouched_for"), "a coordinator to vouch for them"
+    )
     stream = cluster.coordinators[1].stream(body | {"stream_options": {"include_usage": True}})
     assert cluster.finish(stream) == cluster.expected(body)
     assert stream.chunks[-1]["usage"]["prompt_tokens_details"]["cached_tokens"] == 1024
-    assert times_taken(cluster, "engine.checkpoint_restored") > 0
+    assert times_taken(cluster.workers, "engine.checkpoint_restored") > 0
 
 
 def test_they_keep_to_their_room_across_a_restart(start_cluster):
@@ -123,21 +123,39 @@ def test_they_keep_to_their_room_across_a_restart(start_cluster):
         cluster.wait_calm()
 
 
-@pytest.mark.parametrize("outcome", ["restored", "damaged"])
-def test_restarted_workers_use_them_only_if_they_are_whole(start_cluster, outcome):
-    cluster = start_cluster(workers=2, rtt_ms=2, set="spans=1")
-    body = completion(1, PAST_TWO_CHECKPOINTS, 400)
-    stream = cluster.coordinators[0].stream(body).read(1)
-    wait_until(lambda: sum(map(bytes_kept, cluster.workers)) >= TWO_CHECKPOINTS_BYTES, "two checkpoints")
+def has_taken(starting_worker, path):
+    with contextlib.suppress(OSError):
+        return times_taken([starting_worker], path) > 0
+    return False
+
+
+def tokens_computed(cluster):
+    return cluster.coordinators[0].status()["counters"]["tokens"]
+
+
+def assert_a_stream_goes_on_from_a_disk(cluster, while_down, outcome):
+    """Only a worker with the rows returns from the kill, since a hub would not wait for it beside another."""
+    stream = cluster.coordinators[0].stream(completion(1, PAST_TWO_CHECKPOINTS, 30_000)).read(1)
+    keeper = wait_until(
+        lambda: next((it for it in cluster.workers if can_start_after(it, 8)), None), "its blocks on a disk"
+    )
     for worker in cluster.workers:
         worker.kill()
-    for path in checkpoints(cluster.workers) if outcome == "damaged" else []:
-        if path.suffix == ".rows":
-            path.write_bytes(path.read_bytes()[::-1])
-    for worker in cluster.workers:
-        worker.restart()
-    assert cluster.finish(stream) == cluster.expected(body)
-    assert times_taken(cluster, f"engine.checkpoint_{outcome}") > 0
+    while_down(keeper)
+    keeper.restart()
+    wait_until(lambda: has_taken(keeper, f"engine.checkpoint_{outcome}"), f"rows to be found {outcome}")
+    length = tokens_computed(cluster) + 400
+    assert stream.read(length).tokens == cluster.expected(completion(1, PAST_TWO_CHECKPOINTS, length))
+
+
+@pytest.mark.parametrize("outcome", ["restored", "damaged"])
+def test_restarted_workers_use_them_only_if_they_are_whole(start_cluster, outcome):
+    def damage(worker):
+        for path in checkpoints([worker]) if outcome == "damaged" else []:
+            if path.suffix == ".rows":
+                path.write_bytes(path.read_bytes()[::-1])
+
+    assert_a_stream_goes_on_from_a_disk(start_cluster(workers=2, rtt_ms=2, set="spans=1"), damage, outcome)
 
 
 @pytest.mark.rebuilds
@@ -146,21 +164,16 @@ def test_the_last_release_and_this_one_use_each_others(start_cluster, last_progr
     writer, reader = (last_program, MOEHUB) if direction == "up" else (MOEHUB, last_program)
     cluster = start_cluster(program=last_program, workers=2, rtt_ms=2, set="spans=1")
 
-    def restart_workers(program):
-        for worker in cluster.workers:
-            worker.kill()
-        for worker in cluster.workers:
-            worker.argv = [str(program), *worker.argv[1:]]
-            worker.restart()
+    def install(program, worker):
+        worker.argv = [str(program), *worker.argv[1:]]
 
-    restart_workers(writer)
+    for worker in cluster.workers:
+        worker.kill()
+    for worker in cluster.workers:
+        install(writer, worker)
+        worker.restart()
     cluster.wait_calm()
-    body = completion(1, PAST_TWO_CHECKPOINTS, 400)
-    stream = cluster.coordinators[0].stream(body).read(1)
-    wait_until(lambda: sum(map(bytes_kept, cluster.workers)) >= TWO_CHECKPOINTS_BYTES, "two checkpoints")
-    restart_workers(reader)
-    assert cluster.finish(stream) == cluster.expected(body)
-    assert times_taken(cluster, "engine.checkpoint_restored") > 0
+    assert_a_stream_goes_on_from_a_disk(cluster, lambda keeper: install(reader, keeper), "restored")
 
 
 @pytest.mark.parametrize("copies", [2, 3])
