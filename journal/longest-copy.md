@@ -35,7 +35,7 @@ This is the rule that notes replaced, so it gives something up. With every disk 
 client, and a cancel at the same moment could have charged them too, since it takes the longest copy of its majority.
 
 Votes went with the notes. They kept a charge at its ending's length even if no member that had learned the ending could be heard. Keeping only the highest ballot's value was tried on paper.
-A later ballot can lift the seal at a member that is then away, and with five members no row that is read need show that. It would again have erred downward. So such a stream can count its longest copy too, within the same bound.
+A later ballot can lift the seal at a member that is then away, and with five members no row that is read need show that. It would again have erred downward. So such a stream can count its longest copy too, within the same bound, but [only if no client was told its ending](bugs/ending-lost-with-its-only-disk.md).
 
 ## Running streams
 

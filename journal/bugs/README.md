@@ -43,7 +43,6 @@ Models found them, and the ranks are model-labelled.
 | 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
 | 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
 | 1 | Limit | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
-| 1 | Limit | [An ending that only a lost disk knew leaves usage a few tokens high](ending-lost-with-its-only-disk.md) |
 | 1 | Limit | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Limit | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Limit | [A member that never had a stream lost its note at a restart](member-without-the-record-loses-its-note-at-a-restart.md) |
@@ -105,6 +104,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [Each reader of an echoed prompt kept its own uncounted copy, and one key took 16 GiB](echoed-prompt-copied-for-each-reader-exhausts-memory.md) |
 | 1 | Fixed | [An emptied group that first starts with slow clocks notes that it held nothing](emptied-group-with-slow-clocks-says-it-held-nothing.md) |
 | 1 | Fixed | [After a restore, emptied peers noted that they had held nothing](emptied-peers-say-they-held-nothing.md) |
+| 1 | Fixed | [An ending that only a lost disk knew leaves usage a few tokens high](ending-lost-with-its-only-disk.md) |
 | 1 | Fixed | [`moehub erase` succeeded without a group of its own cluster file](erase-succeeds-without-a-group-that-its-coordinator-lacks.md) |
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](erased-stream-returns-after-retention-raised.md) |
 | 1 | Fixed | [A group that did not know the time served erased and expired streams](erased-stream-served-while-time-is-unknown.md) |
@@ -523,6 +523,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Every change of model paged with `MoehubLastCopy`](change-of-model-pages-for-the-last-copy.md) |
 | 3 | Fixed | [A new certificate authority could not be rolled in](changing-the-authority-cannot-be-rolled.md) |
 | 3 | Fixed | [`make chat` died on input that was not UTF-8](chat-dies-on-input-that-is-not-utf8.md) |
+| 3 | Fixed | [A test of checkpoints depended on which worker returned first](checkpoint-test-raced-its-workers.md) |
 | 3 | Fixed | [The manual said that choice `i` of a list of prompts uses `seed + i`](choices-of-a-prompt-list-share-a-seed.md) |
 | 3 | Fixed | [A client that has just hung up in its key's line still uses the rate](client-that-hung-up-uses-its-keys-rate.md) |
 | 3 | Fixed | [Commands that edit the cluster file dropped its comments](commands-drop-the-cluster-files-comments.md) |

@@ -39,7 +39,7 @@ class Replica::Parts final : private RecordTable::Observer {
         ledger(group, table.ledger(), clock, options.open_timeout),
         usage(group, table, ledger, clock, options),
         repair(group, table, ledger, clock),
-        exchange(group, table, repair, clock, options.save_period),
+        exchange(group, table, ledger, repair, clock, options.save_period),
         leases(clock, [this](const HeldStream& stream) { return how_far_erased(stream) != Erased::kNo; }),
         eraser(group, table, leases, clock, options),
         key_finder(group, table, eraser, clock, options),
@@ -141,12 +141,13 @@ class Replica::Parts final : private RecordTable::Observer {
     opener.poll();
     next = std::min(next, eraser.poll());
     next = std::min(next, usage.poll());
+    exchange.charger().flush();
     next = std::min(next, ledger.poll(table.ready()));
     next = std::min(next, table.poll());
     next = std::min(next, exchange.flush());
     if (table.ready()) next = std::min(next, repair.poll());
     next = std::min({next, store_.due_at(), opener.due_at(), exchange.retry_at()});
-    return exchange.has_news() ? clock_.now() : next;
+    return exchange.has_news() || exchange.charger().needs_flush() ? clock_.now() : next;
   }
 
   ReplicaGroup group;

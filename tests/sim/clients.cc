@@ -43,9 +43,6 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   };
   cluster.on_coordinator_crash = [this](SimNode& node) {
     break_connections(api_lane_of(node.id), node.id, /*crashed=*/true);
-    for (auto& [id, user] : users_) {
-      if (!user.knew_the_ending.empty()) note_who_knows_the_ending(user);
-    }
     api_lanes_.erase(node.id);
     gatekeepers_.erase(node.id);
   };
@@ -494,9 +491,7 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
                                    user.id.to_string(), ended.length));
   }
   if (told.ending == Finish::kNone) last_news_at_ = cluster_.network.now();
-  if (told.ending == Finish::kNone && !is_complete(ended.finish)) watch_who_saves_the_ending(user);
   told = {ended.length, ended.finish};
-  if (!is_complete(ended.finish)) note_who_knows_the_ending(user);
   if (ended.finish == Finish::kCancelled) MOEHUB_PROBE("sim.ended_by_cancel");
   if (ended.finish == Finish::kDiverged) MOEHUB_PROBE("sim.ended_by_divergence");
   if (ended.finish == Finish::kDeadline) MOEHUB_PROBE("sim.ended_by_deadline");

@@ -90,10 +90,6 @@ class Clients final : public ApiClient {
         0;  // the deadline plus the retention, as a wall time, once a reader was shown them
     Micros retention = kNever;     // the shortest of the attempts that were shown
     Micros may_end_from = kNever;  // unless by its deadline
-    // Who knew its voted ending when a reader was told it or at a later crash, and their `starts` then.
-    std::map<NodeId, uint32_t> knew_the_ending;
-    // Whose sound disk was seen to hold that ending, and their `times_damaged` then.
-    std::map<NodeId, uint32_t> saved_the_ending;
     uint32_t tokens_made = 0;
     std::set<uint64_t> drivers;
     std::set<uint64_t> misled_drivers;  // of an earlier stream with this id, which had wrong tokens
@@ -218,9 +214,6 @@ class Clients final : public ApiClient {
 
   // In usage_checks.cc.
   std::pair<UsageCounts, UsageCounts> least_and_most_usage_of(const User& user) const;
-  void note_who_knows_the_ending(User& user);
-  void watch_who_saves_the_ending(User& user, Micros delay = kMillisecond);
-  bool may_have_gone_without_its_ending(const User& user) const;
 
   // In reused_keys.cc.
   void live_first_life(User& user, SimNode& away);

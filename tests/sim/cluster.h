@@ -80,7 +80,6 @@ struct SimNode {
   std::vector<std::map<std::string, Bytes>> backups;         // of `disk`, or of a worker's `checkpoints`
   // Wiped or rolled back, and not yet current again. The promises allow a minority of such disks.
   bool disk_damaged = false;
-  uint32_t times_damaged = 0;
   bool ever_corrupted = false;
   // It has never been current, so nobody can tell its disk from a wiped one.
   bool disk_new = true;

@@ -384,7 +384,6 @@ bool Faults::may_damage(SimNode& node) {
   if (cluster_.damaged_disks() + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return false;
   for (SimNode* peer : cluster_.coordinators) peer->witnesses.erase(node.id);
   cluster_.disk_damaged_until = kNever;
-  ++node.times_damaged;
   return cluster_.disk_was_damaged = node.disk_damaged = true;
 }
 

@@ -6,13 +6,11 @@
 #include "sim/clients.h"
 #include "sim/faults.h"
 #include "streams/ledger/usage.h"
-#include "streams/store/disk_format.h"
 
 namespace moehub {
 namespace {
 
 constexpr Micros kReadingLimit = 30 * kSecond;
-constexpr Micros kLongestWatchPeriod = 30 * kSecond;
 constexpr std::array kCharged{kRequests, kPromptTokens, kCompletionTokens};
 
 void check_bounds(auto& cluster, OwnerId owner, const UsageCounts& read, const UsageCounts& least,
@@ -63,42 +61,6 @@ void Clients::read_usage(std::function<void()> then) {
   cluster_.network.lane(Address::of(node.id)).wake();
 }
 
-void Clients::note_who_knows_the_ending(User& user) {
-  for (const SimNode* node : cluster_.coordinators) {
-    if (!node->process) continue;
-    const Replica& replica = node->process->control->coordinator().streams().replica();
-    bool knows = replica.holds(user.id);
-    replica.for_each_unfinished([&](const RecordView& record) { knows &= record.id != user.id; });
-    if (knows) user.knew_the_ending[node->id] = node->starts;
-  }
-}
-
-void Clients::watch_who_saves_the_ending(User& user, Micros delay) {
-  for (const SimNode* node : cluster_.coordinators) {
-    if (!node->disk_damaged && node->disk.contents.contains(key_of(KeyKind::kEnded, user.id)))
-      user.saved_the_ending[node->id] = node->times_damaged;
-  }
-  if (user.saved_the_ending.size() < cluster_.coordinators.size() && delay <= kLongestWatchPeriod)
-    cluster_.network.after(delay, [=, this, &user] { watch_who_saves_the_ending(user, 2 * delay); });
-}
-
-// It then costs its longest copy (journal/bugs/ending-lost-with-its-only-disk.md).
-bool Clients::may_have_gone_without_its_ending(const User& user) const {
-  const auto has_stopped = [&](const auto& knower) {
-    const SimNode& node = cluster_.node(knower.first);
-    return !node.process || node.starts > knower.second;
-  };
-  const auto keeps_it = [&](const auto& saver) {
-    return cluster_.node(saver.first).times_damaged == saver.second;
-  };
-  const bool may_have_gone =
-      history_.erasures.contains(user.id) || user.erased_if_refused || cluster_.scenario.short_retention;
-  const bool every_majority_has_it =
-      std::cmp_greater(std::ranges::count_if(user.saved_the_ending, keeps_it), cluster_.minority());
-  return may_have_gone && !every_majority_has_it && !user.knew_the_ending.empty() &&
-         std::ranges::all_of(user.knew_the_ending, has_stopped);
-}
-
 // Where its client cannot know a stream's fate, either will do.
 std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User& user) const {
   const Generation& generation = cluster_.workload.samples()[user.sample].generation;
@@ -114,13 +76,7 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   }
   const uint32_t computed = std::min(user.tokens_made, generation.max_tokens);
   uint64_t most_tokens = lives * computed;
-  if (is_certain && lives == 1 && told.ending != Finish::kNone) {
-    most_tokens = told.tokens;
-    if (may_have_gone_without_its_ending(user)) {
-      MOEHUB_PROBE("sim.ending_may_be_lost");
-      most_tokens = std::min(computed, told.tokens + kRunAhead);
-    }
-  }
+  if (is_certain && lives == 1 && told.ending != Finish::kNone) most_tokens = told.tokens;
   const UsageCounts most{lives, lives * generation.prompt.size(), most_tokens};
   // A stream that no coordinator has begun to compute costs nothing.
   const bool is_charged =

@@ -108,18 +108,23 @@ void UsageTally::stamp(RecordOrigin& origin, const ReplicaGroup& group) const {
   origin.usage_folded_before = folded_before({origin.request.owner, origin.usage_era});
 }
 
-void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
+std::optional<LedgerRow> UsageTally::row_for(const StreamId& id, const RecordOrigin& origin,
+                                             const RecordProgress& progress) const {
   const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
-  if (!charge) return;
+  if (!charge) return std::nullopt;
   // Another restore can bring another course of a stream that is older than the last one.
   const Micros restored = restored_era();
-  const LedgerRow row =
-      row_of(restored == 0 || origin.usage_era == restored ? *charge : charge->standing_alone());
+  return row_of(restored == 0 || origin.usage_era == restored ? *charge : charge->standing_alone());
+}
+
+void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
+  const std::optional<LedgerRow> row = row_for(id, origin, progress);
+  if (!row) return;
   // A refill has pulled it already, and an old row is found far sooner by id than by key.
   for (const LedgerCopy::Slot slot : by_id_.candidates(id)) {
-    if (ledger_.packed().unpack(slot) == row) return;
+    if (ledger_.packed().unpack(slot) == *row) return;
   }
-  ledger_.merge(row);
+  ledger_.merge(*row);
 }
 
 Micros UsageTally::counts_as_refused_from(const OwnedId& stream, const std::optional<Charge>& running) const {

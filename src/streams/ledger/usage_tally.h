@@ -36,6 +36,9 @@ class UsageTally {
   // So that what the group does from now on shares no total with any backup.
   void begin_era(Micros wall);
 
+  // Empty if the copy costs nothing.
+  std::optional<LedgerRow> row_for(const StreamId& id, const RecordOrigin& origin,
+                                   const RecordProgress& progress) const;
   // Call when a copy ends, is dropped or is turned away, so that the same commit has its charge.
   void charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress);
   // Call once some of its prompt has been computed.

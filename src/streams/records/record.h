@@ -142,6 +142,8 @@ struct Record {
   bool has_news = false;
   bool attended = false;
   bool divergence_logged = false;
+  bool is_being_charged = false;
+  RecordEnding charged;            // a majority has saved what it costs
   Finish calling = Finish::kNone;  // the ending that this member wants
   uint32_t unsent = kAllSent;
   uint32_t listeners = 0;        // the MemberSet that has driven it or asked about it

@@ -58,13 +58,14 @@ bool is_held_up(const Record& record, const ReplicaGroup& group, RecordTable& ta
 }  // namespace
 
 // Runs usually share a write with the reports of a commit, so their own turn comes later than that.
-ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock,
-                               Micros save_period)
+ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger,
+                               Repair& repair, const Clock& clock, Micros save_period)
     : group_(group),
       table_(table),
       repair_(repair),
       clock_(clock),
-      runs_gap_(std::max(kLeastRunsGap, save_period * 3 / 2)) {}
+      runs_gap_(std::max(kLeastRunsGap, save_period * 3 / 2)),
+      charger_(group, table, ledger, [this](Record& record) { review(record); }) {}
 
 void ReportExchange::append(Record& record, uint32_t index, Token token, Finish finish) {
   // Diverged runs must stand still, so that members with the same version reach the same length.
@@ -152,7 +153,7 @@ void ReportExchange::review(Record& record) {
   if (record.ended() || record.dropped) return;
   const uint32_t saved = record.progress.saved;
   const uint32_t saved_in_doubt = record.saved_in_doubt;
-  if (const auto ending = tally(record, group_)) {
+  if (const auto ending = tally(record, group_); ending && charger_.may_end(record, *ending)) {
     table_.end(record, *ending);
     return announce(record);
   }
@@ -214,7 +215,8 @@ bool ReportExchange::is_time_for_a_ballot(Record& record, Micros now) const {
   if (record.writing_vote_since != kNever)
     record.vote_at =
         std::max(record.vote_at, now + std::min(now - record.writing_vote_since, kSlowestCommit));
-  if (awaits_answers(record, group_)) record.vote_at = std::max(record.vote_at, now + kBallotTime);
+  if (record.is_being_charged || awaits_answers(record, group_))
+    record.vote_at = std::max(record.vote_at, now + kBallotTime);
   if (writing) return false;
   record.writing_vote_since = kNever;
   // The promises must reach the proposer, and its value come back. A ballot of its own would be no faster.

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "streams/records/record_table.h"
+#include "streams/replication/ending_charger.h"
 #include "streams/replication/group.h"
 #include "streams/replication/repair.h"
 
@@ -13,8 +14,8 @@ namespace moehub {
 // asked about again.
 class ReportExchange {
  public:
-  ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock,
-                 Micros save_period);
+  ReportExchange(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, Repair& repair,
+                 const Clock& clock, Micros save_period);
 
   void append(Record& record, uint32_t index, Token token, Finish finish);
   uint64_t claim(Record& record, uint64_t above);
@@ -37,6 +38,8 @@ class ReportExchange {
   void take_news(std::vector<StreamId>& ids);
   void announce(Record& record);
   bool has_news() const { return !news_.empty(); }
+
+  EndingCharger& charger() { return charger_; }
 
   void retry();
   Micros retry_at() const { return attended_.empty() ? kNever : retry_at_; }
@@ -67,6 +70,7 @@ class ReportExchange {
   Repair& repair_;
   const Clock& clock_;
   const Micros runs_gap_;
+  EndingCharger charger_;
 
   std::vector<StreamId> news_;
   std::vector<StreamId> attended_;

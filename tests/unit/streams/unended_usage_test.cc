@@ -51,6 +51,34 @@ TEST_F(UnendedUsage, ACancelByMembersThatKnewOfNoDriverCutsTheDriversTokens) {
   EXPECT_EQ(read(a_), counts_of(1, 0));
 }
 
+class UsageOfAToldEnding : public UnendedUsage, public testing::WithParamInterface<bool> {};
+
+TEST_P(UsageOfAToldEnding, IsItsLengthThoughTheStreamGoesBeforeOthersLearnOfIt) {
+  begin(a_, 10);
+  ASSERT_EQ(open(b_), std::nullopt);
+  wait();
+  cut_off(a_);
+  drive(a_, 30);
+  a_.crash();
+  b_.muted.emplace(c_.node, DiskReports::kKind);
+  b_->end(kId, Finish::kCancelled);
+  ASSERT_TRUE(network_.run_until([&] { return ending(b_) == Finish::kCancelled; }));
+  ASSERT_EQ(saved(b_), 10);
+  b_.crash();
+  c_.crash();
+  wait(kLongAfter);
+  a_.start();
+  c_.start();
+  if (/*its_teller_returns_empty=*/GetParam()) wipe(b_);
+  heal();
+  wait(3 * kSecond);
+  if (!GetParam()) b_.start();
+  wait(3 * kSecond);
+  EXPECT_EQ(read(a_), counts_of(1, 10));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutItsTellersDisk, UsageOfAToldEnding, testing::Bool());
+
 // The two that are left hold the same in both cases, so no rule can charge 10 in one and 74 in the other.
 class UsageBesideALostDisk : public UnendedUsage, public testing::WithParamInterface<bool> {};
 
