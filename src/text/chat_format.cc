@@ -56,6 +56,11 @@ bool runs_past_calls(const Tokenizer& tokenizer, const TokenLimits& limits) {
       [&](const auto& marker) { return marker.name == "<|call|>" && !limits.ends_answer(marker.token); });
 }
 
+ToolForm AnswerFormat::form_of(std::string_view tool) const {
+  const auto found = std::ranges::find(formed_tools, tool, &FormedTool::shown_name);
+  return found == formed_tools.end() ? ToolForm() : found->form;
+}
+
 const AnswerFormat::TextParameter* AnswerFormat::find_text_parameter(std::string_view tool,
                                                                      std::string_view name) const {
   const TextParameter* last = nullptr;

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "text/token_limits.h"
+#include "text/tool_form.h"
 
 namespace moehub {
 
@@ -86,7 +87,9 @@ struct AnswerFormat {
   bool keeps_strays = false;
   std::vector<TypedParameter> typed_parameters;
   Slips slips = Slips::kUnseen;
+  std::vector<FormedTool> formed_tools;  // those that are no plain functions
 
+  ToolForm form_of(std::string_view tool) const;
   // Null if it is not one.
   const TextParameter* find_text_parameter(std::string_view tool, std::string_view name) const;
   const TypedParameter* find_typed_parameter(std::string_view tool, std::string_view name) const;

@@ -36,6 +36,7 @@ struct Asked {
   ChatFormat format;
   Ending ending = Ending::kNewAnswer;
   std::vector<Value> tools;
+  std::vector<FormedTool> formed_tools;
   Demands demands;
   Fields variables;
 };
@@ -128,9 +129,10 @@ Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& t
       .and_then([&] { return check_documents(body); })
       .and_then([&] { return pass_on("controls"); })
       .and_then([&] { return apply_reasoning_effort(body, tokenizer, asked.format, asked.variables); })
-      .and_then([&] { return parse_tools(body, ordered, asked.format.calls); })
+      .and_then([&] { return parse_tools(body, ordered, asked.format.calls, chat.field == "input"); })
       .and_then([&](Tools tools) {
         asked.tools = std::move(tools.shown);
+        asked.formed_tools = std::move(tools.formed);
         asked.demands = std::move(tools.demands);
         if (!asked.tools.empty()) set_in(asked.variables, "tools", asked.tools);
         return parse_response_format(ordered);
@@ -268,7 +270,8 @@ std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& aske
                       .shows_one_call = !asked.demands.allows_several_calls,
                       .text_is_json = asked.demands.text.has_value(),
                       .keeps_strays = true,
-                      .slips = AnswerFormat::Slips::kAwaited};
+                      .slips = AnswerFormat::Slips::kAwaited,
+                      .formed_tools = asked.formed_tools};
   // With no tools on offer, what looks like a call is text. Harmony's markers are no text.
   if (!asked.tools.empty() || asked.format.calls == CallSyntax::kHarmony) format.calls = asked.format.calls;
   if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};

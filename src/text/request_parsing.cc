@@ -251,7 +251,7 @@ bool may_have_schema(std::string_view body) {
 Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,
                                           const TokenLimits& limits, std::string_view body_text,
                                           KnownGrammars* grammars) {
-  if (const auto tools = parse_tools(body, {}, CallSyntax::kNone); !tools)
+  if (const auto tools = parse_tools(body, {}, CallSyntax::kNone, /*is_response=*/false); !tools)
     return tl::unexpected(tools.error());
   auto prompt = parse_prompt(body, tokenizer, limits);
   if (!prompt) return tl::unexpected(prompt.error());

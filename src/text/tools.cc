@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -70,9 +71,7 @@ bool is_hosted(const Value& tool) {
       [&](const char* type) { return are_equal(tool.field("type"), type); });
 }
 
-Parsed<> add_tool(const Value& tool, std::string place, CallSyntax syntax, Tools& tools) {
-  if (!are_equal(tool.field("type"), "function"))
-    return refuse_field(place + ".type", "unsupported_parameter", "must be function");
+Parsed<> add_function(const Value& tool, std::string place, CallSyntax syntax, Tools& tools) {
   const bool is_nested = is_given(tool.field("function"));
   const Value function = is_nested ? tool.field("function") : tool;
   if (is_nested) place += ".function";
@@ -94,16 +93,132 @@ Parsed<> add_tool(const Value& tool, std::string place, CallSyntax syntax, Tools
   });
 }
 
-Parsed<> apply_choice(const json& choice, Demands& demands) {
+std::vector<Value> items_of(const Value& value) {
+  return value.is<jinja::List>() ? value.as<jinja::List>()->items : std::vector<Value>();
+}
+
+std::string text_of(const Value& value) { return value.is<jinja::Text>() ? value.text() : ""; }
+
+std::string paragraphs(const std::string& first, const std::string& second) {
+  return first.empty() || second.empty() ? first + second : fmt::format("{}\n\n{}", first, second);
+}
+
+// Sampling is not held to a grammar, which the model only reads.
+Parsed<Value> parameters_of_custom(const Value& format, const std::string& place) {
+  std::string about = "The tool's whole input, as plain text.";
+  if (are_equal(format.field("type"), "grammar")) {
+    const std::string syntax = text_of(format.field("syntax"));
+    if ((syntax != "lark" && syntax != "regex") || !format.field("definition").is<jinja::Text>())
+      return refuse_field(place, "invalid_value", "needs a `definition`, and lark or regex as its `syntax`");
+    about += fmt::format(" It must match this {} grammar:\n{}", syntax, format.field("definition").text());
+  } else if (is_given(format) && !are_equal(format.field("type"), "text")) {
+    return refuse_field(place + ".type", "invalid_value", "must be text or grammar");
+  }
+  return Fields{{"type", "object"},
+                {"properties", Fields{{"input", Fields{{"type", "string"}, {"description", about}}}}},
+                {"required", std::vector<Value>{"input"}},
+                {"additionalProperties", false}};
+}
+
+class ToolReader {
+ public:
+  ToolReader(CallSyntax syntax, bool is_response, bool needs_call)
+      : syntax_(syntax), is_response_(is_response), needs_call_(needs_call) {}
+
+  Parsed<Tools> read(const Value& list) && {
+    return add_each(list, "tools", "").map([&] { return std::move(tools_); });
+  }
+
+ private:
+  Parsed<> add_each(const Value& list, const std::string& place, const std::string& space) {
+    for (size_t index = 0; const Value& tool : items_of(list)) {
+      if (const Parsed<> added = add(tool, fmt::format("{}[{}]", place, index++), space); !added)
+        return added;
+    }
+    return {};
+  }
+
+  Parsed<> add(const Value& tool, const std::string& place, const std::string& space) {
+    const std::string type = text_of(tool.field("type"));
+    if (space.empty() && is_hosted(tool)) return {};
+    if (space.empty() && type == "function") return add_shown(tool, place, {});
+    if (is_response_ && space.empty() && type == "namespace") return add_namespace(tool, place);
+    if (is_response_ && (type == "function" || type == "custom"))
+      return check_function(tool, place).and_then([&] {
+        return add_formed(tool, place, {space, type == "custom"});
+      });
+    return refuse_field(place + ".type", "unsupported_parameter",
+                        !is_response_   ? "must be function"
+                        : space.empty() ? "must be function, custom or namespace"
+                                        : "must be function or custom");
+  }
+
+  Parsed<> add_namespace(const Value& space, const std::string& place) {
+    return check_function(space, place).and_then([&]() -> Parsed<> {
+      if (!space.field("tools").is<jinja::List>())
+        return refuse_field(place + ".tools", "invalid_type", "must be a list");
+      about_space_ = text_of(space.field("description"));
+      const Parsed<> added = add_each(space.field("tools"), place + ".tools", space.field("name").text());
+      about_space_.clear();
+      return added;
+    });
+  }
+
+  Parsed<> add_formed(const Value& tool, const std::string& place, const ToolForm& form) {
+    const std::string name = form.shown_name(tool.field("name").text());
+    if (name.size() > kMaxToolNameBytes)
+      return refuse_field(
+          place + ".name", "invalid_value",
+          fmt::format("may have at most {} bytes together with its namespace's", kMaxToolNameBytes - 2));
+    const Parsed<Value> parameters = form.is_custom
+                                         ? parameters_of_custom(tool.field("format"), place + ".format")
+                                         : tool.field("parameters");
+    if (!parameters) return tl::unexpected(parameters.error());
+    Fields function{{"name", name}};
+    // A namespace is described once, in its first tool.
+    if (std::string about = paragraphs(std::exchange(about_space_, {}), text_of(tool.field("description")));
+        !about.empty())
+      function.emplace_back("description", std::move(about));
+    if (is_given(*parameters)) function.emplace_back("parameters", *parameters);
+    function.emplace_back("strict", form.is_custom ? needs_call_ : is_true(tool.field("strict")));
+    tools_.formed.push_back({name, form});
+    return add_shown(function, place, form);
+  }
+
+  Parsed<> add_shown(const Value& function, const std::string& place, const ToolForm& form) {
+    return add_function(function, place, syntax_, tools_).and_then([&]() -> Parsed<> {
+      const std::string& name = tools_.demands.tools.back().name;
+      if (forms_.try_emplace(name, form).first->second == form) return {};
+      return refuse_field(place + ".name", "invalid_value",
+                          fmt::format("and an earlier tool would both be shown to the model as {}", name));
+    });
+  }
+
+  const CallSyntax syntax_;
+  const bool is_response_;
+  const bool needs_call_;
+  Tools tools_;
+  std::map<std::string, ToolForm> forms_;  // by shown name
+  std::string about_space_;
+};
+
+Parsed<> apply_choice(const json& choice, Tools& tools) {
   if (choice == "auto") return {};
+  Demands& demands = tools.demands;
   demands.needs_call = true;
   if (choice != "required") {
     const json* name =
         find_path(choice, find_field(choice, "function") != nullptr ? "function.name" : "name");
-    if (name == nullptr || choice.value("type", json()) != "function")
-      return refuse_field("tool_choice", "unsupported_parameter",
-                          "must be none, auto, required or one function");
-    std::erase_if(demands.tools, [name](const Demands::Tool& tool) { return *name != tool.name; });
+    const json type = name != nullptr ? choice.value("type", json()) : json();
+    if (type != "function" && type != "custom")
+      return refuse_field("tool_choice", "unsupported_parameter", "must be none, auto, required or one tool");
+    // A choice names no namespace, so it allows the tools of that name in all of them.
+    std::map<std::string_view, ToolForm> forms;
+    for (const auto& [shown_name, form] : tools.formed) forms.emplace(shown_name, form);
+    std::erase_if(demands.tools, [&](const Demands::Tool& tool) {
+      const ToolForm form = forms.contains(tool.name) ? forms.at(tool.name) : ToolForm();
+      return *name != form.own_name(tool.name) || form.is_custom != (type == "custom");
+    });
     demands.allows_several_calls = false;
   }
   if (demands.tools.empty())
@@ -111,32 +226,25 @@ Parsed<> apply_choice(const json& choice, Demands& demands) {
   return {};
 }
 
-std::vector<Value> items_of(const Value& value) {
-  return value.is<jinja::List>() ? value.as<jinja::List>()->items : std::vector<Value>();
-}
-
 }  // namespace
 
-Parsed<Tools> parse_tools(const json& body, const Value& ordered, CallSyntax syntax) {
-  Tools tools;
+Parsed<Tools> parse_tools(const json& body, const Value& ordered, CallSyntax syntax, bool is_response) {
   const json* choice = find_field(body, "tool_choice");
-  if (choice != nullptr && *choice == "none") return tools;
+  if (choice != nullptr && *choice == "none") return Tools();
   const json* given = find_field(body, "tools");
   if (given != nullptr && !given->is_array()) return refuse_field("tools", "invalid_type", "must be a list");
   if (given != nullptr && !given->empty() && syntax == CallSyntax::kNone)
     return refuse_field("tools", "unsupported_parameter",
                         "is only for a chat or response, with a model whose way of calling tools is known");
-  for (size_t index = 0; const Value& tool : items_of(ordered.field("tools"))) {
-    const std::string place = fmt::format("tools[{}]", index++);
-    const Parsed<> added = is_hosted(tool) ? Parsed<>() : add_tool(tool, place, syntax, tools);
-    if (!added) return tl::unexpected(added.error());
-  }
-  return (tools.shown.empty() ? true : parse_flag(body, "parallel_tool_calls", true))
-      .and_then([&](bool parallel) {
-        tools.demands.allows_several_calls = parallel;
-        return choice != nullptr ? apply_choice(*choice, tools.demands) : Parsed<>();
-      })
-      .map([&] { return std::move(tools); });
+  const bool needs_call = choice != nullptr && *choice != "auto";
+  return ToolReader(syntax, is_response, needs_call).read(ordered.field("tools")).and_then([&](Tools tools) {
+    return (tools.shown.empty() ? true : parse_flag(body, "parallel_tool_calls", true))
+        .and_then([&](bool parallel) {
+          tools.demands.allows_several_calls = parallel;
+          return choice != nullptr ? apply_choice(*choice, tools) : Parsed<>();
+        })
+        .map([&] { return std::move(tools); });
+  });
 }
 
 }  // namespace moehub

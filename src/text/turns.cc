@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "text/custom_input.h"
 #include "text/jinja/strings.h"
 
 namespace moehub {
@@ -149,18 +150,22 @@ Parsed<Turn> parse_input_item(const json& item, const std::string& place, std::s
     turn.details.reasoning = fields.has_any(field) ? fields.content(field, "\n") : "";
     if (turn.details.reasoning->empty() && fields.has_any("encrypted_content"))
       fields.refuse("encrypted_content", "unsupported_parameter", "is not supported");
-  } else if (type == "function_call") {
-    if (fields.has_any("namespace")) fields.refuse("namespace", "unsupported_parameter", "is not supported");
-    turn.details.calls = {
-        {fields.required_text("call_id"), fields.required_text("name"), fields.required_text("arguments")}};
-  } else if (type == "function_call_output") {
+  } else if (type == "function_call" || type == "custom_tool_call") {
+    const ToolForm form{fields.text("namespace").value_or(""), type == "custom_tool_call"};
+    turn.details.calls = {{fields.required_text("call_id"), form.shown_name(fields.required_text("name")),
+                           form.is_custom ? arguments_for_input(fields.required_text("input"))
+                                          : fields.required_text("arguments"),
+                           form}};
+  } else if (type == "function_call_output" || type == "custom_tool_call_output") {
     turn = {"tool",
             fields.content("output", between_parts),
-            {.answered_call = fields.required_text("call_id")},
+            {.answered_call = fields.required_text("call_id"),
+             .answers_custom_call = type == "custom_tool_call_output"},
             place + ".call_id"};
   } else if (type != "message") {
-    fields.refuse("type", "unsupported_parameter",
-                  "must be message, reasoning, function_call, function_call_output or item_reference");
+    fields.refuse(
+        "type", "unsupported_parameter",
+        "must be message, reasoning, item_reference, or a function_call or custom_tool_call or its output");
   }
   return fields.finish(std::move(turn)).and_then([&](Turn other) {
     return type == "message" ? parse_message(item, place, between_parts) : std::move(other);

@@ -9,13 +9,15 @@
 #include <vector>
 
 #include "text/request_fields.h"
+#include "text/tool_form.h"
 
 namespace moehub {
 
 struct ToolCall {
   std::string id;
-  std::string name;
+  std::string name;       // as the model is shown it
   std::string arguments;  // JSON, unless the answer that made the call was cut short or malformed
+  ToolForm form;
 
   bool operator==(const ToolCall&) const = default;
 };
@@ -25,6 +27,7 @@ struct TurnDetails {
   std::optional<std::string> reasoning;
   std::vector<ToolCall> calls;
   std::string answered_call;  // the call's id, in a tool's turn
+  bool answers_custom_call = false;
 
   bool operator==(const TurnDetails&) const = default;
 };
@@ -47,7 +50,7 @@ constexpr const char* kReasoningNames[] = {"reasoning_content", "reasoning", "th
 
 // A chat's. `between_parts` joins the parts of a message's content.
 Parsed<std::vector<Turn>> parse_messages(const nlohmann::json& messages, std::string_view between_parts);
-// A message, reasoning, a function call or its output, in a response's `input`. `place` is its name in the
+// A message, reasoning, a call or its output, in a response's `input`. `place` is its name in the
 // request, such as input[2].
 Parsed<Turn> parse_input_item(const nlohmann::json& item, const std::string& place,
                               std::string_view between_parts);

@@ -24,7 +24,7 @@ max_completion_tokens max_output_tokens max_tokens messages metadata model n par
 presence_penalty previous_response_id reasoning reasoning.effort reasoning_effort response_format seed
 service_tier stop store stream_options temperature text text.format tool_choice tools top_p truncation
 tools[0].description tools[0].name tools[0].parameters tools[0].strict tools[0].type input[0].arguments
-input[0].call_id input[0].name input[0].type"""
+input[0].call_id input[0].name input[0].namespace input[0].type"""
 HARMLESS = """access_programs background_options image max_tool_calls prediction prompt_cache_key
 prompt_cache_options prompt_cache_options.comparison_response_id prompt_cache_options.mode
 prompt_cache_options.ttl prompt_cache_retention reasoning.generate_summary reasoning.summary safety_identifier
@@ -38,7 +38,6 @@ REFUSED_IN_RESPONSES = {
     "conversation": {"conversation": "a"},
     "function_call": {"function_call": {"name": "f"}},
     "functions": {"functions": [{"name": "f"}]},
-    "input[0].namespace": {"input": [{"type": "function_call", "call_id": "a", "namespace": "b"} | CALL]},
     "moderation": {"moderation": {"model": "a"}},
     "prompt": {"prompt": {"id": "a"}},
     "prompt_cache_options.prewarm": {"prompt_cache_options": {"prewarm": True}},

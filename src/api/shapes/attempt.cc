@@ -61,6 +61,10 @@ uint64_t sum_of_large_integers(const Value& value, uint64_t path) {
 }
 
 bool is_strict(const Value& tool) {
+  const Value members = tool.field("tools");
+  if (const auto* list = members.as<jinja::List>();
+      list != nullptr && are_equal(tool.field("type"), "namespace"))
+    return std::ranges::any_of(list->items, is_strict);
   return is_true(tool.field("strict")) || is_true(tool.field("function").field("strict"));
 }
 

@@ -75,7 +75,7 @@ std::vector<Turn> turns_of_answer(const StreamId& id, const EarlierStream& earli
   std::vector<Turn> turns;
   for (AnswerPart& part : read(true)) {
     part.text = turns.size() < streamed.size() ? streamed[turns.size()].text : "";
-    turns.push_back(turn_of(part, call_id(id, turns.size())));
+    turns.push_back(turn_of(part, call_id(id, turns.size()), format));
   }
   if (turns.empty()) turns.push_back({"assistant"});
   return turns;

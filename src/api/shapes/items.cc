@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "text/custom_input.h"
+
 namespace moehub {
 
 using nlohmann::json;
@@ -13,11 +15,12 @@ std::string call_id(const StreamId& id, size_t index) {
   return fmt::format("call_{}_{}", id.to_string().substr(8), index);
 }
 
-Turn turn_of(const AnswerPart& part, std::string call_id) {
+Turn turn_of(const AnswerPart& part, std::string call_id, const std::optional<AnswerFormat>& format) {
   Turn turn{"assistant"};
   if (part.kind == kText) turn.content = part.text;
   if (part.kind == kReasoning) turn.details.reasoning = part.text;
-  if (part.kind == kCall) turn.details.calls = {{std::move(call_id), part.tool, part.text}};
+  if (part.kind == kCall && format)
+    turn.details.calls = {{std::move(call_id), part.tool, part.text, format->form_of(part.tool)}};
   return turn;
 }
 
@@ -40,12 +43,19 @@ json item_of(const Turn& turn, std::string_view name, std::string_view status) {
   };
   const TurnDetails& details = turn.details;
   if (turn.role == "tool")
-    return item("fco", "function_call_output",
+    return item("fco", details.answers_custom_call ? "custom_tool_call_output" : "function_call_output",
                 {{"call_id", details.answered_call}, {"output", turn.content}});
   if (details.calls.size() == 1 && turn.content.empty()) {
     const ToolCall& call = details.calls[0];
-    return item(item_prefix(kCall), "function_call",
-                {{"call_id", call.id}, {"name", call.name}, {"arguments", call.arguments}});
+    json fields{{"call_id", call.id}, {"name", call.form.own_name(call.name)}};
+    if (!call.form.space.empty()) fields["namespace"] = call.form.space;
+    if (call.form.is_custom) {
+      fields["input"] = CustomInput().read(call.arguments);
+    } else {
+      fields["arguments"] = call.arguments;
+    }
+    return item(item_prefix(kCall), call.form.is_custom ? "custom_tool_call" : "function_call",
+                std::move(fields));
   }
   if (turn.is_only_reasoning()) {
     const json part{{"type", "reasoning_text"}, {"text", *details.reasoning}};

@@ -9,6 +9,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/ids.h"
+#include "text/chat_format.h"
 #include "text/syntax/part_list.h"
 #include "text/turns.h"
 
@@ -21,7 +22,7 @@ constexpr std::string_view item_prefix(AnswerPart::Kind kind) {
   return kind == AnswerPart::Kind::kText ? "msg" : kind == AnswerPart::Kind::kReasoning ? "rs" : "fc";
 }
 
-Turn turn_of(const AnswerPart& part, std::string call_id);
+Turn turn_of(const AnswerPart& part, std::string call_id, const std::optional<AnswerFormat>& format);
 
 // An assistant's turn may have reasoning, text and calls together. Each of these has only one of them.
 std::vector<Turn> items_of(const Turn& turn);

@@ -71,7 +71,7 @@ std::string encoded(const auto& value) {
 bool is_sound(const Tail& tail, size_t turns) {
   const auto are_text = [](const auto&... texts) { return ((valid_utf8(texts) == texts) && ...); };
   const auto is_sound_call = [&](const ToolCall& call) {
-    return are_text(call.id, call.name, call.arguments);
+    return are_text(call.id, call.name, call.arguments, call.form.space);
   };
   const auto are_sound = [&](const TurnDetails& details) {
     return are_text(details.name.value_or(""), details.reasoning.value_or(""), details.answered_call) &&
@@ -85,7 +85,9 @@ bool is_sound(const Tail& tail, size_t turns) {
   return (tail.details.empty() || tail.details.size() == turns) &&
          std::ranges::all_of(tail.details, are_sound) && std::ranges::all_of(tail.handed_on, is_sound_turn) &&
          format.calls <= CallSyntax::kXml && format.start <= AnswerFormat::Start::kInText &&
-         std::ranges::all_of(format.markers, [&](const auto& marker) { return are_text(marker.name); });
+         std::ranges::all_of(format.markers, [&](const auto& marker) { return are_text(marker.name); }) &&
+         std::ranges::all_of(format.formed_tools,
+                             [&](const auto& tool) { return are_text(tool.form.space); });
 }
 
 std::optional<Saved> decode_saved(const std::string& text) {

@@ -9,6 +9,7 @@
 
 #include "api/shapes/items.h"
 #include "api/shapes/wording.h"
+#include "text/custom_input.h"
 
 namespace moehub {
 namespace {
@@ -37,11 +38,6 @@ const char* status_of(Finish finish) {
     default:
       return "failed";
   }
-}
-
-std::string_view events_of(Kind kind) {
-  if (kind == Kind::kCall) return "response.function_call_arguments";
-  return kind == Kind::kText ? "response.output_text" : "response.reasoning_text";
 }
 
 // An answer's items, as far as it has got.
@@ -158,6 +154,17 @@ class ResponseWording final : public Wording {
     std::string* out = nullptr;  // null if it has them all
   };
 
+  bool is_custom_call(const AnswerPart& part) const {
+    const std::optional<AnswerFormat>& format = subject_.presentation.format;
+    return part.kind == Kind::kCall && format && format->form_of(part.tool).is_custom;
+  }
+
+  std::string_view events_of(const AnswerPart& part) const {
+    if (is_custom_call(part)) return "response.custom_tool_call_input";
+    if (part.kind == Kind::kCall) return "response.function_call_arguments";
+    return part.kind == Kind::kText ? "response.output_text" : "response.reasoning_text";
+  }
+
   // An answer that ends with no part gets this, with its last token.
   AnswerPart empty_message(uint32_t index, Token token) const {
     return subject_.tokenizer.bytes_of(token).empty() ? AnswerPart{.tokens = {index}} : AnswerPart();
@@ -197,8 +204,11 @@ class ResponseWording final : public Wording {
       if (growth.is_new && growth.part > 0) close_item(growth.part - 1, output, events);
       if (growth.is_new) open_item(growth.part, {.kind = part.kind, .tool = part.tool}, events);
       const bool is_last = &growth == &growths_.back();
-      append_event(fmt::format("{}.delta", events_of(part.kind)), events, [&] {
-        json delta = in_item(growth.part, part.kind, {{"delta", growth.text}});
+      if (growth.is_new) custom_input_ = {};
+      const std::string text =
+          is_custom_call(part) ? custom_input_.read(growth.text) : std::string(growth.text);
+      append_event(fmt::format("{}.delta", events_of(part)), events, [&] {
+        json delta = in_item(growth.part, part.kind, {{"delta", text}});
         if (part.kind == Kind::kText) delta["logprobs"] = logprobs(growth.tokens);
         if (is_last) delta["token_index"] = index;
         if (is_last && subject_.presentation.token_ids) delta["token_ids"] = unsent_ids_;
@@ -223,9 +233,10 @@ class ResponseWording final : public Wording {
 
   void close_item(size_t index, const Output& output, Events& events) const {
     const AnswerPart& part = output.parts[index];
-    append_event(fmt::format("{}.done", events_of(part.kind)), events, [&] {
+    append_event(fmt::format("{}.done", events_of(part)), events, [&] {
+      if (is_custom_call(part)) return in_item(index, part.kind, {{"input", item(index, output)["input"]}});
       if (part.kind == Kind::kCall)
-        return in_item(index, part.kind, {{"arguments", part.text}, {"name", part.tool}});
+        return in_item(index, part.kind, {{"arguments", part.text}, {"name", item(index, output)["name"]}});
       json text = std::move(item(index, output)["content"][0]);
       text.erase("annotations");
       return in_item(index, part.kind, std::move(text));
@@ -293,7 +304,8 @@ class ResponseWording final : public Wording {
   }
 
   json item(size_t index, const AnswerPart& part, std::string_view status) const {
-    return item_of(turn_of(part, call_id(subject_.id, index)), item_name(index), status);
+    return item_of(turn_of(part, call_id(subject_.id, index), subject_.presentation.format), item_name(index),
+                   status);
   }
 
   json item(size_t index, const Output& output) const {
@@ -373,6 +385,7 @@ class ResponseWording final : public Wording {
   std::vector<Token> unsent_ids_;
   std::vector<AnswerParts::Growth> growths_;  // by the last token
   AnswerPart empty_message_;
+  CustomInput custom_input_;  // of the last part
 };
 
 }  // namespace

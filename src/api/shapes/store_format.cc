@@ -15,6 +15,10 @@ constexpr const char* kXmlUnknown =
     "this model's calls need `store_format` 7 in every group; finish the upgrade, or start the coordinators "
     "that are missing";
 
+constexpr const char* kFormsUnknown =
+    "`namespace` and `custom` tools need `store_format` 7 in every group; finish the upgrade, or start the "
+    "coordinators that are missing";
+
 bool is_upgraded(const GroupTable& table) { return table.all_have_reached(kFormatThatAwaitsCalls); }
 
 // Only an earlier release notes an earlier format in the census. A new cluster's stores begin in one too.
@@ -33,6 +37,7 @@ std::optional<TableNeed> fit_to_store_formats(Request& request, const GroupTable
   AnswerFormat& format = *presentation->format;
   // 0.13.1 could not word such an answer.
   if (format.calls == CallSyntax::kXml && !is_upgraded(table)) return TableNeed{is_upgraded, kXmlUnknown};
+  if (!format.formed_tools.empty() && !is_upgraded(table)) return TableNeed{is_upgraded, kFormsUnknown};
   auto& extras = request.generation.extras;
   const Bytes fork = extras ? fork_of(extras->grammar, format) : Bytes();
   // A coordinator that has not been heard may run 0.13.1, which can be kept from reading but not from
@@ -48,7 +53,8 @@ std::optional<TableNeed> fit_to_store_formats(Request& request, const GroupTable
   }
   if (extras) extras->grammar.insert(extras->grammar.end(), fork.begin(), fork.end());
   // Gateways are upgraded last.
-  if (!fork.empty() || format.calls == CallSyntax::kList || format.calls == CallSyntax::kTagged)
+  if (!fork.empty() || !format.formed_tools.empty() || format.calls == CallSyntax::kList ||
+      format.calls == CallSyntax::kTagged)
     keep_from_earlier_releases(request.presentation);
   return {};
 }

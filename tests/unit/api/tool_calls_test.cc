@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "support/byte_tokenizer.h"
+#include "text/custom_input.h"
 #include "text/grammar/grammar.h"
 #include "unit/api/server_fixture.h"
 
@@ -326,6 +327,130 @@ TEST_F(ToolCallsTest, AFollowUpLeavesOutWhatACancelLeftHeldBack) {
   }
 }
 
+// As Codex CLI offers them.
+class FormedToolsTest : public ToolCallsTest {
+ protected:
+  void SetUp() override {
+    ToolCallsTest::SetUp();
+    tokens_ = tokenizer_->encode(
+        R"(<tool_call>{"name": "patch", "arguments": {"input": "a\n\"b\" \ud83d\ude00"}}</tool_call>)"
+        R"(<tool_call>{"name": "notes__find", "arguments": {"word": "c"}}</tool_call>)"
+        R"(<tool_call>{"name": "notes__add", "arguments": {"input": "d"}}</tool_call>)");
+    tokens_.push_back(kEnd);
+  }
+
+  const json tools_ = json::parse(R"({"tools": [
+      {"type": "custom", "name": "patch", "format": {"type": "grammar", "syntax": "lark", "definition": "start: /.+/"}},
+      {"type": "namespace", "name": "notes", "description": "My notes.", "tools": [
+          {"type": "function", "name": "find", "description": "Finds one."}, {"type": "custom", "name": "add"}]}]})");
+};
+
+TEST_F(FormedToolsTest, AreShownAsFunctionsAndCalledInTheirOwnForms) {
+  json output = answered("responses", tools_)->json()["output"];
+  const std::string prompt = tokenizer_->decode(submit_.request.generation.prompt);
+  EXPECT_THAT(prompt, testing::HasSubstr("start: /.+/"));
+  EXPECT_THAT(prompt,
+              testing::HasSubstr(R"("name": "notes__find", "description": "My notes.\n\nFinds one.")"));
+  for (json& item : output) {
+    for (const char* field : {"id", "call_id", "status"}) item.erase(field);
+  }
+  EXPECT_EQ(output, json::parse(R"([
+      {"type": "custom_tool_call", "name": "patch", "input": "a\n\"b\" \ud83d\ude00"},
+      {"type": "function_call", "namespace": "notes", "name": "find", "arguments": "{\"word\": \"c\"}"},
+      {"type": "custom_tool_call", "namespace": "notes", "name": "add", "input": "d"}])"));
+}
+
+TEST_F(FormedToolsTest, AResponseThatIsCutAnywhereAgreesWithItsEventsAndResumesAlike) {
+  for (size_t length = 1; length <= tokens_.size(); ++length) {
+    const json output = answered("responses", tools_, length)->json()["output"];
+    const std::vector<json> events = read_again("/v1/streams/{}", length)->events();
+    std::vector<std::string> texts(output.size());
+    for (const json& event : events) {
+      if (!event.contains("item_id")) continue;
+      const json& item = output[event["output_index"].get<size_t>()];
+      EXPECT_EQ(event["type"].get<std::string>().starts_with("response.custom_tool_call_input."),
+                item.contains("input"));
+      texts[event["output_index"]] += event.value("delta", "");
+      EXPECT_EQ(event.value("input", item.value("input", "")), item.value("input", ""));
+    }
+    for (size_t i = 0; i < output.size(); ++i) {
+      if (output[i]["type"] == "message") continue;
+      EXPECT_EQ(texts[i], output[i].value("input", output[i].value("arguments", ""))) << length;
+    }
+    const size_t seen = events.size() / 2;
+    ASSERT_EQ(
+        read_again(fmt::format("/v1/responses/{{}}?stream=true&starting_after={}", seen), length)->events(),
+        std::vector(events.begin() + seen + 1, events.end()));
+  }
+}
+
+TEST_F(FormedToolsTest, AFollowUpIsTheSameWithItemsOrAnIdAndListsThem) {
+  const json first = answered("responses", tools_)->json();
+  json results = json::array();
+  for (const json& call : first["output"])
+    results.push_back({{"type", call["type"].get<std::string>() + "_output"},
+                       {"call_id", call["call_id"]},
+                       {"output", "7"}});
+  json items = json::array({{{"role", "user"}, {"content", "hi"}}});
+  items.insert(items.end(), first["output"].begin(), first["output"].end());
+  items.insert(items.end(), results.begin(), results.end());
+  ask("responses", {{"input", items}});
+  const std::string by_items = last_prompt();
+  EXPECT_THAT(by_items, testing::HasSubstr(R"(notes__add "arguments" {"input": "d"})"));
+  control_.clear();
+  ask("responses", {{"input", results}, {"previous_response_id", first["id"]}});
+  replay(submit_, tokens_, Finish::kStop);
+  EXPECT_EQ(last_prompt(), by_items);
+  submit_ = accept();
+  const json listed = read_again("/v1/responses/{}/input_items?order=asc")->json()["data"];
+  ASSERT_EQ(listed.size(), items.size());
+  for (size_t i = 1; i < items.size(); ++i) {
+    for (const auto& [field, value] : items[i].items())
+      EXPECT_TRUE(field == "id" || listed[i][field] == value) << field;
+  }
+}
+
+TEST_F(FormedToolsTest, RefusesWhatIsUnclear) {
+  const std::pair<const char*, const char*> cases[] = {
+      {R"([{"type": "function", "name": "a__b"}, {"type": "namespace", "name": "a", "tools": [{"type": "function", "name": "b"}]}])",
+       "tools[1].tools[0].name"},
+      {R"([{"type": "custom", "name": "a"}, {"type": "function", "name": "a"}])", "tools[1].name"},
+      {R"([{"type": "namespace", "name": "a", "tools": [{"type": "namespace"}]}])", "tools[0].tools[0].type"},
+      {R"([{"type": "namespace", "name": "a"}])", "tools[0].tools"},
+      {R"([{"type": "custom", "name": "a", "format": {"type": "grammar"}}])", "tools[0].format"}};
+  for (const auto& [tools, named] : cases)
+    EXPECT_EQ(ask("responses", {{"tools", json::parse(tools)}})->json()["error"]["param"], named);
+  EXPECT_EQ(ask("chat/completions", tools_)->json()["error"]["param"], "tools[0].type");
+  json forced = tools_;
+  forced["tool_choice"] = {{"type", "function"}, {"name", "patch"}};
+  EXPECT_EQ(ask("responses", forced)->json()["error"]["param"], "tool_choice");
+  forced["tool_choice"]["type"] = "custom";
+  ask("responses", forced);
+  EXPECT_FALSE(last<Submit>().request.generation.extras->grammar.empty());
+}
+
+TEST(CustomInput, AnyTextComesBackHoweverItsArgumentsAreEscapedAndCut) {
+  const char* const characters[] = {"a", " ", "}", "\"", "\\", "\n", "\x01", "u", "é", "😀"};
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 2000; ++trial) {
+    std::string text;
+    for (size_t count = random() % 12; count > 0; --count)
+      text += characters[random() % std::size(characters)];
+    const std::string arguments = trial % 2 == 0 ? arguments_for_input(text)
+                                                 : json{{"input", text}}.dump(1, ' ', /*ensure_ascii=*/true);
+    const size_t cut = random() % arguments.size();
+    CustomInput input;
+    const std::string start = input.read(arguments.substr(0, cut));
+    ASSERT_EQ(start + input.read(arguments.substr(cut)), text) << arguments;
+  }
+}
+
+TEST(CustomInput, LosesNothingOfWhatDoesNotFit) {
+  EXPECT_EQ(CustomInput().read(R"({"patch": "a"})"), R"({"patch": "a"})");
+  EXPECT_EQ(CustomInput().read(R"({"input": "say "hi" \d"})"), R"(say "hi" \d)");
+  EXPECT_EQ(CustomInput().read(R"({"input": "a", "b": 1})"), R"(a", "b": 1})");
+}
+
 TEST_F(ToolCallsTest, RefusesWhatItCannotEnforce) {
   const std::pair<const char*, const char*> cases[] = {
       {R"({"tool_choice": "required", "tools": []})", "tool_choice"},
@@ -357,11 +482,14 @@ TEST_F(ToolCallsTest, RefusesOrTakesAnyValueInAnyPlace) {
       "tool_choice": {"type": "function", "function": {"name": "f"}}, "text": {"format": {"type": "text"}},
       "response_format": {"type": "json_schema", "json_schema": {"schema": {"type": "null"}}},
       "tools": [{"type": "function", "function": {"name": "f", "description": "", "parameters": {"properties": {}},
-                                                  "strict": true}}],
+                                                  "strict": true}},
+                {"type": "namespace", "name": "n", "description": "", "tools": [
+                    {"type": "custom", "name": "c", "format": {"type": "grammar", "syntax": "lark", "definition": ""}}]}],
       "messages": [{"role": "assistant", "content": null, "name": "", "reasoning": "",
                     "tool_calls": [{"id": "", "function": {"name": "", "arguments": ""}}]}],
       "input": [{"type": "reasoning", "summary": [], "content": [{"type": "reasoning_text", "text": ""}]},
                 {"type": "function_call", "call_id": "", "name": "", "arguments": ""},
+                {"type": "custom_tool_call", "call_id": "c", "name": "", "namespace": "", "input": ""},
                 {"type": "function_call_output", "call_id": "", "output": ""}]})");
   const json leaves = body.flatten();
   std::set<std::string> places;
@@ -373,6 +501,7 @@ TEST_F(ToolCallsTest, RefusesOrTakesAnyValueInAnyPlace) {
     for (const json& value : json::parse(R"([null, true, 1e300, "\u0000", [], [null], {}, {"a": [1]}])")) {
       for (const char* route : {"chat/completions", "responses"}) {
         json changed = body;
+        if (route != std::string_view("responses")) changed["tools"].erase(1);
         changed[json::json_pointer(place)] = value;
         control_.clear();
         const ClientPtr client = ask(route, changed);
