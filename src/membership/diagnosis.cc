@@ -118,11 +118,21 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
         avoided > kSlowAvoidedShare && avoidance.has_outlier(avoided)) {
       blame(kTimesTheMedian, "hubs are keeping streams away from it");
     }
+    if (!member.link_fault.empty()) blame(2 * kTimesTheMedian, member.link_fault);
     if (member.report.lags) blame(kTimesTheMedian, "its links lag, so quicker coordinators take its streams");
     if (member.live && straggler.severity > 0) stragglers.push_back(straggler);
   }
   std::ranges::stable_sort(stragglers, std::greater(), &Straggler::severity);
   return stragglers;
+}
+
+void note_link_faults(GroupView& view, BadLinks& bad_links, Micros gap_us, Micros now) {
+  std::vector<Address> workers;
+  for (const Member& member : view.members()) {
+    if (member.live && member.is_worker()) workers.push_back(Address::of(member.id));
+  }
+  bad_links.judge(workers, gap_us / view.model().layers, now);
+  for (const Address worker : workers) view.find(worker.node())->link_fault = bad_links.fault_of(worker);
 }
 
 std::vector<std::string> find_pending_changes(const GroupView& view) {

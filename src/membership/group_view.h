@@ -49,6 +49,7 @@ struct Member {
   std::optional<Micros> held_up_at;
   Micros longest_hold_up = 0;  // of those that soon followed another
   bool overdue = false;        // it is live only because its host may be busy, so its copies are in doubt
+  std::string link_fault;      // why work in step avoids it
 
   bool is_worker() const { return config.role == Role::kWorker; }
   // It can be counted on to go on serving.

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "groups/gossiper.h"
 #include "membership/coverage_watch.h"
+#include "membership/diagnosis.h"
 #include "membership/drain_commands.h"
 #include "membership/drain_state.h"
 #include "membership/gateway_files.h"
@@ -203,6 +204,7 @@ class Membership::Impl {
     is_cut_off_ = now - reached_most_at_ > kOutreachedPatience;
     ledger_.fade(elapsed);
     own_lag.tick(std::llround(ledger_.mean_gap()), now);
+    note_link_faults(view, bad_links_, ledger_.mean_gap(), now);
     const uint64_t tokens = ledger_.totals().hubs.tokens;
     const double rate =
         static_cast<double>(tokens - std::exchange(tokens_at_tick_, tokens)) * kSecond / elapsed;
@@ -280,6 +282,7 @@ class Membership::Impl {
   const Lane hub_lanes_;
   NodeFacts facts_;
   Ledger ledger_;
+  BadLinks bad_links_{delays};
   Proposer proposer_;
   GatewayFiles gateways_;
   DrainCommands commands_;

@@ -18,7 +18,7 @@ constexpr size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr size_t kReadBytes = 256 << 10;
 constexpr uint32_t kReadsPerTurn = 8;  // so that one flooding peer cannot hold the lane
 // Less than this is done before another thread could have joined in.
-constexpr size_t kLeastSharedBytes = 64 << 10;
+constexpr size_t kLeastSharedBytes = 16 << 10;
 constexpr Micros kFirstBackoff = 2 * kMillisecond;
 constexpr Micros kLongestBackoff = 250 * kMillisecond;
 constexpr Micros kBackoffWhenRefused = kSecond;
@@ -262,13 +262,15 @@ bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_
     }
     if (is_message) batch_.push_back({std::move(*frame), stamp ? stamp->sent : 0});
   }
-  if (stamp) peer.transits.note(*stamp, arrived + delay_);
+  Micros held_up = 0;  // on the wire, beyond the last write's time there
   for (auto& [frame, own_stamp] : batch_) {
     const uint32_t earlier_by = own_stamp ? stamp->sent - own_stamp : 0;
     const Micros own_arrival = std::max(arrived - earlier_by, std::min(arrived, previous_look));
+    held_up = std::max(held_up, own_arrival - (arrived - earlier_by));
     peer.last_due = std::max(peer.last_due, own_arrival + delay_);
     arrived_.hold(peer.last_due, peer.address, std::move(frame));
   }
+  if (stamp) peer.transits.note(*stamp, arrived + held_up + delay_);
   batch_.clear();
   return !link.frame_too_large();
 }

@@ -24,6 +24,7 @@ class Laggards {
     return judge(unfelt_us);
   }
   bool lags(size_t part, Address holder) const;
+  const std::vector<Address>& peers() const { return peers_; }
 
  private:
   using Reading = LinkDelays::Reading;

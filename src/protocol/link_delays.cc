@@ -46,7 +46,17 @@ bool LinkDelays::is_quicker_through_here(Address from, Address to, Micros now) {
   return is_far_slower(link.round_trip_us, read(from).at_worst() + read(to).at_worst());
 }
 
+Toll LinkDelays::toll_of(Address worker) const {
+  if (worker == transport_.self()) return own_toll();
+  const auto found = links_.find(worker);
+  return found == links_.end() ? Toll{} : found->second.toll;
+}
+
 void LinkDelays::on_message(const Envelope& envelope) {
+  if (meter_ && !is_local(envelope.from)) {
+    if (const std::optional<Micros> round_trip = transport_.round_trip(envelope.from))
+      meter_->add(envelope.from, *round_trip, envelope.body.size(), clock_.now());
+  }
   envelope.handle<AskDelay>([&](const AskDelay& ask) {
     if (!ask.peer || is_local(ask.peer)) return;
     Link& link = links_[ask.peer];
@@ -60,9 +70,12 @@ void LinkDelays::on_message(const Envelope& envelope) {
     found->second.round_trip_us = told.round_trip_us;
     ++version_;
   });
-  answer_sounding(envelope, clock_, transport_);
+  if (envelope.kind == Sounding::kKind) answer_sounding(envelope, clock_, transport_, own_toll());
   envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) {
-    if (links_.contains(envelope.from)) add_sample(envelope.from, echo.sent_at);
+    const auto found = links_.find(envelope.from);
+    if (found == links_.end()) return;
+    found->second.toll = echo.toll;
+    add_sample(envelope.from, echo.sent_at);
   });
 }
 

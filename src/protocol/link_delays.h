@@ -7,6 +7,7 @@
 
 #include "protocol/delays.h"
 #include "protocol/steady_delay.h"
+#include "protocol/toll_meter.h"
 
 namespace moehub {
 
@@ -53,6 +54,11 @@ class LinkDelays final : public Actor {
   // Whether the link between two other lanes is far slower than their links to this one, as `from` last told
   // it. Asking keeps that up to date.
   bool is_quicker_through_here(Address from, Address to, Micros now);
+  // For a worker in step. From then on its echoes tell its toll.
+  void measure_toll() { meter_.emplace(); }
+  Toll own_toll() const { return meter_ ? meter_->read(clock_.now()) : Toll{}; }
+  // As the worker last told it.
+  Toll toll_of(Address worker) const;
   // Changes whenever a reading does.
   uint32_t version() const { return version_; }
 
@@ -67,6 +73,7 @@ class LinkDelays final : public Actor {
     uint32_t surprises = 0;   // samples in a row
     uint32_t unanswered = 0;  // probes since the last echo
     Micros silence = 0;
+    Toll toll;
     std::set<Address> askers;  // to be told of its next large change
   };
   struct Hearsay {
@@ -84,6 +91,7 @@ class LinkDelays final : public Actor {
   Transport& transport_;
   std::map<Address, Link> links_;
   std::map<std::pair<Address, Address>, Hearsay> others_links_;
+  mutable std::optional<TollMeter> meter_;
   uint32_t version_ = 0;
   Micros next_round_ = 0;
   Micros probed_at_ = 0;

@@ -4,7 +4,7 @@
 #include <array>
 #include <cstddef>
 
-#include "base/clock.h"
+#include "base/probation.h"
 
 namespace moehub {
 
@@ -35,11 +35,10 @@ class SteadyDelay {
     std::ranges::sort(sorted_);
     const Micros value = std::clamp(value_, sorted_.front(), sorted_.back());
     if (is_far_slower(value_, value)) {
-      if (now < rose_at_ + hold_) return;
-      fell_at_ = now;
+      if (!probation_.is_over(now)) return;
+      probation_.note_return(now);
     } else if (count_ > kSamples && is_far_slower(value, value_)) {
-      hold_ = now < fell_at_ + kRelapse ? std::clamp(2 * hold_, kFirstHold, kLongestHold) : 0;
-      rose_at_ = now;
+      probation_.begin(kTerms, now);
     }
     value_ = value;
   }
@@ -53,22 +52,18 @@ class SteadyDelay {
   // More samples like the latest would move it enough to matter.
   bool may_move(Micros now) const {
     return !is_known() || is_far_slower(latest(), value_, true) ||
-           (is_far_slower(value_, latest(), true) && now >= rose_at_ + hold_);
+           (is_far_slower(value_, latest(), true) && probation_.is_over(now));
   }
 
  private:
   // A narrow link is quick whenever it has no work. So after each relapse it is believed later.
-  static constexpr Micros kRelapse = 2 * kSecond;
-  static constexpr Micros kFirstHold = kSecond;
-  static constexpr Micros kLongestHold = 16 * kSecond;
+  static constexpr Probation::Terms kTerms{.relapse = 2 * kSecond, .first = kSecond, .longest = 16 * kSecond};
 
   std::array<Micros, kSamples> samples_{};
   std::array<Micros, kSamples> sorted_{};
   size_t count_ = 0;
   Micros value_ = 0;
-  Micros rose_at_ = 0;
-  Micros fell_at_ = -kNever;
-  Micros hold_ = 0;
+  Probation probation_;
 };
 
 }  // namespace moehub

@@ -10,6 +10,26 @@ void Faults::lag_node() {
   delay_for_a_while({any_node().id});
 }
 
+// In step the others then do without that worker, until its links have long been sound.
+void Faults::lose_packets() {
+  MOEHUB_PROBE("fault.lossy_links");
+  const SimNode& worker = *dice_.pick(cluster_.workers);
+  const auto set_loss = [this, &worker](double out, double in) {
+    const LinkDelay usual = cluster_.scenario.delay;
+    for (const SimNode& other : cluster_.nodes) {
+      network_.set_delay(worker.id, other.id, {usual.least, usual.jitter, out});
+      network_.set_delay(other.id, worker.id, {usual.least, usual.jitter, in});
+    }
+  };
+  cluster_.note("the links of {} lose packets", worker.name);
+  cluster_.slow_peer_delay = std::max(cluster_.slow_peer_delay, 4 * LinkDelay().resend);
+  set_loss(dice_.pick({0.0, 0.01, 0.1}), dice_.pick({0.01, 0.1}));
+  const Micros time = dice_.duration(2 * kSecond, 10 * kSecond);
+  for (uint32_t users = dice_.between(2, 30); users > 0; --users)
+    after(time * dice_.between(0, 1000) / 1000, [this] { clients_.add_user(); });
+  after(time, [set_loss] { set_loss(0, 0); });
+}
+
 void Faults::move_site_away() {
   MOEHUB_PROBE("fault.distant_site");
   std::set<NodeId> far;

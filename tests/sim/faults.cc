@@ -49,6 +49,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                             &Faults::reset_links,
                             &Faults::slow_link,
                             &Faults::lag_node,
+                            &Faults::lose_packets,
                             &Faults::move_site_away,
                             &Faults::slow_cores,
                             &Faults::lose_site,

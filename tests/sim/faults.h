@@ -54,6 +54,7 @@ class Faults {
   void reset_links();
   void slow_link();
   void lag_node();
+  void lose_packets();
   void move_site_away();
   void slow_cores();
   void damage_disk();

@@ -31,6 +31,8 @@ class SimNetwork;
 struct LinkDelay {
   Micros least = 150;
   Micros jitter = 50;
+  double loss = 0;  // the share of writes that must be sent again, and hold up those behind them
+  Micros resend = 21 * kMillisecond;
 };
 
 // Lives as long as its network, also across crashes.
@@ -78,7 +80,7 @@ class SimLane final : public Transport, public Clock {
     bool blocked = false;
     LinkDelay delay;
     uint64_t departures = 0;  // but for those that a lane without actors refuses
-    Micros transit = 0;       // of the latest packet
+    Micros transit = 0;       // of the oldest packet that came with the latest
   };
 
   void run_on();
@@ -343,6 +345,9 @@ class SimNetwork {
     if (!link.packets.empty() && link.packets.back().due >= now_ + link.delay.least) {
       packet.due = link.packets.back().due;
     }
+    const bool begins_write = link.packets.empty() || link.packets.back().sent_at != now_;
+    if (begins_write && link.delay.loss > 0 && random_() % 1'000'000 < link.delay.loss * 1'000'000)
+      packet.due += link.delay.resend;
     link.packets.push_back(std::move(packet));
     if (link.packets.size() == 1) schedule_carry(link);
   }
@@ -358,11 +363,11 @@ class SimNetwork {
   void carry(Link& link) {
     if (carry_time(link) > now_) return schedule_carry(link);
     if (link.blocked) return reset(link);
+    link.transit = now_ - link.packets.front().sent_at;
     while (carry_time(link) <= now_) {
       Packet& packet = link.packets.front();
       if (link.to->actors_.empty() && !packet.link_down) report_broken(reverse_of(link));
       link.departures += !link.to->actors_.empty();
-      link.transit = now_ - packet.sent_at;
       arrive(*link.to, std::move(packet));
       link.packets.pop_front();
     }

@@ -14,7 +14,6 @@ void Destinations::on_plan(OwnerPlan plan) {
 }
 
 void Destinations::choose(uint32_t layer, Tick tick, Micros now) {
-  holders_.follow_delays(now);
   const OwnerPlan& plan = plans_[layer];
   for (const PartId shard : holders_.shards_in(layer)) {
     const auto experts = context_.layout.shard(shard).experts();

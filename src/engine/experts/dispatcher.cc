@@ -24,7 +24,9 @@ Dispatcher::Dispatcher(const EngineContext& context)
       destinations_(context, holders_),
       lockstep_(context, holders_),
       steward_(context, holders_),
-      next_call_(std::mt19937_64(context.seed)() >> 1) {}
+      next_call_(std::mt19937_64(context.seed)() >> 1) {
+  if (in_step_ && context.transport.self().lane() == kControlLane) context.delays.measure_toll();
+}
 
 void Dispatcher::dispatch(LayerExchange& exchange) {
   const TimedZone zone(Zone::kPacking);
@@ -43,6 +45,7 @@ void Dispatcher::dispatch(LayerExchange& exchange) {
 
 Dispatcher::Calls Dispatcher::deal(LayerExchange& exchange, std::span<const ExpertChoice> visits,
                                    Micros now) {
+  holders_.follow_delays(lockstep_.layer_us(), now);
   destinations_.choose(exchange.layer, exchange.tick, now);
   Calls calls;
   for (const ExpertChoice& visit : visits) {

@@ -11,6 +11,7 @@ ExpertHolders::ExpertHolders(const EngineContext& context, Micros probe_interval
       holders_(context.layout.part_count()),
       quick_holders_(holders_),
       laggards_(context.delays),
+      bad_links_(context.delays),
       runners_(context.layout.spans.size()),
       teams_(context.layout.spans.size()),
       are_all_here_(teams_.size()),
@@ -42,7 +43,8 @@ bool ExpertHolders::on_roster(const Roster& roster) {
   return true;
 }
 
-void ExpertHolders::follow_delays(Micros now) {
+void ExpertHolders::follow_delays(Micros layer_us, Micros now) {
+  bad_links_.judge(laggards_.peers(), layer_us, now);
   if (laggards_.refresh(now)) leave_out_laggards();
 }
 
@@ -117,7 +119,7 @@ int ExpertHolders::doubt(Address address, Micros now) {
     context_.transport.send(address, ExpertCall{});
     server.shunned_until = now + probe_interval_;
   }
-  return server.silent + (now < server.shunned_until);
+  return server.silent + (now < server.shunned_until || bad_links_.has(address));
 }
 
 }  // namespace moehub

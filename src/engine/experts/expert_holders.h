@@ -8,6 +8,7 @@
 
 #include "engine/context.h"
 #include "engine/experts/silence.h"
+#include "protocol/bad_links.h"
 #include "protocol/laggards.h"
 #include "protocol/roster.h"
 
@@ -33,7 +34,7 @@ class ExpertHolders {
   bool on_roster(const Roster& roster);
   const std::vector<PartId>& shards_in(uint32_t layer) const { return shards_[layer]; }
   // Call it whenever there is work.
-  void follow_delays(Micros now);
+  void follow_delays(Micros layer_us, Micros now);
   // But for those that lag.
   const std::vector<Address>& of(PartId shard) const { return quick_holders_[shard]; }
   const std::vector<Address>& runners(PartId span) const { return runners_[span]; }
@@ -53,7 +54,8 @@ class ExpertHolders {
  private:
   void form_teams();
   void leave_out_laggards();
-  // 0 for a server to lean on, 1 for one that is behind a hub or was silent lately, 2 for one that is silent.
+  // 0 for a server to lean on, 2 for one that is silent, and 1 for one that was so lately, is behind a hub or
+  // has bad links.
   int doubt(Address address, Micros now);
 
   EngineContext context_;
@@ -63,6 +65,7 @@ class ExpertHolders {
   std::vector<std::vector<Address>> holders_;  // of shards, by part
   std::vector<std::vector<Address>> quick_holders_;
   Laggards laggards_;
+  BadLinks bad_links_;
   std::set<Address> lagging_;                  // for any shard
   std::vector<std::vector<Address>> runners_;  // by span
   std::vector<std::vector<Address>> teams_;    // by span

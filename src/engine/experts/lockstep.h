@@ -44,6 +44,7 @@ class Lockstep {
   // What the probes say, if any have come back.
   Micros idle_round_trip_us(PartId span) const;
   ExpertCosts expert_costs() const { return costs_; }
+  Micros layer_us() const { return patience_.layer_us(); }
   Micros patience() const { return patience_.us(); }
 
  private:

@@ -65,6 +65,7 @@ class Patience {
   explicit Patience(Micros least) : least_(least) {}
 
   void add_layer(Micros took) { layer_.add(std::min(took, 2 * us())); }
+  Micros layer_us() const { return layer_.mean(); }
   Micros us() const { return std::clamp(2 * layer_.mean(), least_, kMostPatience * least_); }
 
  private:

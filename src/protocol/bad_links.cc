@@ -1,0 +1,79 @@
+#include "protocol/bad_links.h"
+
+#include <vector>
+
+#include <fmt/core.h>
+
+#include "base/probe.h"
+#include "base/quantile.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kLookPeriod = 50 * kMillisecond;
+// By then a change that all links share shows in every worker's figure.
+constexpr Micros kTimeToConvict = 750 * kMillisecond;
+constexpr Micros kLeastFeltToll = 500;
+// For stalls only. Those on the way out show only while a worker has much to send.
+constexpr Probation::Terms kTerms{.relapse = 10 * kSecond, .first = 8 * kSecond, .longest = 64 * kSecond};
+
+}  // namespace
+
+bool BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros now) {
+  if (now < next_look_) return false;
+  // A suspicion from before a rest says nothing about the time between.
+  const bool has_rested = now > std::exchange(next_look_, now + kLookPeriod) + kTimeToConvict;
+  std::vector<Micros> tolls;
+  std::vector<uint32_t> sizes;
+  for (const Address worker : workers) {
+    const Toll toll = delays_.toll_of(worker);
+    if (toll.us() == 0) continue;
+    tolls.push_back(toll.us());
+    sizes.push_back(toll.write_bytes);
+  }
+  // So at most about a quarter are left out, which costs about a fifth of a layer.
+  usual_us_ = quantile(std::move(tolls), 0.75);
+  const Micros unfelt_us = std::max(unfelt_delay(layer_us, 1), kLeastFeltToll);
+  const double usual_bytes = std::max(quantile(std::move(sizes), 0.5), 1U);
+  bool changed = false;
+  for (const Address worker : workers) {
+    const Toll toll = delays_.toll_of(worker);
+    // Large writes, as for a prompt, take longer on a sound link too.
+    const double its_due = usual_us_ * std::max(1.0, toll.write_bytes / usual_bytes);
+    const double allowance = (its_due / 4 + unfelt_us) / (has(worker) ? 2 : 1);
+    const bool seems_bad = toll.us() > its_due + allowance;
+    if (!seems_bad && !suspects_.contains(worker)) continue;
+    Suspect& suspect = suspects_[worker];
+    if (seems_bad) {
+      suspect.toll_us = toll.us();
+      suspect.stalls = toll.stalls_us > (toll.us() - usual_us_) / 2;
+    }
+    if (has_rested) suspect.since = kNever;
+    changed |= follow(suspect, seems_bad, now);
+  }
+  return changed;
+}
+
+std::string BadLinks::fault_of(Address worker) const {
+  if (!has(worker)) return {};
+  const Suspect& suspect = suspects_.at(worker);
+  return fmt::format("its links {}, which adds {:.1f} ms to a layer, against {:.1f} ms for most workers",
+                     suspect.stalls ? "lose or delay packets" : "have a long round trip",
+                     suspect.toll_us / 1000.0, usual_us_ / 1000.0);
+}
+
+bool BadLinks::follow(Suspect& suspect, bool seems_bad, Micros now) {
+  suspect.since = seems_bad ? std::min(suspect.since, now) : kNever;
+  if (!suspect.is_bad && now - suspect.since >= kTimeToConvict) {
+    MOEHUB_PROBE("delays.bad_links_avoided");
+    if (suspect.stalls) suspect.probation.begin(kTerms, now);
+  } else if (suspect.is_bad && !seems_bad && suspect.probation.is_over(now)) {
+    suspect.probation.note_return(now);
+  } else {
+    return false;
+  }
+  suspect.is_bad = !suspect.is_bad;
+  return true;
+}
+
+}  // namespace moehub

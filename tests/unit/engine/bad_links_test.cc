@@ -1,0 +1,113 @@
+// In step every layer waits for every worker, so links that are only a little worse set everybody's pace.
+
+#include "base/probe.h"
+#include "engine_cluster.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+constexpr NodeId kFirst = EngineCluster::kFirstWorker;
+constexpr uint32_t kWorkers = 7;
+constexpr LinkDelay kSound{600, 100};
+constexpr LinkDelay kLossy{600, 100, 0.01};
+constexpr LinkDelay kLong{1500, 100};
+
+ModelConfig narrow_model() {
+  ModelConfig model = *find_preset("tiny");
+  model.layers = 24;
+  model.vocabulary = 64;
+  return model;
+}
+
+Layout one_stage(const ModelConfig& model) {
+  Layout layout = make_layout({LayoutKind::kMixed, 1, kWorkers}, model);
+  layout.in_step = true;
+  return layout;
+}
+
+uint64_t verdicts() { return probe_counts()["delays.bad_links_avoided"]; }
+
+class BadLinksInStep : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    cluster_.give_every_worker(0);
+    network_.set_delay(kSound);
+    cluster_.start_many(kWorkers, 4, 2000);
+    network_.run_for(kSecond);
+    healthy_ = tokens_in(kSecond);
+  }
+
+  void set_links(LinkDelay out, LinkDelay in) {
+    for (NodeId other = EngineCluster::kHub; other < kFirst + kWorkers; ++other) {
+      network_.set_delay(victim_, other, out);
+      network_.set_delay(other, victim_, in);
+    }
+  }
+
+  double tokens_in(Micros duration) {
+    size_t tokens = 0;
+    network_.on_send = [&](Address, const Envelope& envelope) {
+      envelope.handle<TokensMade>([&](const TokensMade& made) { tokens += made.tokens.size(); });
+    };
+    network_.run_for(duration);
+    network_.on_send = nullptr;
+    return 1.0 * tokens * kSecond / duration;
+  }
+
+  bool victim_runs_streams_within(Micros limit) {
+    const auto runs = std::make_shared<bool>();
+    network_.on_send = [this, runs](Address, const Envelope& envelope) {
+      *runs |= envelope.from.node() == victim_ && envelope.kind == BatchDone::kKind;
+    };
+    return network_.run_until([&] { return *runs; }, limit);
+  }
+
+  ModelConfig model_ = narrow_model();
+  EngineCluster cluster_{one_stage(model_), kWorkers, 2, GetParam(), model_};
+  SimNetwork& network_ = cluster_.network;
+  NodeId victim_ = kFirst + GetParam() % kWorkers;
+  double healthy_ = 0;
+};
+
+TEST_P(BadLinksInStep, CostLittleAfterThreeSecondsAndTheirWorkerReturnsWhenTheyMend) {
+  const LinkDelay fault = GetParam() % 2 == 0 ? kLossy : kLong;
+  set_links(fault, fault);
+  network_.run_for(3 * kSecond);
+  EXPECT_GT(tokens_in(4 * kSecond), healthy_ / 1.15);
+  network_.set_delay(kSound);
+  EXPECT_TRUE(victim_runs_streams_within(15 * kSecond));
+}
+
+TEST_P(BadLinksInStep, ThatLoseOnlyOneWayAreTriedEverMoreRarely) {
+  GetParam() % 2 == 0 ? set_links(kLossy, kSound) : set_links(kSound, kLossy);
+  network_.run_for(3 * kSecond);
+  EXPECT_GT(tokens_in(12 * kSecond), healthy_ / 1.3);
+}
+
+TEST_P(BadLinksInStep, StandInForAFrozenHolder) {
+  set_links(kLong, kLong);
+  network_.run_for(2 * kSecond);
+  network_.pause(kFirst + (victim_ - kFirst + (GetParam() % 2 == 0 ? 1 : kWorkers - 1)) % kWorkers);
+  cluster_.control().longest_pause = 0;
+  EXPECT_GT(tokens_in(kSecond), healthy_ / 4);
+  EXPECT_LT(cluster_.control().longest_pause, 250 * kMillisecond);
+}
+
+TEST_P(BadLinksInStep, AreNotFoundWhereAllAreAlikeOrOneStopsForAMoment) {
+  const uint64_t before = verdicts();
+  for (const LinkDelay all : {kLossy, kSound, kLong, LinkDelay{600, 8 * kMillisecond}, kSound}) {
+    network_.set_delay(all);
+    network_.run_for(2 * kSecond);
+  }
+  network_.isolate(victim_);
+  network_.run_for(300 * kMillisecond);
+  network_.heal();
+  network_.run_for(2 * kSecond);
+  EXPECT_EQ(verdicts(), before);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BadLinksInStep, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace moehub
