@@ -105,10 +105,10 @@ class alignas(kCacheLine) HeadGroup {
   int32_t* out_;
 };
 
-template <uint32_t Size, uint32_t Heads, size_t Sharers>
+template <uint32_t Size, uint32_t Heads, size_t Sharers, bool SparesCaches = false>
 __attribute__((noinline)) void attend_groups(std::span<HeadGroup<Size, Heads>> groups, PageRun own,
                                              PageRun next, const RowCheckOf<Size>& unbegun, int32_t* scratch) {
-  using Fetcher = PlaneFetcher<Size, Sharers>;
+  using Fetcher = PlaneFetcher<Size, Sharers, SparesCaches>;
   using PageScores = typename HeadGroup<Size, Heads>::PageScores;
   // With fewer, fetching them costs more than it gains.
   constexpr size_t kMostScoreBytesAtHand = 3 << 20;
@@ -148,13 +148,15 @@ __attribute__((noinline)) void attend_groups(std::span<HeadGroup<Size, Heads>> g
 template <uint32_t Size, uint32_t Heads>
 __attribute__((noinline)) void attend_rows(std::span<const Attention> rows, size_t first, const PageRun& next,
                                            const RowCheckOf<Size>& check, int32_t* scratch) {
+  // Only a model with such small heads has weights that fit in the caches.
+  const auto attend_alone = is_amd_processor() ? attend_groups<Size, Heads, 1, Size == kTile> : attend_groups<Size, Heads, 1>;
   while (first + Heads <= rows[0].heads) {
     boost::container::static_vector<HeadGroup<Size, Heads>, kMostGroups> groups;
     for (; first + Heads <= rows[0].heads && groups.size() + rows.size() <= kMostGroups; first += Heads) {
       for (const Attention& row : rows) groups.emplace_back(row, first);
     }
     const size_t count = groups.size();
-    const auto attend = count == 1            ? attend_groups<Size, Heads, 1>
+    const auto attend = count == 1            ? attend_alone
                         : count < kMostGroups ? attend_groups<Size, Heads, 2>
                                               : attend_groups<Size, Heads, kMostGroups>;
     attend({groups.data(), count}, PageRun(rows.front(), rows.back()), next, check, scratch);

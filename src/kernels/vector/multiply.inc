@@ -225,13 +225,14 @@ void multiply_in_place(const Product& product, const uint8_t* upcoming) {
   const size_t ahead = std::min(kPrefetchBytes, matrix.bytes());
   const uint8_t* turn = matrix.data + (matrix.bytes() - ahead);
   const size_t ahead_after_turn = reinterpret_cast<uintptr_t>(upcoming) - reinterpret_cast<uintptr_t>(turn);
-  __builtin_prefetch(upcoming);
-  __builtin_prefetch(upcoming + kCacheLine);
   const uint8_t* panel = matrix.data;
   const bool fetches_far = product.row_count > kRowsAtOnce && matrix.panel_bytes() > 4 * kPrefetchBytes;
   for (uint32_t first = 0; first < matrix.outputs; first += PackedMatrix::kPanelOutputs) {
     const uint32_t width = std::min(PackedMatrix::kPanelOutputs, matrix.outputs - first);
     PanelCheck check(panel, MatrixForm::kByBlocks);
+    // The products fetch nothing while they pass a header.
+    const uintptr_t skipped = reinterpret_cast<uintptr_t>(panel) + (panel < turn ? ahead : ahead_after_turn);
+    Fetcher(skipped, kBlockHeaderBytes).step();
     for (size_t done = 0; done < width;) {
       Strip strip{.weights = panel + kBlockHeaderBytes + 4 * done,
                   .scales = panel + sizeof(int16_t) * done,

@@ -36,21 +36,23 @@ MOEHUB_INLINE const uint8_t* plane_at(size_t turn, const PageRun& own, const Pag
 //
 // AMD's processors drop a fetch for which they have no room, and their own fetching, which would make up for that,
 // loses its way at a plane's end. So lines are asked for one at a time, and twice (journal/dropped-fetches.md).
-template <uint32_t Size, size_t Sharers>
+// tile_fetcher.inc says what it is to spare the caches.
+template <uint32_t Size, size_t Sharers, bool SparesCaches>
 class PlaneFetcher {
  public:
   static constexpr size_t kLinesReadInAStep = Sharers;
   // More sharers ask so slowly that few are dropped.
   static constexpr bool kAsksTwice = Sharers <= 2;
   // To the near plane, and from there to the far one.
-  static constexpr size_t kTurnsAhead = std::max<size_t>(kCachePrefetchBytes / kPlaneBytes<Size>, 1);
+  static constexpr size_t kTurnsAhead =
+      std::max<size_t>((Sharers == 1 ? kPrefetchBytes : kCachePrefetchBytes) / kPlaneBytes<Size>, 1);
 
   MOEHUB_INLINE PlaneFetcher(const uint8_t* near, const uint8_t* far, size_t sharer)
       : near_(near + sharer % Sharers * kPart), far_(far + sharer % Sharers * kPart) {}
 
   MOEHUB_INLINE void step() {
-    __builtin_prefetch(near_);
-    if (kAsksTwice) __builtin_prefetch(far_);
+    __builtin_prefetch(near_, 0, kLocality);
+    if (kAsksTwice) __builtin_prefetch(far_, 0, kLocality);
     // Or GCC would gather a loop's fetches at its start.
     asm volatile("");
     near_ += kCacheLine;
@@ -59,6 +61,7 @@ class PlaneFetcher {
 
  private:
   static constexpr size_t kPart = kPlaneBytes<Size> / Sharers;
+  static constexpr int kLocality = SparesCaches ? 0 : 3;
 
   const uint8_t* near_;
   const uint8_t* far_;

@@ -4,21 +4,24 @@
 
 constexpr uint32_t kVisitsAtOnce = 4;
 
-// Fetches up to kVisitsAtOnce experts side by side, a little at a time.
-struct ExpertFetcher {
-  const uint8_t* const* experts;
-  size_t count;
-  size_t offset = 0;
-
-  template <size_t Bytes>
-  MOEHUB_INLINE void step() {
-    MOEHUB_UNROLL for (size_t i = 0; i < kVisitsAtOnce; ++i) {
-      if (i >= count) break;
-      MOEHUB_UNROLL for (size_t line = 0; line < Bytes; line += kCacheLine)
-          __builtin_prefetch(experts[i] + offset + line);
-    }
-    offset += Bytes;
+// Fetches kVisitsAtOnce experts side by side, a line of each at a time, since fetches in a burst are dropped.
+class ExpertFetcher {
+ public:
+  // If too few are `wanted`, the rest is the one `at_hand`, so that no step has a branch.
+  MOEHUB_INLINE ExpertFetcher(std::span<const uint8_t* const> wanted, const uint8_t* at_hand) {
+    MOEHUB_UNROLL for (size_t i = 0; i < kVisitsAtOnce; ++i) experts_[i] = i < wanted.size() ? wanted[i] : at_hand;
   }
+
+  MOEHUB_INLINE void step() {
+    MOEHUB_UNROLL for (const uint8_t* const expert : experts_) __builtin_prefetch(expert + offset_);
+    offset_ += kCacheLine;
+    // Or GCC would gather a loop's fetches at its start.
+    asm volatile("" : "+r"(offset_));
+  }
+
+ private:
+  const uint8_t* experts_[kVisitsAtOnce];
+  size_t offset_ = 0;
 };
 
 struct RowAndPanel {
@@ -34,7 +37,7 @@ template <uint32_t Outputs, uint32_t Inputs>
 MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher,
                                  Vec& parity, const auto& deliver) {
   constexpr size_t kRows = ShortInputs::kRowsAtOnce;
-  fetcher.step<kBlockHeaderBytes>();
+  MOEHUB_UNROLL for (size_t i = 0; i < kBlockHeaderBytes; i += kCacheLine) fetcher.step();
   ShortInputs inputs;
   MOEHUB_UNROLL for (size_t i = 0; i < kVisitsAtOnce; ++i)
       inputs.put<Inputs>(i * Inputs, factors_of(std::min(i, count - 1)).inputs);
@@ -47,22 +50,35 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
     }
     Vec sums[kRows][Outputs / kLanes];
     Vec parities[kRows] = {};
-    const auto multiply = [&](bool are_the_same) __attribute__((always_inline)) {
-      Vec weights{};
+    const auto multiply = [&](bool are_the_same, bool checks) __attribute__((always_inline)) {
+      Vec latest[kRows] = {};
+      bool is_second[kRows] = {};
       const auto read = [&](size_t i, const uint8_t* from) __attribute__((always_inline)) {
-        return are_the_same && i > 0 ? weights : weights = load_checked(from, parities[i]);
+        if (!checks) return load(from);
+        if (are_the_same && i > 0) return latest[0];
+        const Vec weights = load_once(from);
+        if (is_second[i]) parities[i] = add_to_parity(parities[i], latest[i], weights);
+        is_second[i] = !is_second[i];
+        return latest[i] = weights;
       };
       const auto weights_of = [&](size_t i, size_t v) {
         return factors[are_the_same ? 0 : i].panel + kBlockHeaderBytes + v * sizeof(Vec);
       };
       inputs.multiply<Inputs>(first * Inputs, corrections, weights_of, 4 * Outputs, sums, [&](size_t line) __attribute__((always_inline)) {
-        constexpr size_t kBytes = ShortInputs::kInputsInAStep * Outputs;
-        if (line * kCacheLine % kBytes == 0) fetcher.step<kRows * kBytes / kVisitsAtOnce>();
+        if (line % (kVisitsAtOnce / kRows) == 0) fetcher.step();
+        // They are so anyway, but GCC would not see that in a loop.
+        MOEHUB_UNROLL for (bool& each : is_second) each &= line != 0;
       }, read);
       for (size_t i = 1; are_the_same && i < kRows; ++i) parities[i] = parities[0];
     };
     // Loads are the limit, and the same weights need half as many.
-    factors[0].panel == factors[kRows - 1].panel ? multiply(true) : multiply(false);
+    if (factors[0].panel != factors[kRows - 1].panel) {
+      multiply(false, true);
+    } else if (kRows > 1 || factors[0].is_last_use) {
+      multiply(true, true);
+    } else {
+      multiply(true, false);
+    }
     MOEHUB_UNROLL for (size_t i = 0; i < kRows; ++i) {
       const Strip strip{.scales = factors[i].panel, .inputs = Inputs};
       MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v) sums[i][v] =
@@ -147,10 +163,10 @@ __attribute__((flatten)) void visit_experts(const SmallExperts job) {
     const size_t next_end = std::min(first + 2 * kVisitsAtOnce, count);
     const size_t due =
         std::max<size_t>(job.visits[next_end - 1].expert + 1, next_end * experts_per_visit >> 16);
-    const ExpertFetcher fetcher{job.experts.data() + fetched, std::min<size_t>(due - fetched, kVisitsAtOnce)};
-    fetched += fetcher.count;
+    const std::span wanted = job.experts.subspan(fetched, std::min<size_t>(due - fetched, kVisitsAtOnce));
+    fetched += wanted.size();
     visit_some<Hidden>(job, job.visits.subspan(first, std::min<size_t>(count - first, kVisitsAtOnce)),
-                       fetcher, gate_up, parity);
+                       {wanted, job.experts[job.visits[first].expert]}, gate_up, parity);
   }
   if (across<Xor>(parity)[0] != 0) [[unlikely]] report_flipped_expert(job);
 }
