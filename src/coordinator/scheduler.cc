@@ -101,8 +101,11 @@ void Scheduler::share_out(const MemberLoad& own) {
   const BudgetShare share = share_of(policy_, budget, members, self, hubs_);
   admissions_.people.set_max_running(share.streams);
   admissions_.flex.set_max_running(share.flex_streams);
-  for (size_t hub = 0; hub < hubs_.size(); ++hub)
-    transport_.send(Address::of(self_, kFirstHubLane + hub), share.hubs[hub]);
+  for (size_t hub = 0; hub < hubs_.size(); ++hub) {
+    Allowance allowance = share.hubs[hub];
+    allowance.group_streams = state_.group.people.running + state_.group.hubs.flex_decoding;
+    transport_.send(Address::of(self_, kFirstHubLane + hub), allowance);
+  }
 }
 
 }  // namespace moehub

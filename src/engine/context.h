@@ -12,6 +12,7 @@
 namespace moehub {
 
 class ThreadPool;
+class ScriptedGuesses;
 
 // The threads and the disk that a lane's engine may use. Without an executor the lane computes.
 struct EngineMachine {
@@ -20,6 +21,7 @@ struct EngineMachine {
   // Both or neither. The executor has one thread.
   CheckpointDisk* disk = nullptr;
   Executor* disk_executor = nullptr;
+  ScriptedGuesses* guesses = nullptr;  // only in tests
 };
 
 // What the engine's actors on one lane share. All of it outlives them.

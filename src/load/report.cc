@@ -84,6 +84,8 @@ json server_json(const ServerFigures& server) {
           {"bytes_per_token", server.ratio("/link_bytes", "/tokens")},
           {"hedged_steps_per_token", server.ratio("/hedged_steps", "/tokens")},
           {"reused_prompt_tokens", server.counter("/reused_prompt_tokens")},
+          {"guessed_tokens", server.counter("/guessed_tokens")},
+          {"accepted_tokens", server.counter("/accepted_tokens")},
           {"replays", server.counter("/replays")},
           {"time_budget_us", time_budget_us(server)}};
 }
@@ -183,6 +185,7 @@ std::string report_table(const BenchReport& report) {
         "saving {:.2f}",
         ms("wire") + ms("queue") + ms("compute") + ms("sample") + ms("paced"), ms("wire"), ms("queue"),
         ms("compute"), ms("sample"), ms("paced"), ms("save"));
+    row("Speculation", "{:.3f} tokens guessed and {:.3f} accepted for each made", server.ratio("/guessed_tokens", "/tokens"), server.ratio("/accepted_tokens", "/tokens"));
     row("Repeated work", "{:.3f} hedged steps a token, {} replays", server.ratio("/hedged_steps", "/tokens"),
         server.counter("/replays"));
   }

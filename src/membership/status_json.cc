@@ -169,6 +169,8 @@ Json counters_json(const Ledger::Totals& totals) {
   return {{"tokens", totals.hubs.tokens},
           {"prompt_tokens", totals.hubs.prompt_tokens},
           {"reused_prompt_tokens", totals.hubs.reused_prompt_tokens},
+          {"guessed_tokens", totals.hubs.guessed_tokens},
+          {"accepted_tokens", totals.hubs.accepted_tokens},
           {"replays", totals.hubs.replays},
           {"link_bytes", totals.link_bytes},
           {"hedged_steps", totals.hedged_steps},

@@ -155,9 +155,10 @@ std::optional<Steering> TokenChoice::steering_at(const SteeredStream& stream, ui
   if (extras.repetition_penalty != Sampling::kOne) first = 0;
   places_.resize(vocabulary);
   for (size_t i = first; i < position; ++i) {
-    uint32_t& place = places_[stream.text[i]];
+    const Token token = i < stream.text.size() ? stream.text[i] : stream.guessed[i - stream.text.size()];
+    uint32_t& place = places_[token];
     if (place == 0) {
-      steering.penalized.push_back({stream.text[i]});
+      steering.penalized.push_back({token});
       place = steering.penalized.size();
     }
     steering.penalized[place - 1].uses += i >= stream.prompt_length;

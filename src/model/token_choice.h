@@ -29,6 +29,7 @@ struct SteeredStream {
   std::span<const Token> text;  // the whole prompt and the answer so far, if it scores or has_penalties()
   uint32_t prompt_length = 0;
   std::span<const uint64_t> allowed;  // a TokenMask, if the stream has a grammar
+  std::span<const Token> guessed;     // taken to follow `text`
 };
 
 // What is done to a range of one position's logits before its token is drawn.

@@ -151,6 +151,12 @@ std::vector<ConfigKey<C>> with_cut_keys(std::vector<ConfigKey<C>> keys) {
   return keys;
 }
 
+ConfigKey<Settings> speculation_key() {
+  const auto name = [](Speculation it) -> std::string_view { return it == Speculation::kAuto ? "auto" : "off"; };
+  return worded_key<Settings>("speculation", R"("auto" or "off")", &Settings::speculation,
+                              one_of<Speculation>({Speculation::kAuto, Speculation::kOff}, name), name);
+}
+
 // Files of 0.13.1 may ask for a seventh API lane, whose number is now the supply lane's. They get six.
 std::vector<ConfigKey<Settings>> with_released_api_lanes(std::vector<ConfigKey<Settings>> keys) {
   auto& read = std::ranges::find(keys, "api_lanes", &ConfigKey<Settings>::name)->read;
@@ -184,7 +190,7 @@ const std::vector<ConfigKey<Settings>>& setting_keys() {
 #define MOEHUB_DURATION_KEY(name, value, least, most) \
   number_key<Settings>(#name "_s", &Settings::name, least, most, kSecond),
   static const std::vector<ConfigKey<Settings>> keys =
-      with_released_api_lanes({MOEHUB_SETTINGS(MOEHUB_COUNT_KEY, MOEHUB_DURATION_KEY)});
+      with_released_api_lanes({MOEHUB_SETTINGS(MOEHUB_COUNT_KEY, MOEHUB_DURATION_KEY) speculation_key()});
   return keys;
 }
 

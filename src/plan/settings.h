@@ -75,12 +75,15 @@ namespace moehub {
 // The most that drain_time can be, and time to exit. `moehub drain` and the units in deploy/ wait this long.
 constexpr uint32_t kLongestStopSeconds = 3630;
 
+enum class Speculation : uint8_t { kAuto, kOff };
+
 struct Settings {
 #define MOEHUB_COUNT_FIELD(name, value, least, most) uint32_t name = (value);
 #define MOEHUB_DURATION_FIELD(name, value, least, most) Micros name = static_cast<Micros>((value) * kSecond);
   MOEHUB_SETTINGS(MOEHUB_COUNT_FIELD, MOEHUB_DURATION_FIELD)
 #undef MOEHUB_COUNT_FIELD
 #undef MOEHUB_DURATION_FIELD
+  Speculation speculation = Speculation::kAuto;
 
   // A worker's streams go on elsewhere, so it need not wait for them to end.
   Micros worker_drain_time() const { return std::min(drain_time, move_time); }

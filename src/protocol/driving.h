@@ -152,6 +152,8 @@ struct HubReport {
   uint64_t sample_us = 0;
   uint64_t paced_us = 0;  // streams waited at the hub for their turn
   std::vector<RunnerTimes> runners;
+  uint64_t guessed_tokens = 0;
+  uint64_t accepted_tokens = 0;  // of those
 };
 
 }  // namespace moehub

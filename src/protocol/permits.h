@@ -10,6 +10,7 @@
 
 #include "base/request.h"
 #include "protocol/caches.h"
+#include "protocol/guesses.h"
 
 namespace moehub {
 
@@ -32,12 +33,14 @@ struct Permit {
   Sampling sampling;
   std::optional<Extras> extras;  // without the grammar
   bool needs_masks = false;
-  // The stream's tokens from `text_from` on: all of them if it has penalties, else those of its open block.
+  // The stream's tokens from `text_from` on: all of them if it has penalties, else at least those of its open
+  // block. Guesses come from these.
   uint32_t text_from = 0;
   std::vector<Token> text;
   BlockName last_block{};  // as in BlockNames
   Micros created_wall = 0;
   bool flex = false;
+  GuessPrices prices;
 
   uint32_t length() const { return text_from + text.size(); }
 };
@@ -48,6 +51,7 @@ struct PermitChange {
   uint32_t until = 0;
   uint32_t masked_position = 0;
   std::vector<uint64_t> mask;  // a TokenMask for the token at that position, or none
+  GuessPrices prices;
 };
 
 struct PermitChanges {

@@ -63,7 +63,8 @@ struct StatusQuery {
 //                "models_of_lists": ["16 digits"] (of keyed lists that are not yet saved whole)}] (that ask
 //                this one),
 //  "spares": 0,
-//  "counters": {"tokens", "prompt_tokens", "reused_prompt_tokens", "replays", "link_bytes", "hedged_steps",
+//  "counters": {"tokens", "prompt_tokens", "reused_prompt_tokens", "guessed_tokens", "accepted_tokens",
+//               "replays", "link_bytes", "hedged_steps",
 //               "timed_steps", "step_us", "wire_us", "sample_us", "paced_us", "timed_saves", "save_us",
 //               "spans": [{"steps", "queue_us", "compute_us"}]}}
 //

@@ -12,6 +12,7 @@
 #include "plan/layout.h"
 #include "protocol/actor.h"
 #include "protocol/caches.h"
+#include "protocol/guesses.h"
 
 namespace moehub {
 
@@ -60,11 +61,13 @@ struct StepBatch {
   std::vector<HopTime> times;  // of the spans before `span`
   std::vector<Step> steps;
   Bytes hidden;  // a row for each position of each step
+  std::vector<Guess> guesses;  // by step, or none
 };
 
 // What a runner has done under a Permit.
 struct DrawnToken {
-  std::vector<uint32_t> entry;  // as in AnswerLayout, or none if the hub is to draw it
+  // As in AnswerLayout: the step's, and one more for each guessed token that it bore out. None if the hub draws.
+  std::vector<uint32_t> entry;
   // Its step is in a batch with the next serial and the same route, and has the next stamp.
   bool goes_on = false;
 };
@@ -77,6 +80,7 @@ struct BatchDone {
   std::vector<Step> steps;
   ByteView hidden;
   std::vector<DrawnToken> drawn;  // by step, or none
+  std::vector<Guess> guesses;     // by step, or none
 };
 
 }  // namespace moehub

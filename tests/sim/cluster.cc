@@ -54,10 +54,16 @@ SimCluster::SimCluster(Workload& shared, uint64_t seed, ScenarioOptions options,
       boot_dice_(~seed),
       reboot_percent_(boot_dice_.pick({0, 0, 30, 100})),
       verbose_(verbose) {
+  // The other seeds have the product's drafter.
+  if (Dice(seed + 1).one_in(2)) {
+    guesses_ = std::make_unique<KnownAnswers>(shared.model().vocabulary, seed);
+    for (const Workload::Sample& sample : shared.samples()) guesses_->add(sample.generation.prompt, sample.answer.tokens);
+  }
   network.set_delay(scenario.delay);
   network.link_timeout = scenario.link_timeout;
   network.turn_time = dice.duration(5, 2 * scenario.delay.least);
   network.on_send = [this](Address to, const Envelope& envelope) {
+    guess_checks_.observe(envelope);
     for (const auto& observe : observers) observe(to, envelope);
   };
   for (const NodeConfig& config : scenario.config.nodes) add_node(config);
@@ -102,7 +108,7 @@ void SimCluster::start(SimNode& node) {
     process.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, scenario.disk_latency);
     process.worker = std::make_unique<WorkerActors>(
         process.spec, lane, lane, *process.loader, node.witness_disk,
-        EngineMachine{nullptr, process.executor.get(), &node.checkpoints, process.disk_executor.get()});
+        EngineMachine{nullptr, process.executor.get(), &node.checkpoints, process.disk_executor.get(), guesses_.get()});
     host(lane, process.worker->actors());
     return track_outage(Outage::Kind::kNoLayer, false);
   }
@@ -116,7 +122,7 @@ void SimCluster::start(SimNode& node) {
     Transport* way_out = &hub;
     if (std::ranges::find(coordinators, &node) - coordinators.begin() < scenario.broken_machines)
       way_out = &process.tampered_lanes.emplace_back(hub, miscompute);
-    EngineMachine machine;
+    EngineMachine machine{.guesses = guesses_.get()};
     if (weights.span) {
       machine.disk = &node.hub_checkpoints[index];
       machine.disk_executor =

@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "sim/scenario.h"
+#include "sim/guess_checks.h"
 #include "sim/workload.h"
+#include "support/known_answers.h"
 #include "support/memory_store.h"
 #include "support/memory_witness_disk.h"
 #include "support/sim_executor.h"
@@ -171,6 +173,8 @@ class SimCluster {
   void end_suspension(SimNode& node);
   void track_outage(Outage::Kind kind, bool out);
 
+  std::unique_ptr<KnownAnswers> guesses_;
+  GuessChecks guess_checks_{std::bind_front(&SimCluster::violation, this)};
   Dice boot_dice_;
   const uint32_t reboot_percent_;  // of the coordinators' crashes
   const bool verbose_;

@@ -93,6 +93,17 @@ void CacheDesk::keep_rows(const CachePtr& cache, const StepBatch& batch, const S
   checkpoints_.note_step(*cache, end - from, batch.is_inside_prompt || end < step.position + step.count, now);
 }
 
+// They complete no block, so the disk has nothing to do.
+void CacheDesk::confirm_rows(const CachePtr& cache, const Hop& hop, const Step& step,
+                             std::span<const Token> tokens, Micros now) {
+  const RowBlock block{cache->rows().length(), step.position, true};
+  if (!cache->confirm(tokens, step.position)) return;
+  MOEHUB_PROBE("guess.rows_confirmed");
+  if (!hop.mirrors.front()) return;
+  confirmed_rows_.clear();
+  mirror_.add(cache, step, hop, block, cache->rows().export_block(block, confirmed_rows_), now);
+}
+
 Micros CacheDesk::poll(Micros now) {
   claims_.poll(now);
   // The disk comes last, since the others give it work.

@@ -31,6 +31,9 @@ class CacheDesk {
   // Passes on the `rows` that a step has just computed, from position `from`, to the mirrors and the disk.
   void keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
                  SealedRows rows, Micros now);
+  // After begin_step(). Keeps the guessed rows of `tokens`, which the step follows, and passes them on.
+  void confirm_rows(const CachePtr& cache, const Hop& hop, const Step& step, std::span<const Token> tokens,
+                    Micros now);
 
  private:
   EngineContext context_;
@@ -44,6 +47,7 @@ class CacheDesk {
   Mirror mirror_;
   Usher usher_;
   MirrorRows mirror_rows_;
+  Bytes confirmed_rows_;
 };
 
 }  // namespace moehub

@@ -8,6 +8,7 @@ namespace moehub {
 
 SpanCache* CacheRows::prepare_to_write(uint32_t from, uint32_t end, bool with_window_layers) {
   written_from_ = from;
+  guessed_.clear();
   const uint32_t open_block = length_ / kBlockRows;
   const bool has_its_pages = length_ % kBlockRows != 0 && window_from_ < length_;
   if (has_its_pages && from / kBlockRows == open_block && blocks_for(end) == open_block + 1) return &storage_;
@@ -63,6 +64,27 @@ void CacheRows::note_written(uint32_t end) {
   lease_.hold_windows(window_from_ / kBlockRows, whole_blocks);
 }
 
+uint32_t CacheRows::room_to_guess(uint32_t end) const {
+  return end > length_ ? std::min(kBlockRows - 1 - end % kBlockRows, lease_.capacity() - end) : 0;
+}
+
+void CacheRows::prepare_to_guess(uint32_t end, std::span<const Token> tokens) {
+  MOEHUB_CHECK(tokens.size() <= room_to_guess(end));
+  if (end % kBlockRows == 0) prepare_to_write(written_from_, end + tokens.size());
+  guessed_from_ = end;
+  guessed_.assign(tokens.begin(), tokens.end());
+}
+
+bool CacheRows::confirm(std::span<const Token> tokens, uint32_t end) {
+  const bool were_right = guessed_from_ == length_ && length_ + tokens.size() == end &&
+                          std::ranges::mismatch(tokens, guessed_).in1 == tokens.end();
+  guessed_.clear();
+  if (!were_right) return false;
+  written_from_ = length_;
+  note_written(end);
+  return true;
+}
+
 void CacheRows::share(uint32_t block, LayerKind kind) {
   storage_.place_imported();
   BlockHalf& half = lease_.blocks()[block]->halves[kind];
@@ -110,6 +132,7 @@ void CacheRows::take_blocks(uint32_t count, bool with_window_layers) {
 void CacheRows::drop_pages() {
   storage_.drop_all_pages();
   full_pages_ahead_.clear();
+  guessed_.clear();
   length_ = window_from_ = 0;
 }
 

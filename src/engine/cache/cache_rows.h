@@ -10,6 +10,9 @@ namespace moehub {
 
 // A stream's pages, and which of its positions are valid: [0, length) in full layers, and [window_from,
 // length) in window layers. A block's pages are its own until they are full, and then the store's.
+//
+// Guessed rows lie past `length`, where nothing exports, offers, shares or saves them. They never replace a
+// valid row or fill a block, and only confirm() makes them valid.
 class CacheRows {
  public:
   // Small pages of full layers are taken so many bytes at a time, and thus lie together. Scattered, each cost
@@ -34,6 +37,13 @@ class CacheRows {
   // For a batch that will write positions [from, end), which it can reach. Follow it with note_written().
   SpanCache* prepare_to_write(uint32_t from, uint32_t end, bool with_window_layers = true);
   void note_written(uint32_t end);
+  // How many guessed rows may follow a write that ends there.
+  uint32_t room_to_guess(uint32_t end) const;
+  // After prepare_to_write(): the batch will also write the rows of these tokens, from `end` on.
+  void prepare_to_guess(uint32_t end, std::span<const Token> tokens);
+  // `tokens` are the stream's true ones just before `end`. True if the guessed rows were made from them, and
+  // so have become valid. Any other guessed row is forgotten.
+  bool confirm(std::span<const Token> tokens, uint32_t end);
 
   // The block must be valid here. Appends to `out`.
   SealedRows export_block(RowBlock block, Bytes& out) const;
@@ -50,6 +60,8 @@ class CacheRows {
   uint32_t length_ = 0;
   uint32_t window_from_ = 0;
   uint32_t written_from_ = 0;
+  uint32_t guessed_from_ = 0;
+  std::vector<Token> guessed_;
   BlockLease lease_;
   mutable SpanCache storage_;                 // an export first places the rows that wait
   std::vector<PageSetPtr> full_pages_ahead_;  // the next is last

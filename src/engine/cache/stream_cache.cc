@@ -21,6 +21,13 @@ void StreamCache::begin_step() {
   stage_ = Stage::kBusy;
 }
 
+bool StreamCache::confirm(std::span<const Token> tokens, uint32_t end) {
+  MOEHUB_CHECK(stage_ == Stage::kBusy);
+  if (!rows_.confirm(tokens, end)) return false;
+  drop_outputs();
+  return true;
+}
+
 uint32_t StreamCache::prepare_step(const Step& step, std::span<uint8_t> hidden) {
   if (!can_step(step.position)) {
     MOEHUB_CHECK(step.position == 0);
@@ -39,10 +46,11 @@ uint32_t StreamCache::prepare_step(const Step& step, std::span<uint8_t> hidden) 
   return known;
 }
 
-SpanCache* StreamCache::lend(uint32_t end) {
+SpanCache* StreamCache::lend(uint32_t end, std::span<const Token> guessed) {
   MOEHUB_CHECK(stage_ == Stage::kBusy);
   stage_ = Stage::kLent;
   SpanCache* storage = rows_.prepare_to_write(next_position_, end);
+  if (!guessed.empty()) rows_.prepare_to_guess(end, guessed);
   storage->prefetch_tables(std::exchange(next_position_, end));
   return storage;
 }

@@ -9,6 +9,7 @@
 
 #include "engine/cache/cache_rows.h"
 #include "engine/context.h"
+#include "engine/guess/drafter.h"
 #include "protocol/permits.h"
 
 namespace moehub {
@@ -21,6 +22,7 @@ using Juniority = std::pair<bool /*flex*/, uint64_t /*driver*/>;
 struct HeldPermit : Permit {
   uint32_t masked_position = 0;
   std::vector<uint64_t> mask;
+  Drafter drafter;
   bool was_cut_short = false;
   bool is_in_use = false;  // by a draw, whose thread may be reading it
 };
@@ -62,10 +64,13 @@ class StreamCache {
   bool can_step(uint32_t position) const { return earliest() <= position && position <= rows_.length(); }
 
   void begin_step();
+  // Straight after that. As in CacheRows.
+  bool confirm(std::span<const Token> tokens, uint32_t end);
   // The step can be taken here, or starts from position 0, which needs no rows. If this span's outputs for
   // its first rows are still kept, they replace those rows of `hidden`, and their number is returned.
   uint32_t prepare_step(const Step& step, std::span<uint8_t> hidden);
-  SpanCache* lend(uint32_t end);
+  // For the positions before `end`, and then for `guessed`, which rows().room_to_guess() must allow.
+  SpanCache* lend(uint32_t end, std::span<const Token> guessed = {});
   // The step has made `outputs` for the positions before `end`. The last `outputs_to_keep` rows are kept, so
   // that a prompt can step back further than the rings reach.
   void note_result(uint32_t end, ByteView outputs, size_t row_bytes, uint32_t outputs_to_keep);

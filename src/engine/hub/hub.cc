@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/actors.h"
+#include "engine/guess/acceptance.h"
 #include "engine/hub/permits.h"
 #include "engine/hub/recovery.h"
 #include "engine/hub/room_finder.h"
@@ -34,7 +35,7 @@ class Hub final : public Actor {
         watch_(context, routes_),
         trials_(context, head, routes_),
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
-        sender_(context, head, streams_, flights_, report_,
+        sender_(context, head, streams_, routes_, flights_, report_,
                 {std::bind_front(&Recovery::keep_to_track, &recovery_), std::bind_front(&Hub::permit, this)}),
         permits_(context),
         tokens_(context, head, streams_, routes_, report_,
@@ -80,7 +81,10 @@ class Hub final : public Actor {
       routes_.set_pace(from, state.pace);
       watch_.on_state(from, state, now_);
     });
-    envelope.handle<Roster>([&](const Roster& roster) { routes_.on_roster(roster); });
+    envelope.handle<Roster>([&](const Roster& roster) {
+ routes_.on_roster(roster);
+ sender_.on_roster(roster);
+});
     envelope.handle<PassOn>([&](const PassOn& letter) {
       if (routes_.is_holder(letter.to.node()))
         context_.transport.send(letter.to, PassedOn{from, letter.kind, letter.body});
@@ -224,6 +228,7 @@ class Hub final : public Actor {
         done_.steps.size() == 1 && done_.hidden.size() == done_.steps[0].count * row_bytes_;
     const size_t step_bytes = has_all_rows ? done_.hidden.size() : row_bytes_;
     if (done_.hidden.size() != done_.steps.size() * step_bytes) return;
+    if (!are_well_formed(done_.guesses, done_.steps.size(), row_bytes_)) return;
     std::optional<Flight> flight = flights_.land(done_, now_);
     if (!flight) return;
     sender_.note_landed(*flight, now_);
@@ -232,6 +237,7 @@ class Hub final : public Actor {
       report_.step_us += (now_ - flight->sent_at) * done_.steps.size();
     }
     done_.drawn.resize(done_.steps.size());
+    done_.guesses.resize(done_.steps.size());
     Flight lap{.decoding = true, .lap_serial = done_.serial + 1};
     size_t index = 0;
     for (const Ticket& ticket : flight->streams) {
@@ -239,7 +245,7 @@ class Hub final : public Actor {
       if (was_run && done_.drawn[index].goes_on) lap.streams.push_back(ticket);
       if (HubStream* stream = streams_.find(ticket); stream && was_run) {
         on_step_done(*stream, done_.steps[index], done_.hidden.subspan(index * step_bytes, step_bytes),
-                     done_.drawn[index]);
+                     done_.drawn[index], done_.guesses[index]);
       } else if (stream) {
         recovery_.locate(*stream, now_);
       }
@@ -251,7 +257,7 @@ class Hub final : public Actor {
   }
 
   // `rows` are the step's last.
-  void on_step_done(HubStream& stream, const Step& step, ByteView rows, const DrawnToken& drawn) {
+  void on_step_done(HubStream& stream, const Step& step, ByteView rows, const DrawnToken& drawn, Guess& guess) {
     const uint32_t end = step.position + step.count;
     if (end <= stream.confirmed || end > stream.sent) return;
     // The piece before it may have been lost or overtaken.
@@ -266,11 +272,13 @@ class Hub final : public Actor {
     stream.confirmed = end;
     stream.progress_at = now_;
     if (end < stream.tokens.size()) return context_.transport.send(control_, RowsComputed{stream.id, end});
+    report_.guessed_tokens += guess.tokens.size();
+    stream.borne_out = 0;
     if (drawn.goes_on) sender_.note_gone_on(stream, now_);
-    if (!drawn.entry.empty()) return tokens_.accept(stream, drawn.entry, now_);
+    if (!drawn.entry.empty()) return tokens_.accept(stream, drawn.entry, guess, now_);
     // The runner will lack this token.
     stream.permitted_until.reset();
-    tokens_.add(stream, rows.last(row_bytes_));
+    tokens_.add(stream, rows.last(row_bytes_), std::move(guess));
   }
 
   void on_token(HubStream& stream, Finish finish, Micros now) {
@@ -285,7 +293,10 @@ class Hub final : public Actor {
 
   // A stream that should move or wait comes back with its next token.
   void permit(HubStream& stream) {
-    permits_.update(stream, sender_.lets_run_free(stream) && recovery_.may_keep_its_route(stream, now_));
+    const bool may_go_on = sender_.lets_run_free(stream) && recovery_.may_keep_its_route(stream, now_);
+    // Only the hub guesses for a stream with a grammar, since only it can draw from such rows.
+    const bool needs_hub = stream.matcher && !sender_.guess_for(stream).empty();
+    permits_.update(stream, may_go_on && !needs_hub, sender_.prices_for(stream));
     if (stream.matcher) tokens_.find_mask_early(stream);
   }
 

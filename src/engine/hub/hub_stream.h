@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/answer_layout.h"
+#include "engine/guess/drafter.h"
 #include "engine/hub/room_growth.h"
 #include "engine/hub/start_point.h"
 #include "protocol/block_names.h"
@@ -75,6 +76,9 @@ struct HubStream {
   std::unique_ptr<const Extras> extras;
   std::unique_ptr<Matcher> matcher;  // if it has a grammar
   uint32_t last_mask_work = 0;
+  Drafter drafter;
+  std::shared_ptr<const Guess> guess;  // of its latest step, if the hub draws from that
+  uint32_t borne_out = 0;  // of that step's guessed tokens, so far
 
   Micros created_wall = 0;
   BlockNames block_names;

@@ -14,32 +14,39 @@ constexpr uint32_t kTextForEachStep = 1024;
 
 }  // namespace
 
-void Permits::update(HubStream& stream, bool may_go_on) {
+void Permits::update(HubStream& stream, bool may_go_on, const GuessPrices& hubs_prices) {
+  static const GuessPrices kNone;
+  const GuessPrices& prices = stream.matcher ? kNone : hubs_prices;
   const uint32_t length = stream.tokens.size();
   const uint32_t until =
       may_go_on ? std::min(length + kMostPermittedSteps, stream.prompt_length + stream.saved + kRunAhead) : 0;
   const std::optional<uint32_t> before = stream.permitted_until;
-  const bool is_running_out = before < length + kMostPermittedSteps / 2;
+  const bool is_running_out = before < length + kMostPermittedSteps / 2 || stream.borne_out > 0;
   if (before && (until == *before || (until > *before && !is_running_out))) return;
   if (!before) {
     // The change ends any permit that the runner has kept from an earlier attempt.
-    if (!grant(stream, until)) add_change(stream);
+    if (!grant(stream, until, prices)) add_change(stream);
     return;
   }
   stream.permitted_until = until;
   if (!may_go_on) MOEHUB_PROBE("draw.permit_ended");
-  add_change(stream);
+  add_change(stream).prices = prices;
 }
 
-bool Permits::grant(HubStream& stream, uint32_t until) {
+bool Permits::grant(HubStream& stream, uint32_t until, const GuessPrices& prices) {
   const Address runner = stream.route.back().primary;
   const uint32_t length = stream.tokens.size();
   const bool needs_all_text = stream.extras && has_penalties(*stream.extras);
-  const uint32_t text_from = needs_all_text ? 0 : length / kBlockRows * kBlockRows;
-  const size_t biases = stream.extras ? stream.extras->biases.size() : 0;
-  const size_t bytes = (length - text_from) * sizeof(Token) + biases * sizeof(LogitBias);
-  if (length < stream.next_permit_at || !has_room_for(bytes, context_.transport, runner)) return false;
-  stream.next_permit_at = length + (length - text_from) / kTextForEachStep;
+  const size_t bias_bytes = stream.extras ? stream.extras->biases.size() * sizeof(LogitBias) : 0;
+  const auto has_room = [&](uint32_t tokens) {
+    return has_room_for(tokens * sizeof(Token) + bias_bytes, context_.transport, runner);
+  };
+  // Guesses can do with less.
+  const bool may_guess = context_.settings.speculation == Speculation::kAuto && !stream.matcher && !stream.precedence.flex;
+  const bool sends_all_text = (needs_all_text || may_guess) && length >= stream.next_permit_at && has_room(length);
+  if (!sends_all_text && (needs_all_text || !has_room(length % kBlockRows))) return false;
+  const uint32_t text_from = sends_all_text ? 0 : length / kBlockRows * kBlockRows;
+  if (sends_all_text) stream.next_permit_at = length + length / kTextForEachStep;
   stream.permitted_until = until;
   stream.block_names.extend(stream.tokens);
   context_.transport.send(runner,
@@ -56,7 +63,8 @@ bool Permits::grant(HubStream& stream, uint32_t until) {
                                  .text = {stream.tokens.begin() + text_from, stream.tokens.end()},
                                  .last_block = stream.block_names.last(),
                                  .created_wall = stream.created_wall,
-                                 .flex = stream.precedence.flex});
+                                 .flex = stream.precedence.flex,
+ .prices = prices});
   return true;
 }
 

@@ -15,7 +15,7 @@ class Permits {
   explicit Permits(const EngineContext& context) : context_(context) {}
 
   // Unless it `may_go_on`, the runner only draws the next token.
-  void update(HubStream& stream, bool may_go_on);
+  void update(HubStream& stream, bool may_go_on, const GuessPrices& prices = {});
   // Once the stream's matcher has found what may come next.
   void send_mask(const HubStream& stream);
   // Sends the changes.
@@ -23,7 +23,7 @@ class Permits {
 
  private:
   // False if the link cannot spare the room now. The hub then draws this token.
-  bool grant(HubStream& stream, uint32_t until);
+  bool grant(HubStream& stream, uint32_t until, const GuessPrices& prices);
   PermitChange& add_change(const HubStream& stream);
 
   EngineContext context_;

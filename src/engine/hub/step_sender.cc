@@ -1,5 +1,8 @@
 #include "engine/hub/step_sender.h"
 
+#include "engine/guess/acceptance.h"
+#include "engine/guess/prices.h"
+
 namespace moehub {
 namespace {
 
@@ -8,11 +11,12 @@ constexpr size_t kMostBatchBytes = kMaxMessageBytes / 4;
 }  // namespace
 
 StepSender::StepSender(const EngineContext& context, const HeadWeights& head, const HubStreams& streams,
-                       Flights& flights, HubReport& report, Callbacks callbacks)
+                       const RouteTable& routes, Flights& flights, HubReport& report, Callbacks callbacks)
     : context_(context),
       tuning_(context.config, context.layout),
       head_(head),
       streams_(streams),
+      routes_(routes),
       flights_(flights),
       report_(report),
       callbacks_(std::move(callbacks)),
@@ -26,6 +30,11 @@ void StepSender::allow(const Allowance& allowance, Micros now) {
   allowance_ = allowance;
   pieces_.allow(allowance, now);
   flex_.allow(allowance.flex_decoding);
+}
+
+void StepSender::on_roster(const Roster& roster) {
+  holders_.clear();
+  for (const Holder& holder : roster.holders) holders_.push_back(Address::of(holder.node));
 }
 
 void StepSender::add_decoding(const HubStream& stream) {
@@ -85,12 +94,14 @@ void StepSender::send_decoding(const Route& route, std::span<const Ticket> ticke
   while (!tickets.empty()) {
     Flight flight{.route = route, .decoding = true};
     flight.streams.reserve(tickets.size());
-    for (; !tickets.empty() && flight.rows * row_bytes_ < kMostBatchBytes; tickets = tickets.subspan(1)) {
+    for (size_t guessed_rows = 0; !tickets.empty() && (flight.rows + guessed_rows) * row_bytes_ < kMostBatchBytes; tickets = tickets.subspan(1)) {
       HubStream* stream = streams_.find(tickets.front());
       if (!stream) continue;
       count_gap(*stream);
       report_.paced_us += now_ - stream->progress_at;
       add_step(flight, *stream, stream->tokens.size() - stream->sent);
+      add_guess(*stream);
+      guessed_rows += guess_of(batch_, batch_.steps.size() - 1).tokens.size();
     }
     departures_.note_sent(route, flight.streams.size());
     if (flight.rows > 0) send(std::move(flight));
@@ -117,6 +128,43 @@ void StepSender::add_step(Flight& flight, HubStream& stream, uint32_t count) {
   flight.losses = std::max(flight.losses, stream.losses);
 }
 
+void StepSender::add_guess(HubStream& stream) {
+  const uint32_t position = batch_.steps.back().position;
+  const auto borne_out = std::span(stream.tokens).first(position).last(std::min(stream.borne_out, position));
+  Guess guess{{borne_out.begin(), borne_out.end()}, guess_for(stream)};
+  guess.hidden.resize(guess.tokens.size() * row_bytes_);
+  for (size_t row = 0; row < guess.tokens.size(); ++row) head_.embed(guess.tokens[row], &guess.hidden[row * row_bytes_]);
+  add_to_last_step(batch_, std::move(guess));
+}
+
+const GuessPrices& StepSender::prices_for(const HubStream& stream) const {
+  static const GuessPrices kNone;
+  return stream.precedence.flex ? kNone : prices_;
+}
+
+std::vector<Token> StepSender::guess_for(HubStream& stream) const {
+  const uint32_t until = stream.prompt_length + stream.saved + kRunAhead;
+  return stream.drafter.guess({stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room), stream.matcher.get()},
+                              prices_for(stream), context_.machine.guesses);
+}
+
+// While the budget holds anybody back, spare time is theirs.
+void StepSender::review_prices() {
+  prices_.clear();
+  if (context_.settings.speculation == Speculation::kOff || streams_.size() == 0 || period_us() > 0 ||
+      load_.prompts[kShortPrompts].is_held || load_.prompts[kLongPrompts].is_held)
+    return;
+  uint64_t positions = 0;
+  streams_.for_each([&](const HubStream& stream) { positions += stream.tokens.size(); });
+  const Micros round_trip_us = context_.delays.usual(holders_, &LinkDelays::Reading::as_a_rule).value_or(0);
+  prices_ = guess_prices(context_.config, context_.layout, context_.settings,
+                         {.streams = std::max<uint32_t>(allowance_.group_streams, load_.decoding),
+                          .runners = static_cast<uint32_t>(routes_.runners().size()),
+                          .context = static_cast<uint32_t>(positions / streams_.size()),
+                          .step_us = flights_.step_us(),
+                          .round_trip_us = round_trip_us});
+}
+
 void StepSender::send(Flight flight) {
   batch_.hub = context_.transport.self();
   batch_.span = 0;
@@ -127,6 +175,7 @@ void StepSender::send(Flight flight) {
   flight.sent_at = now_;
   batch_.serial = flights_.add(std::move(flight));
   context_.transport.send(batch_.route.front().primary, batch_);
+  batch_.guesses.clear();
   if (!runners_draw(context_.layout) || batch_.returns_all_rows) return;
   for (const Step& step : batch_.steps) {
     HubStream& stream = *streams_.find(step.id);
@@ -165,6 +214,7 @@ Micros StepSender::report_load() {
   // Slow to rise, so that it is the wire's own time and not that of queues in front of it.
   load_.wire_us = std::min(flights_.wire_us(), load_.wire_us == 0 ? kNever : load_.wire_us + 3);
   pieces_.report(load_, now_);
+  review_prices();
   // The last report stands until the next stream comes.
   if (streams_.size() == 0) load_ = {.wire_us = load_.wire_us, .sizes = load_.sizes};
   context_.transport.send(Address::of(context_.transport.self().node()), load_);

@@ -23,13 +23,17 @@ class StepSender {
   };
 
   StepSender(const EngineContext& context, const HeadWeights& head, const HubStreams& streams,
-             Flights& flights, HubReport& report, Callbacks callbacks);
+             const RouteTable& routes, Flights& flights, HubReport& report, Callbacks callbacks);
 
   void allow(const Allowance& allowance, Micros now);
+  void on_roster(const Roster& roster);
   void add_decoding(const HubStream& stream);
   void add_pieces(const HubStream& stream) { pieces_.add(stream); }
   // Whether the budget lets the stream take its steps as fast as they come.
   bool lets_run_free(const HubStream& stream) const;
+  const GuessPrices& prices_for(const HubStream& stream) const;
+  // What is worth guessing after the stream's latest token.
+  std::vector<Token> guess_for(HubStream& stream) const;
   // A runner has begun the step for the token that the stream is about to get.
   void note_gone_on(HubStream& stream, Micros now);
   void add_lap(Flight lap, Micros now);
@@ -49,13 +53,16 @@ class StepSender {
   void send_decoding(const Route& route, std::span<const Ticket> tickets);
   void count_gap(const HubStream& stream);
   void add_step(Flight& flight, HubStream& stream, uint32_t count);
+  void add_guess(HubStream& stream);
   void send(Flight flight);
+  void review_prices();
   Micros report_load();
 
   EngineContext context_;
   Tuning tuning_;
   const HeadWeights& head_;
   const HubStreams& streams_;
+  const RouteTable& routes_;
   Flights& flights_;
   HubReport& report_;
   Callbacks callbacks_;
@@ -68,6 +75,8 @@ class StepSender {
   Detours detours_{context_.delays};
   StepBatch batch_;
   uint32_t streams_in_laps_ = 0;
+  std::vector<Address> holders_;
+  GuessPrices prices_;
 
   HubLoad load_;
   uint32_t landed_steps_ = 0;  // since the last report

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+#include "engine/guess/acceptance.h"
+
 namespace moehub {
 
 TokenMaker::TokenMaker(const EngineContext& context, const HeadWeights& head, HubStreams& streams,
@@ -15,20 +18,32 @@ TokenMaker::TokenMaker(const EngineContext& context, const HeadWeights& head, Hu
       masks_(context.clock, streams, std::bind_front(&TokenMaker::on_mask, this)),
       split_head_(context, head, routes) {}
 
-void TokenMaker::add(const HubStream& stream, ByteView last_row) {
+// A guess's rows share one reading of the head, unless each needs a mask that follows from the token before.
+void TokenMaker::add(HubStream& stream, ByteView last_row, Guess guess) {
+  const uint32_t guessed = guess.tokens.size();
+  stream.guess = guessed == 0 ? nullptr : std::make_shared<const Guess>(std::move(guess));
   if (stream.matcher) return masks_.add(stream, last_row);
   queue(stream, stream.confirmed, last_row);
+  for (uint32_t count = 1; count <= guessed; ++count)
+    queue(stream, stream.confirmed + count, stream.guess->row(count - 1), count);
 }
 
 void TokenMaker::on_mask(const HubStream& stream, ByteView last_row) {
-  if (!last_row.empty()) return queue(stream, stream.confirmed, last_row);
+  if (!last_row.empty()) return queue(stream, stream.confirmed, last_row, stream.borne_out);
   if (stream.confirmed < stream.sent) callbacks_.on_early_mask(stream);
 }
 
-void TokenMaker::accept(const HubStream& stream, std::span<const uint32_t> entry, Micros now) {
-  const bool is_sound =
-      entry.size() == stream.layout.entry_words() && entry.back() < context_.config.vocabulary;
-  hand_over({Ticket::of(stream), stream.confirmed, now}, entry.first(is_sound ? entry.size() : 0), now);
+void TokenMaker::accept(const HubStream& stream, std::span<const uint32_t> entries, const Guess& guess,
+                        Micros now) {
+  Row row{Ticket::of(stream), stream.confirmed, now};
+  // The runner went as far as the hub will, or further only past a stop string. Else the rows count as lost.
+  const size_t words = stream.layout.entry_words();
+  for (bool goes_on = true; goes_on; ++row.position, ++row.guessed) {
+    const bool is_sound = entries.size() >= words && entries[words - 1] < context_.config.vocabulary;
+    const std::span<const uint32_t> entry = entries.first(is_sound ? words : 0);
+    entries = entries.subspan(entry.size());
+    goes_on = hand_over(row, &guess, entry, now);
+  }
 }
 
 bool TokenMaker::score_prompt(const HubStream& stream, ByteView rows, uint32_t end) {
@@ -40,9 +55,9 @@ bool TokenMaker::score_prompt(const HubStream& stream, ByteView rows, uint32_t e
   return true;
 }
 
-void TokenMaker::queue(const HubStream& stream, uint32_t position, ByteView hidden) {
+void TokenMaker::queue(const HubStream& stream, uint32_t position, ByteView hidden, uint32_t guessed) {
   std::deque<Row>& line = stream.is_scoring() ? to_score_ : to_draw_;
-  line.push_back({Ticket::of(stream), position, context_.clock.now(), {hidden.begin(), hidden.end()}});
+  line.push_back({Ticket::of(stream), position, context_.clock.now(), {hidden.begin(), hidden.end()}, false, guessed, stream.is_scoring() ? nullptr : stream.guess});
 }
 
 bool TokenMaker::take(const Envelope& envelope) {
@@ -65,14 +80,15 @@ std::span<const Draw> TokenMaker::draws_for(std::deque<Row>& line, size_t most) 
   draws_.clear();
   for (auto row = line.begin(); row != line.end() && draws_.size() < most;) {
     const HubStream* stream = streams_.find(row->ticket);
-    if (stream == nullptr) {
+    if (stream == nullptr || (row->guessed > 0 && row->guess != stream->guess)) {
       row = line.erase(row);
       continue;
     }
     SteeredStream steered{stream->extras.get(), stream->tokens, stream->prompt_length};
     if (stream->matcher) steered.allowed = stream->matcher->mask_for(row->is_redraw);
     const Sampling sampling = row->is_redraw ? Matcher::for_redraw(stream->sampling) : stream->sampling;
-    draws_.push_back({row->hidden, sampling, row->position, steered});
+    const Draw draw{row->hidden, sampling, row->position - row->guessed, steered};
+    draws_.push_back(row->guessed == 0 ? draw : draw_after(*row->guess, row->guessed, draw));
     ++row;
   }
   return draws_;
@@ -85,7 +101,7 @@ void TokenMaker::draw_here(std::deque<Row>& line) {
   sampler_.next_tokens(head_, draws_, words_, context_.machine.pool);
   const Micros now = context_.clock.now();
   for (size_t index = 0; index < words_.size(); ++index) {
-    hand_over(line.front(), sampler_.entry(index), now);
+    hand_over(line.front(), line.front().guess.get(), sampler_.entry(index), now);
     line.pop_front();
   }
   send_made();
@@ -97,7 +113,7 @@ Micros TokenMaker::draw_at_workers() {
     for (size_t index = 0; const Row& row : batches_.front()) {
       words_.clear();
       if (!searches->empty()) (*searches)[index++].append_entry(words_);
-      hand_over(row, words_, now);
+      hand_over(row, row.guess.get(), words_, now);
     }
     batches_.pop_front();
     if (batches_until_scored_ > 0) --batches_until_scored_;
@@ -139,30 +155,47 @@ Micros TokenMaker::gathered_at() const {
 }
 
 // An empty `entry` is that of a draw that failed.
-void TokenMaker::hand_over(const Row& row, std::span<const uint32_t> entry, Micros now) {
+bool TokenMaker::hand_over(const Row& row, const Guess* guess, std::span<const uint32_t> entry, Micros now) {
   HubStream* stream = streams_.find(row.ticket);
-  if (stream == nullptr) return;
-  if (entry.empty() || row.position != stream->wanted_row() + 1) return callbacks_.on_rows_lost(*stream, now);
+  if (stream == nullptr) return false;
+  if (row.guessed > 0 && (row.position != stream->tokens.size() || !is_borne_out(*guess, row.guessed, stream->tokens)))
+    return false;
+  if (entry.empty() || row.position != stream->wanted_row() + 1) {
+    callbacks_.on_rows_lost(*stream, now);
+    return false;
+  }
   if (stream->matcher && !row.is_redraw && row.position >= stream->prompt_length &&
       stream->matcher->needs_redraw(entry.back())) {
     to_draw_.emplace_back(row).is_redraw = true;
-    return;
+    return false;
   }
   // An earlier driver may have saved the start of it.
   for (const uint32_t word : entry.subspan(stream->words % entry.size()))
     made_.tokens.push_back({stream->id, stream->words++, word, Finish::kNone, stream->stamp.driver});
   if (row.position < stream->prompt_length) {
     scored_at_ = now;
-    return;
+    return false;
   }
 
   const Token token = entry.back();
   made_.tokens.back().finish = stream->answer.push_for_finish(token);
   ++report_.tokens;
-  if (stream->decoding) report_.sample_us += now - row.queued_at;
+  if (stream->decoding && row.guessed == 0) report_.sample_us += now - row.queued_at;
   if (stream->matcher) stream->matcher->push(token);
   stream->tokens.push_back(token);
-  callbacks_.on_token(*stream, made_.tokens.back().finish, now);
+  const Finish finish = made_.tokens.back().finish;
+  if (finish != Finish::kNone || !guess || !is_borne_out(*guess, row.guessed + 1, stream->tokens)) {
+    stream->guess.reset();
+    callbacks_.on_token(*stream, finish, now);
+    return false;
+  }
+  MOEHUB_PROBE("guess.borne_out");
+  ++report_.accepted_tokens;
+  ++stream->borne_out;
+  ++stream->confirmed;
+  ++stream->sent;
+  if (stream->matcher) masks_.add(*stream, guess->row(row.guessed));
+  return true;
 }
 
 void TokenMaker::send_made() {

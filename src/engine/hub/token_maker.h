@@ -25,9 +25,9 @@ class TokenMaker {
   TokenMaker(const EngineContext& context, const HeadWeights& head, HubStreams& streams,
              const RouteTable& routes, HubReport& report, Callbacks callbacks);
 
-  void add(const HubStream& stream, ByteView last_row);
-  // Instead, for a token that the runner has drawn.
-  void accept(const HubStream& stream, std::span<const uint32_t> entry, Micros now);
+  void add(HubStream& stream, ByteView last_row, Guess guess);
+  // Instead, for tokens that the runner has drawn.
+  void accept(const HubStream& stream, std::span<const uint32_t> entries, const Guess& guess, Micros now);
   // While its step is under way.
   void find_mask_early(const HubStream& stream) { masks_.add(stream, {}); }
   // `rows` end at position `end`, which the stream has yet to confirm. False if earlier ones are missing.
@@ -48,10 +48,12 @@ class TokenMaker {
     Micros queued_at = 0;
     Bytes hidden;
     bool is_redraw = false;  // as in Matcher
+    uint32_t guessed = 0;  // the tokens of its step's guess that it follows
+    std::shared_ptr<const Guess> guess;  // if that has any
   };
 
   void on_mask(const HubStream& stream, ByteView last_row);
-  void queue(const HubStream& stream, uint32_t position, ByteView hidden);
+  void queue(const HubStream& stream, uint32_t position, ByteView hidden, uint32_t guessed = 0);
   // For the first rows of `line`.
   std::span<const Draw> draws_for(std::deque<Row>& line, size_t most);
   void draw_here(std::deque<Row>& line);
@@ -59,7 +61,8 @@ class TokenMaker {
   // False if all its tickets were void.
   bool send_batch(std::deque<Row>& line);
   Micros gathered_at() const;
-  void hand_over(const Row& row, std::span<const uint32_t> entry, Micros now);
+  // True if the token bears out the guess, so that the next guessed row counts too.
+  bool hand_over(const Row& row, const Guess* guess, std::span<const uint32_t> entry, Micros now);
   void send_made();
 
   EngineContext context_;

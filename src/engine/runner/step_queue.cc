@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/probe.h"
+#include "engine/guess/acceptance.h"
 #include "engine/tuning.h"
 
 namespace moehub {
@@ -21,9 +22,11 @@ void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_row
     const size_t bytes = (last_rows_only ? 1 : batch.steps[index].count) * row_bytes;
     if (written + bytes != read) std::memmove(&batch.hidden[written], &batch.hidden[read - bytes], bytes);
     written += bytes;
+    if (!batch.guesses.empty()) std::swap(batch.guesses[kept], batch.guesses[index]);
     batch.steps[kept++] = batch.steps[index];
   }
   batch.steps.resize(kept);
+  if (!batch.guesses.empty()) batch.guesses.resize(kept);
   batch.hidden.resize(written);
 }
 
@@ -49,7 +52,8 @@ bool StepQueue::is_well_formed(const StepBatch& batch) const {
   }
   return batch.route.size() == context_.layout.spans.size() && batch.span < batch.route.size() &&
          batch.times.size() == batch.span && batch.prompt_share < 100 &&
-         batch.hidden.size() == rows * row_bytes_;
+         batch.hidden.size() == rows * row_bytes_ && (batch.decoding || batch.guesses.empty()) &&
+         are_well_formed(batch.guesses, batch.steps.size(), row_bytes_);
 }
 
 bool StepQueue::on_message(const Envelope& envelope) {
@@ -103,6 +107,7 @@ void StepQueue::open_spare_batch(Micros now) {
                       step.position + step.count,
                       rest.first(step.count * row_bytes_)};
     rest = rest.subspan(queued.hidden.size());
+    if (!batch.guesses.empty()) queued.guess = &batch.guesses[index];
     if (!queued.cache || step.stamp <= queued.cache->newest()) {
       MOEHUB_PROBE("engine.step_refused");
       open->refused[index] = true;
@@ -125,6 +130,10 @@ void StepQueue::begin(QueuedStep queued, Micros now) {
   const Step& step = queued.step();
   cache.begin_step();
   if (cache.is_retired()) return refuse(queued, now);
+  if (queued.guess && !queued.guess->borne_out.empty()) {
+    const StepBatch& batch = queued.open->batch;
+    caches_.confirm_rows(queued.cache, batch.route[batch.span], step, queued.guess->borne_out, now);
+  }
   if (caches_.take_kept_rows(cache, step.position, step.outline, now)) return line_up(std::move(queued), now);
   caches_.restore(queued.cache, step.position, [this, queued] { line_up(queued, context_.clock.now()); });
 }
@@ -137,6 +146,7 @@ void StepQueue::line_up(QueuedStep queued, Micros now) {
     return refuse(queued, now);
   }
   const uint32_t known = cache.prepare_step(step, queued.hidden);
+  if (queued.guess) queued.guess->shorten(cache.rows().room_to_guess(queued.end));
   if (known == step.count) return finish(queued, now);
   queued.position += known;
   queued.hidden = queued.hidden.subspan(known * row_bytes_);

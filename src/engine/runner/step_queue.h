@@ -32,9 +32,11 @@ struct QueuedStep {
   uint32_t end = 0;
   std::span<uint8_t> hidden;  // inside the batch: the inputs, and then the outputs
   Ranking ranking;
+  Guess* guess = nullptr;  // inside the batch; its rows follow `end`
 
   const Step& step() const { return open->batch.steps[index]; }
-  uint32_t rows() const { return end - position; }
+  std::span<const Token> guessed() const { return guess ? guess->tokens : std::span<const Token>(); }
+  uint32_t rows() const { return end - position + guessed().size(); }
   // Those that are left for a later pass.
   uint32_t later_rows() const { return step().position + step().count - end; }
   // As far as the runner knows, which is to within a block.

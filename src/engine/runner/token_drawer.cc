@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/zones.h"
+#include "engine/guess/acceptance.h"
 #include "engine/hub/room_growth.h"
 #include "engine/tuning.h"
 #include "protocol/block_names.h"
@@ -13,11 +14,12 @@ namespace {
 constexpr size_t kMostThreadsForLaneToDraw = 2;
 
 // Of the steps that a cache has seen only the newest counts, so no two draws share a permit.
-bool covers(const HeldPermit& permit, const Step& step, const StreamCache& cache) {
+// Only the hub can find the masks for guessed rows.
+bool covers(const HeldPermit& permit, const Step& step, const Guess& guess, const StreamCache& cache) {
   const uint32_t position = step.position + step.count;
   return step.stamp == cache.newest() && step.stamp.driver == permit.stamp.driver &&
-         step.stamp >= permit.stamp && position == permit.length() && !permit.is_in_use &&
-         (!permit.needs_masks || (permit.masked_position == position && !permit.mask.empty()));
+         step.stamp >= permit.stamp && !permit.is_in_use && position == permit.length() &&
+         (!permit.needs_masks || (permit.masked_position == position && !permit.mask.empty() && guess.tokens.empty()));
 }
 
 bool is_well_formed(const Permit& permit, const ModelConfig& config) {
@@ -62,6 +64,7 @@ void TokenDrawer::change_permit(PermitChange& change) {
     return;
   permit->was_cut_short |= change.until < permit->until;
   permit->until = change.until;
+  permit->prices = std::move(change.prices);
   if (change.mask.size() * 64 < context_.config.vocabulary) return;
   permit->masked_position = change.masked_position;
   permit->mask = std::move(change.mask);
@@ -73,9 +76,9 @@ void TokenDrawer::add(StepBatch& batch, Micros now) {
   std::vector<Row> rows;
   for (uint32_t index = 0; can_draw && index < batch.steps.size(); ++index) {
     const CachePtr cache = caches_.find(batch.steps[index].name(), last_span_);
-    if (!cache || !cache->permit || !covers(*cache->permit, batch.steps[index], *cache)) continue;
+    if (!cache || !cache->permit || !covers(*cache->permit, batch.steps[index], guess_of(batch, index), *cache)) continue;
     cache->permit->is_in_use = true;
-    rows.push_back({index, cache, cache->permit, std::move(cache->permit->mask)});
+    rows.push_back({index, cache, cache->permit, std::move(cache->permit->mask), cache->permit->until, cache->permit->prices});
   }
   if (rows.empty()) return send_to_hub(batch, {});
   if (!weights_) weights_ = holdings_.parts[last_span_].weights->drawing;
@@ -87,10 +90,7 @@ void TokenDrawer::poll(Micros now) {
   if (!drawing_.empty() && is_done) {
     if (draws_on_lane_) now = context_.clock.now();
     holdings_.parts[last_span_].busy_us += busy_us_;
-    for (size_t first_draw = 0; Finished & finished : drawing_) {
-      hand_over(finished, first_draw, now);
-      first_draw += finished.rows.size();
-    }
+    for (Finished& finished : drawing_) hand_over(finished, now);
     drawing_.clear();
     if (waiting_.empty()) weights_.reset();
   }
@@ -115,14 +115,21 @@ bool TokenDrawer::run_slice() {
                        permit.sampling,
                        permit.length(),
                        {extras, permit.text, permit.prompt_length, row.mask}});
+      const Draw sure = draws.back();
+      const Guess& guess = guess_of(finished.batch, row.step);
+      for (uint32_t count = 1; count <= guess.tokens.size(); ++count) draws.push_back(draw_after(guess, count, sure));
     }
   }
   std::vector<Token> tokens(draws.size());
   sampler_.next_tokens(weights_->head, draws, tokens, takes_team ? context_.machine.pool : nullptr);
-  for (const Token* token = tokens.data(); Finished & finished : drawing_) {
+  for (size_t first_draw = 0; Finished & finished : drawing_) {
     finished.embedded.resize(finished.rows.size() * row_bytes_);
     for (uint8_t* hidden = finished.embedded.data(); Row & row : finished.rows) {
-      row.is_embedded = weights_->embedding.embed(*token++, {hidden, row_bytes_});
+      const Guess& guess = guess_of(finished.batch, row.step);
+      accept_tokens(row, guess, first_draw);
+      first_draw += 1 + guess.tokens.size();
+      row.is_embedded = weights_->embedding.embed(row.permit->text.back(), {hidden, row_bytes_});
+      if (row.is_embedded) guess_next(row);
       hidden += row_bytes_;
     }
   }
@@ -130,28 +137,52 @@ bool TokenDrawer::run_slice() {
   return true;
 }
 
-void TokenDrawer::hand_over(Finished& finished, size_t first_draw, Micros now) {
+void TokenDrawer::accept_tokens(Row& row, const Guess& guess, size_t first_draw) {
+  HeldPermit& permit = *row.permit;
+  uint32_t count = 0;
+  do {
+    const std::span<const uint32_t> entry = sampler_.entry(first_draw + count++);
+    row.entries.insert(row.entries.end(), entry.begin(), entry.end());
+    permit.text.push_back(entry.back());
+  } while (is_borne_out(guess, count, permit.text) && !has_ended(permit));
+  row.next_guess.borne_out.assign(guess.tokens.begin(), guess.tokens.begin() + count - 1);
+}
+
+void TokenDrawer::guess_next(Row& row) const {
+  HeldPermit& permit = *row.permit;
+  if (has_ended(permit)) return;
+  const RoomGrowth room(permit.prompt_length, permit.final_length, context_.config);
+  Guess& guess = row.next_guess;
+  guess.tokens = permit.drafter.guess({.text = permit.text, .room = room_to_guess(permit.length(), row.until, room)},
+                                      row.prices, context_.machine.guesses);
+  guess.hidden.resize(guess.tokens.size() * row_bytes_);
+  for (size_t index = 0; index < guess.tokens.size(); ++index) {
+    if (!weights_->embedding.embed(guess.tokens[index], std::span(guess.hidden).subspan(index * row_bytes_, row_bytes_)))
+      guess.shorten(index);
+  }
+}
+
+void TokenDrawer::hand_over(Finished& finished, Micros now) {
   StepBatch& batch = finished.batch;
   StepBatch next{.hub = batch.hub, .serial = batch.serial + 1, .decoding = true, .route = batch.route};
   std::vector<DrawnToken> drawn(batch.steps.size());
   for (size_t index = 0; index < finished.rows.size(); ++index) {
     MOEHUB_PROBE("draw.token_drawn");
-    const Row& row = finished.rows[index];
+    Row& row = finished.rows[index];
     const Step& step = batch.steps[row.step];
     HeldPermit& permit = *row.permit;
-    const std::span<const uint32_t> entry = sampler_.entry(first_draw + index);
     permit.is_in_use = false;
-    permit.text.push_back(entry.back());
     const Step following = next_step(step, permit);
     const bool may_go_on = permit.length() < permit.until && !has_ended(permit) && !row.cache->is_retired() &&
                            row.cache->newest() == step.stamp;
-    drawn[row.step] = {{entry.begin(), entry.end()}, may_go_on && row.is_embedded};
+    drawn[row.step] = {std::move(row.entries), may_go_on && row.is_embedded};
     if (may_go_on && !row.is_embedded) MOEHUB_PROBE("draw.embedding_missed");
     // It may be about to move to a mirror.
     if (std::exchange(permit.was_cut_short, false)) caches_.hurry_mirrors();
     if (!drawn[row.step].goes_on) continue;
     MOEHUB_PROBE("draw.went_on");
     next.steps.push_back(following);
+    add_to_last_step(next, std::move(row.next_guess));
     const ByteView hidden = ByteView(finished.embedded).subspan(index * row_bytes_, row_bytes_);
     next.hidden.insert(next.hidden.end(), hidden.begin(), hidden.end());
   }
@@ -185,7 +216,7 @@ bool TokenDrawer::has_ended(const Permit& permit) const {
 
 void TokenDrawer::send_to_hub(StepBatch& batch, std::vector<DrawnToken> drawn) {
   BatchDone done{batch.serial, std::move(batch.times), std::move(batch.steps), batch.hidden,
-                 std::move(drawn)};
+                 std::move(drawn), std::move(batch.guesses)};
   context_.transport.send(batch.hub, done);
   batch.times = std::move(done.times);
   batch.steps = std::move(done.steps);

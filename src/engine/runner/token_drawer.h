@@ -37,7 +37,14 @@ class TokenDrawer final : private Job {
     CachePtr cache;
     std::shared_ptr<HeldPermit> permit;
     std::vector<uint64_t> mask;
+    // The permit's, when the step ended.
+    uint32_t until = 0;
+    GuessPrices prices;
+
+    // The job's results.
+    std::vector<uint32_t> entries;
     bool is_embedded = false;
+    Guess next_guess;
   };
   struct Finished {
     StepBatch batch;
@@ -50,7 +57,9 @@ class TokenDrawer final : private Job {
   bool has_ended(const Permit& permit) const;
   void begin_job();
   bool run_slice() override;
-  void hand_over(Finished& finished, size_t first_draw, Micros now);
+  void accept_tokens(Row& row, const Guess& guess, size_t first_draw);
+  void guess_next(Row& row) const;
+  void hand_over(Finished& finished, Micros now);
   Step next_step(const Step& last, Permit& permit) const;
   void send_to_hub(StepBatch& batch, std::vector<DrawnToken> drawn);
 

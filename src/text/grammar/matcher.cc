@@ -53,14 +53,49 @@ Matcher::Matcher(Grammar grammar, const Tokenizer& tokenizer)
 void Matcher::push(Token token) {
   allowed_.clear();
   without_calls_.clear();
-  const auto take = [this](uint32_t symbol) {
-    if (position_) position_ = after(*position_, symbol);
-  };
+  position_ = after_token(position_, token);
+}
+
+std::optional<Matcher::Position> Matcher::after_token(std::optional<Position> position, Token token) {
+  if (!position) return {};
   const auto control = std::ranges::find(grammar_.controls, token);
   if (control != grammar_.controls.end())
-    return take(Grammar::kFirstControl + (control - grammar_.controls.begin()));
-  if (tokenizer_.bytes_of(token).empty()) position_.reset();
-  for (const uint8_t byte : tokenizer_.bytes_of(token)) take(byte);
+    return after(*position, Grammar::kFirstControl + (control - grammar_.controls.begin()));
+  if (tokenizer_.bytes_of(token).empty()) return {};
+  for (const uint8_t byte : tokenizer_.bytes_of(token)) {
+    if (position) position = after(*position, byte);
+  }
+  return position;
+}
+
+size_t Matcher::would_allow(std::span<const Token> tokens) {
+  const size_t open = stack_.size();
+  size_t count = 0;
+  for (std::optional<Position> position = position_; count < tokens.size(); ++count) {
+    position = after_token(position, tokens[count]);
+    if (!position) break;
+  }
+  stack_.resize(open);
+  return count;
+}
+
+std::vector<Token> Matcher::forced_tokens() {
+  constexpr size_t kMostBytes = 64;
+  constexpr uint32_t kFirstOfSeveralBytes = 0x80;
+  const size_t open = stack_.size();
+  std::string text;
+  for (std::optional<Position> position = position_; position && text.size() < kMostBytes;) {
+    const auto edges = grammar_.edges_of(position->state);
+    if (edges.size() != 1 || edges[0].first != edges[0].last || edges[0].first >= kFirstOfSeveralBytes) break;
+    text.push_back(static_cast<char>(edges[0].first));
+    position = after(*position, edges[0].first);
+  }
+  stack_.resize(open);
+  if (text.empty()) return {};
+  std::vector<Token> tokens = tokenizer_.encode(text);
+  // The last may well reach into the text that follows.
+  if (!tokens.empty()) tokens.pop_back();
+  return tokens;
 }
 
 size_t Matcher::find_allowed() {

@@ -21,6 +21,10 @@ class Matcher {
 
   // After a token that was not allowed, none is.
   void push(Token token);
+  // How many of `tokens`, from the first, could be pushed without straying.
+  size_t would_allow(std::span<const Token> tokens);
+  // The likely spelling of the text that the grammar forces next, which is often none.
+  std::vector<Token> forced_tokens();
   bool has_strayed() const { return !position_; }
   // Finds the tokens that may come next. Returns the work: at most two steps for each byte of the vocabulary,
   // whatever the grammar.
@@ -43,6 +47,7 @@ class Matcher {
   };
 
   std::optional<Position> after(Position position, uint32_t symbol);
+  std::optional<Position> after_token(std::optional<Position> position, Token token);
   size_t find_mask();
   std::optional<size_t> plain_characters_allowed(const TokenIndex& index) const;
   size_t allow_from(const auto& trie);

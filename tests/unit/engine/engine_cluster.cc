@@ -31,14 +31,19 @@ void HiddenWatcher::on_message(const Envelope& envelope) {
   envelope.handle<BatchDone>([&](const BatchDone& done) {
     for (size_t index = 0; const Step& step : done.steps) {
       const size_t size = done.hidden.size() / done.steps.size();
-      note(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size).last(row_bytes_));
+      const uint32_t end = step.position + step.count;
+      note(step.id, end, {}, done.hidden.subspan(index * size, size).last(row_bytes_));
+      const Guess guess = done.guesses.empty() ? Guess() : done.guesses[index];
+      for (size_t row = 0; row < guess.tokens.size(); ++row)
+        note(step.id, end, {guess.tokens.begin(), guess.tokens.begin() + row + 1}, guess.row(row));
+      ++index;
     }
   });
 }
 
-void HiddenWatcher::note(const StreamId& id, uint32_t end, ByteView hidden) {
+void HiddenWatcher::note(const StreamId& id, uint32_t end, std::vector<Token> guessed, ByteView hidden) {
   const uint64_t checksum = hidden_checksum(hidden);
-  EXPECT_EQ(checksums_.try_emplace({id, end}, checksum).first->second, checksum);
+  EXPECT_EQ(checksums_.try_emplace({id, end, std::move(guessed)}, checksum).first->second, checksum);
 }
 
 EngineCluster::EngineCluster(Layout layout, uint32_t workers, uint32_t copies, uint64_t seed,
@@ -73,7 +78,7 @@ void EngineCluster::boot(NodeId id) {
   }
   if (!is_hub) node.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, kMillisecond);
   const EngineMachine machine{nullptr, node.executor.get(), is_hub ? nullptr : &disks_[id],
-                              node.disk_executor.get()};
+                              node.disk_executor.get(), guesses_.get()};
   auto delays = std::make_unique<LinkDelays>(lane, lane);
   const EngineContext context{source_.config(), layout_, settings_, lane, lane, *delays, machine, random_()};
   if (!is_hub || layout_.kind == LayoutKind::kPerLayer)
@@ -92,6 +97,15 @@ void EngineCluster::let_draws_take(Micros time, bool are_timed) {
   draw_time_ = time;
   for (const auto& [id, parts] : parts_of_) {
     if (id < kFirstWorker) continue;
+    network.crash(id);
+    boot(id);
+  }
+  publish_roster();
+}
+
+void EngineCluster::script_guesses() {
+  guesses_ = std::make_unique<KnownAnswers>(config().vocabulary, random_());
+  for (const auto& [id, parts] : parts_of_) {
     network.crash(id);
     boot(id);
   }
@@ -138,7 +152,7 @@ StreamId EngineCluster::start(const Generation& generation, OwnerId owner, NodeI
 }
 
 void EngineCluster::start_as(const StreamId& id, const Generation& generation, OwnerId owner, NodeId hub) {
-  std::erase_if(checksums_, [&](const auto& entry) { return entry.first.first == id; });
+  std::erase_if(checksums_, [&](const auto& entry) { return std::get<StreamId>(entry.first) == id; });
   generations_[id] = generation;
   send_start(hub, {id, ++last_driver_, owner, generation, {}, true});
 }
@@ -197,13 +211,23 @@ void EngineCluster::expect_reference_answers(NodeId hub) {
       EXPECT_EQ(token.index, made.words.size());
       made.words.push_back(token.token);
     }
-    for (size_t index = 0; index < expected.tokens.size(); ++index)
-      made.checksums.push_back(checksums_[{id, generation.prompt.size() + index}]);
     EXPECT_EQ(made.words, expected.words);
-    EXPECT_EQ(made.checksums, expected.checksums);
+    check_hidden_states(id, generation.prompt.size(), expected);
     EXPECT_EQ(control(hub).made[id].back().finish, expected.finish);
   }
   network.run_for(kSecond);
+}
+
+// Each has come back at least once, as a sure row or after a right guess, and never otherwise than expected.
+void EngineCluster::check_hidden_states(const StreamId& id, uint32_t prompt_length, const Answer& expected) const {
+  for (uint32_t index = 0; index < expected.tokens.size(); ++index) {
+    std::set<uint64_t> seen;
+    for (uint32_t sure = index - std::min(index, kMostGuessedTokens); sure <= index; ++sure) {
+      const auto found = checksums_.find({id, prompt_length + sure, {expected.tokens.begin() + sure, expected.tokens.begin() + index}});
+      if (found != checksums_.end()) seen.insert(found->second);
+    }
+    EXPECT_EQ(seen, std::set{expected.checksums[index]}) << index;
+  }
 }
 
 void EngineCluster::drop_buffers() {
@@ -213,6 +237,9 @@ void EngineCluster::drop_buffers() {
 }
 
 void EngineCluster::send_start(NodeId hub, const StartStream& start) {
+  if (guesses_ && start.fresh) {
+    guesses_->add(start.generation.prompt, reference_answer(reference_, tokenizer_for(config()), start.generation)->tokens);
+  }
   network.lane(Address::of(hub)).send(Address::of(hub, kFirstHubLane), start);
 }
 

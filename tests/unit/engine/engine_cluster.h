@@ -18,6 +18,7 @@
 #include "protocol/driving.h"
 #include "protocol/roster.h"
 #include "protocol/steps.h"
+#include "support/known_answers.h"
 #include "support/sim_executor.h"
 #include "support/sim_network.h"
 
@@ -46,7 +47,8 @@ class FakeControl final : public Actor {
 // Beside a hub, it notes each hidden state that comes back, since a wrong one seldom changes the next token.
 class HiddenWatcher final : public Actor {
  public:
-  using Checksums = std::map<std::pair<StreamId, uint32_t>, uint64_t>;  // by the number of rows before it
+  // By the number of sure rows up to it, and the guessed tokens after those.
+  using Checksums = std::map<std::tuple<StreamId, uint32_t, std::vector<Token>>, uint64_t>;
 
   HiddenWatcher(Checksums& checksums, size_t row_bytes) : checksums_(checksums), row_bytes_(row_bytes) {}
 
@@ -54,7 +56,7 @@ class HiddenWatcher final : public Actor {
   Micros poll() override { return kNever; }
 
  private:
-  void note(const StreamId& id, uint32_t end, ByteView hidden);
+  void note(const StreamId& id, uint32_t end, std::vector<Token> guessed, ByteView hidden);
 
   Checksums& checksums_;
   size_t row_bytes_;
@@ -79,6 +81,9 @@ class EngineCluster {
   // Before anything else. Arithmetic takes no time here, and nor would the steps of a runner that needs no
   // hub. Attention then takes as long. Only if jobs `are_timed` can workers measure that.
   void let_draws_take(Micros time, bool are_timed = false);
+
+  // Before any stream starts. KnownAnswers then makes every guess.
+  void script_guesses();
 
   // Before any stream starts.
   void give_every_worker(PartId part);
@@ -132,6 +137,7 @@ class EngineCluster {
   };
 
   static std::vector<Shard> shards() { return {{0, 5, 0, 16}, {5, 3, 0, 5}, {5, 3, 5, 11}}; }
+  void check_hidden_states(const StreamId& id, uint32_t prompt_length, const Answer& expected) const;
   void send_start(NodeId hub, const StartStream& start);
 
   SyntheticWeights source_;
@@ -147,6 +153,7 @@ class EngineCluster {
   std::map<StreamId, Generation> generations_;
   std::map<StreamId, StartStream> unsaved_;
   HiddenWatcher::Checksums checksums_;
+  std::unique_ptr<KnownAnswers> guesses_;
   Micros draw_time_ = 0;
   bool are_jobs_timed_ = false;
   uint64_t last_driver_ = 0;
