@@ -116,7 +116,8 @@ size_t most_rows_until_first_tokens(EngineCluster& cluster) {
 }
 
 TEST(InStep, APromptGoesInSlicesOnlyWhileOthersDecode) {
-  EngineCluster cluster(in_step(1), kWorkers, 3);
+  // Guessed rows would count too.
+  EngineCluster cluster(in_step(1), kWorkers, 3, 1, *find_preset("tiny"), {.speculation = Speculation::kOff});
   const uint32_t piece = prompt_rows_in_a_pass(cluster.config());
   const auto third = [](uint32_t rows) { return (rows + 2) / 3; };
   cluster.start(cluster.random_generation(3 * piece, 100));

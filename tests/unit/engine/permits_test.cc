@@ -41,8 +41,8 @@ Extras long_string() {
 
 class Rig : public EngineCluster {
  public:
-  explicit Rig(const Layout& layout, uint64_t seed = 1)
-      : EngineCluster(layout, kWorkers, kWorkers, seed, small_model()), layout_(layout) {
+  explicit Rig(const Layout& layout, uint64_t seed = 1, const Settings& settings = {})
+      : EngineCluster(layout, kWorkers, kWorkers, seed, small_model(), settings), layout_(layout) {
     network.set_delay({200, 50});
     let_draws_take(kDraw);
     network.on_send = [this](Address, const Envelope& envelope) {
@@ -111,7 +111,7 @@ INSTANTIATE_TEST_SUITE_P(Engine, Permits,
                                          one_stage(LayoutKind::kMixed, true, true)));
 
 TEST_P(Permits, TheHubSendsNoStepAndDrawsNoToken) {
-  Rig rig(GetParam());
+  Rig rig(GetParam(), 1, {.speculation = Speculation::kOff});  // so that each step gives one token
   for (uint32_t kind = 0; kind < 5; ++kind) rig.start_of_kind(kind, 1 + 21 * kind, 150);
   rig.expect_reference_answers();
   EXPECT_EQ(rig.steps_from_hub, 0);
