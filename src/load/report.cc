@@ -185,7 +185,8 @@ std::string report_table(const BenchReport& report) {
         "saving {:.2f}",
         ms("wire") + ms("queue") + ms("compute") + ms("sample") + ms("paced"), ms("wire"), ms("queue"),
         ms("compute"), ms("sample"), ms("paced"), ms("save"));
-    row("Speculation", "{:.3f} tokens guessed and {:.3f} accepted for each made", server.ratio("/guessed_tokens", "/tokens"), server.ratio("/accepted_tokens", "/tokens"));
+    row("Speculation", "{:.3f} tokens guessed and {:.3f} accepted for each made",
+        server.ratio("/guessed_tokens", "/tokens"), server.ratio("/accepted_tokens", "/tokens"));
     row("Repeated work", "{:.3f} hedged steps a token, {} replays", server.ratio("/hedged_steps", "/tokens"),
         server.counter("/replays"));
   }

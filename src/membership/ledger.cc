@@ -11,9 +11,9 @@ constexpr double kRecentUs = 3 * kSecond;
 constexpr double kPartLoadUs = 15 * kSecond;
 
 constexpr std::array kHubCounters{
-    &HubReport::tokens,    &HubReport::prompt_tokens, &HubReport::reused_prompt_tokens,
-    &HubReport::replays,   &HubReport::timed_steps,   &HubReport::step_us,
-    &HubReport::sample_us, &HubReport::paced_us, &HubReport::guessed_tokens,
+    &HubReport::tokens,         &HubReport::prompt_tokens, &HubReport::reused_prompt_tokens,
+    &HubReport::replays,        &HubReport::timed_steps,   &HubReport::step_us,
+    &HubReport::sample_us,      &HubReport::paced_us,      &HubReport::guessed_tokens,
     &HubReport::accepted_tokens};
 constexpr std::array kRunnerCounters{&RunnerTimes::steps, &RunnerTimes::hedged_steps, &RunnerTimes::queue_us,
                                      &RunnerTimes::compute_us};

@@ -152,7 +152,9 @@ std::vector<ConfigKey<C>> with_cut_keys(std::vector<ConfigKey<C>> keys) {
 }
 
 ConfigKey<Settings> speculation_key() {
-  const auto name = [](Speculation it) -> std::string_view { return it == Speculation::kAuto ? "auto" : "off"; };
+  const auto name = [](Speculation it) -> std::string_view {
+    return it == Speculation::kAuto ? "auto" : "off";
+  };
   return worded_key<Settings>("speculation", R"("auto" or "off")", &Settings::speculation,
                               one_of<Speculation>({Speculation::kAuto, Speculation::kOff}, name), name);
 }

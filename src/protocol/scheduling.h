@@ -58,7 +58,7 @@ struct Allowance {
   // On average, so that less than a piece means a piece now and then.
   std::array<float, kPromptKinds> rows_away{kUnlimitedRows, kUnlimitedRows, kUnlimitedRows};
   uint8_t prompt_share = kUsualPromptShare;  // as in StepBatch, for all but flex
-  uint32_t group_streams = 0;  // that compete for the workers now
+  uint32_t group_streams = 0;                // that compete for the workers now
 };
 
 // One tier's requests at one coordinator.

@@ -60,13 +60,14 @@ struct StepBatch {
   Route route;
   std::vector<HopTime> times;  // of the spans before `span`
   std::vector<Step> steps;
-  Bytes hidden;  // a row for each position of each step
+  Bytes hidden;                // a row for each position of each step
   std::vector<Guess> guesses;  // by step, or none
 };
 
 // What a runner has done under a Permit.
 struct DrawnToken {
-  // As in AnswerLayout: the step's, and one more for each guessed token that it bore out. None if the hub draws.
+  // As in AnswerLayout: the step's, and one more for each guessed token that it bore out. None if the hub
+  // draws.
   std::vector<uint32_t> entry;
   // Its step is in a batch with the next serial and the same route, and has the next stamp.
   bool goes_on = false;

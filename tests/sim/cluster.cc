@@ -57,7 +57,8 @@ SimCluster::SimCluster(Workload& shared, uint64_t seed, ScenarioOptions options,
   // The other seeds have the product's drafter.
   if (Dice(seed + 1).one_in(2)) {
     guesses_ = std::make_unique<KnownAnswers>(shared.model().vocabulary, seed);
-    for (const Workload::Sample& sample : shared.samples()) guesses_->add(sample.generation.prompt, sample.answer.tokens);
+    for (const Workload::Sample& sample : shared.samples())
+      guesses_->add(sample.generation.prompt, sample.answer.tokens);
   }
   network.set_delay(scenario.delay);
   network.link_timeout = scenario.link_timeout;
@@ -106,9 +107,10 @@ void SimCluster::start(SimNode& node) {
       process.executor = std::make_unique<SimExecutor>(network, lane, threads, 400);
     if (process.executor && scenario.layout.in_step) process.executor->let_jobs_time_themselves();
     process.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, scenario.disk_latency);
-    process.worker = std::make_unique<WorkerActors>(
-        process.spec, lane, lane, *process.loader, node.witness_disk,
-        EngineMachine{nullptr, process.executor.get(), &node.checkpoints, process.disk_executor.get(), guesses_.get()});
+    process.worker =
+        std::make_unique<WorkerActors>(process.spec, lane, lane, *process.loader, node.witness_disk,
+                                       EngineMachine{nullptr, process.executor.get(), &node.checkpoints,
+                                                     process.disk_executor.get(), guesses_.get()});
     host(lane, process.worker->actors());
     return track_outage(Outage::Kind::kNoLayer, false);
   }

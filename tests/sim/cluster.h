@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "sim/scenario.h"
 #include "sim/guess_checks.h"
+#include "sim/scenario.h"
 #include "sim/workload.h"
 #include "support/known_answers.h"
 #include "support/memory_store.h"

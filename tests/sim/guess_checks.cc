@@ -14,18 +14,22 @@ void GuessChecks::observe(const Envelope& envelope) {
     note_length(start.id, start.generation.prompt.size() + start.tokens.size());
   });
   envelope.handle<TokensMade>([this](const TokensMade& made) {
-    for (const TokenMade& token : made.tokens) note_length(token.id, texts_[token.id].prompt_length + token.index + 1);
+    for (const TokenMade& token : made.tokens)
+      note_length(token.id, texts_[token.id].prompt_length + token.index + 1);
   });
   envelope.handle<BatchDone>([this](const BatchDone& done) {
     for (size_t index = 0; index < done.drawn.size(); ++index) {
       const Step& step = done.steps[index];
-      if (const size_t drawn = done.drawn[index].entry.size(); drawn > 0) note_length(step.id, step.position + step.count + drawn);
+      if (const size_t drawn = done.drawn[index].entry.size(); drawn > 0)
+        note_length(step.id, step.position + step.count + drawn);
     }
   });
   envelope.handle<MirrorRows>([this](const MirrorRows& rows) {
     for (const MirrorEntry& entry : rows.entries) {
       check(entry.name.stream, entry.block.to, "mirrored");
-      if (entry.outline) check(entry.name.stream, (entry.outline->first_block + entry.outline->names.size()) * kBlockRows, "named");
+      if (entry.outline)
+        check(entry.name.stream, (entry.outline->first_block + entry.outline->names.size()) * kBlockRows,
+              "named");
     }
   });
   envelope.handle<Located>([this](const Located& located) {
@@ -39,7 +43,8 @@ void GuessChecks::note_length(const StreamId& id, uint32_t length) {
 
 void GuessChecks::check(const StreamId& id, uint32_t rows, std::string_view deed) {
   if (rows <= texts_[id].length) return;
-  violation_(fmt::format("guesses: stream {}: row {} was {} before its token was drawn", id.to_string(), rows - 1, deed));
+  violation_(fmt::format("guesses: stream {}: row {} was {} before its token was drawn", id.to_string(),
+                         rows - 1, deed));
 }
 
 }  // namespace moehub

@@ -20,12 +20,14 @@ class KnownAnswers final : public ScriptedGuesses {
 
   std::vector<Token> guess(const GuessBasis& basis) override {
     const auto known = std::ranges::find_if(texts_, [&](const std::vector<Token>& text) {
-      return text.size() > basis.text.size() && std::ranges::equal(basis.text, std::span(text).first(basis.text.size()));
+      return text.size() > basis.text.size() &&
+             std::ranges::equal(basis.text, std::span(text).first(basis.text.size()));
     });
     const uint32_t longest = random_() % 4 == 0 ? kMostGuessedTokens : 3;
     std::vector<Token> tokens(std::min<size_t>(basis.room, random_() % (longest + 1)));
     for (size_t position = basis.text.size(); Token & token : tokens) {
-      const bool is_right = known != texts_.end() && position < known->size() && random_() % (longest + 1) > 0;
+      const bool is_right =
+          known != texts_.end() && position < known->size() && random_() % (longest + 1) > 0;
       token = is_right ? (*known)[position] : random_() % vocabulary_;
       ++position;
     }

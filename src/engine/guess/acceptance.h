@@ -49,7 +49,8 @@ inline Draw draw_after(const Guess& guess, uint32_t count, Draw draw) {
 // `text` has grown by `count` tokens since the step. If they are the guessed ones, then that draw is the very
 // one that a further step would have led to.
 inline bool is_borne_out(const Guess& guess, uint32_t count, std::span<const Token> text) {
-  return count <= guess.tokens.size() && std::ranges::equal(std::span(guess.tokens).first(count), text.last(count));
+  return count <= guess.tokens.size() &&
+         std::ranges::equal(std::span(guess.tokens).first(count), text.last(count));
 }
 
 }  // namespace moehub

@@ -25,7 +25,8 @@ float usual_chance(uint32_t matched, bool is_disputed) {
 // `last` if there is none. The C library's search is vectorised, and std::find is not.
 const Token* find_token(const Token* first, const Token* last, Token token) {
   static_assert(sizeof(wchar_t) == sizeof(Token));
-  const wchar_t* found = std::wmemchr(reinterpret_cast<const wchar_t*>(first), static_cast<wchar_t>(token), last - first);
+  const wchar_t* found =
+      std::wmemchr(reinterpret_cast<const wchar_t*>(first), static_cast<wchar_t>(token), last - first);
   return found ? reinterpret_cast<const Token*>(found) : last;
 }
 
@@ -36,7 +37,8 @@ Drafter::Match Drafter::longest_match(std::span<const Token> text) {
   Match best;
   const Token* const last = &text.back();
   uint32_t comparisons = 0;
-  for (const Token* same = text.data(); comparisons < kMostComparisons && (same = find_token(same, last, *last)) != last; ++same) {
+  for (const Token* same = text.data();
+       comparisons < kMostComparisons && (same = find_token(same, last, *last)) != last; ++same) {
     const auto next = static_cast<uint32_t>(same - text.data() + 1);
     const uint32_t most = std::min(next, kLongestMatch);
     uint32_t length = 1;
@@ -53,7 +55,8 @@ void Drafter::learn(std::span<const Token> text) {
   for (Match match = match_; match.length > 0 && matched_at_ < text.size();) {
     const bool was_right = text[matched_at_++] == text[match.next];
     Record& record = records_[match.length > kLongestShortMatch];
-    record = {kMemory * record.hits + was_right, kMemory * record.expected + usual_chance(match.length, match.is_disputed)};
+    record = {kMemory * record.hits + was_right,
+              kMemory * record.expected + usual_chance(match.length, match.is_disputed)};
     match = {match.next + 1, was_right ? match.length + 1 : 0};
   }
   match_ = {};
@@ -66,7 +69,8 @@ float Drafter::chance(uint32_t matched, bool is_disputed) const {
   return std::min(kBestChance, usual_chance(matched, is_disputed) * luck);
 }
 
-std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& prices, ScriptedGuesses* script) {
+std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& prices,
+                                  ScriptedGuesses* script) {
   const std::span<const Token> text = basis.text;
   if (script) return script->guess(basis);
   const size_t room = std::min<size_t>(basis.room, prices.size());
@@ -90,8 +94,9 @@ std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& pr
   for (size_t index = 0; index < room && (index < forced || follows_match); ++index) {
     if (index >= forced) tokens.push_back(copied(index));
     follows_match = follows_match && tokens[index] == copied(index);
-    all_right *= std::max(index < forced ? kChanceOfForcedToken : 0,
-                          follows_match ? chance(match_.length + index, index == 0 && match_.is_disputed) : 0);
+    all_right *=
+        std::max(index < forced ? kChanceOfForcedToken : 0,
+                 follows_match ? chance(match_.length + index, index == 0 && match_.is_disputed) : 0);
     expected_tokens += all_right;
     if (const float gain = expected_tokens / prices[index]; gain > best_gain) {
       best_gain = gain;

@@ -25,11 +25,13 @@ class ScriptedGuesses {
 };
 
 // Guesses that one stream goes on with the text that its grammar forces, or as it did where its last tokens
-// came before. It learns how often that holds for this stream, also from the guesses that were not worth a row.
+// came before. It learns how often that holds for this stream, also from the guesses that were not worth a
+// row.
 class Drafter {
  public:
   // As many tokens as are worth their price. From call to call the text only grows.
-  std::vector<Token> guess(const GuessBasis& basis, const GuessPrices& prices, ScriptedGuesses* script = nullptr);
+  std::vector<Token> guess(const GuessBasis& basis, const GuessPrices& prices,
+                           ScriptedGuesses* script = nullptr);
 
  private:
   // The text's last `length` tokens also come just before `next`.
@@ -48,7 +50,7 @@ class Drafter {
   float chance(uint32_t matched, bool is_disputed) const;
 
   Match match_;
-  uint32_t matched_at_ = 0;  // the text's size
+  uint32_t matched_at_ = 0;        // the text's size
   std::array<Record, 2> records_;  // of short matches, and of long ones
 };
 

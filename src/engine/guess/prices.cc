@@ -17,7 +17,8 @@ constexpr double kRowsWorthALightPass = 2;
 class PassWork {
  public:
   // The rows are dealt out among a `team`, which reads each expert once.
-  PassWork(const ModelConfig& model, const Settings& settings, uint32_t context, double team) : model_(model), team_(team) {
+  PassWork(const ModelConfig& model, const Settings& settings, uint32_t context, double team)
+      : model_(model), team_(team) {
     double dense_weights = head_weights(model);
     double multiply_adds = 0;
     for (uint32_t layer = 0; layer < model.layers; ++layer) {
@@ -34,7 +35,8 @@ class PassWork {
 
   double operator()(double rows) const {
     // With few rows, every layer still waits for somebody to read one expert, and to compute one row.
-    return fixed_us_ + expert_us_ * std::max(1.0, experts_reached(model_, rows) / team_) + row_us_ * (1 + (rows - 1) / team_);
+    return fixed_us_ + expert_us_ * std::max(1.0, experts_reached(model_, rows) / team_) +
+           row_us_ * (1 + (rows - 1) / team_);
   }
 
  private:
@@ -55,9 +57,12 @@ GuessPrices guess_prices(const ModelConfig& model, const Layout& layout, const S
   const PassWork work(model, settings, pace.context, team);
 
   // Further rows take no further round trips. Whatever else a step waits for is somebody's arithmetic.
-  const double trips = runners_draw(layout) && layout.shards.empty() ? 0 : round_trips_per_token(layout, model) + head_round_trips(layout);
+  const double trips = runners_draw(layout) && layout.shards.empty()
+                           ? 0
+                           : round_trips_per_token(layout, model) + head_round_trips(layout);
   constexpr double kLeastComputingShare = 0.05;
-  const double computing = pace.step_us == 0 ? 1 : std::max(kLeastComputingShare, 1 - trips * pace.round_trip_us / pace.step_us);
+  const double computing =
+      pace.step_us == 0 ? 1 : std::max(kLeastComputingShare, 1 - trips * pace.round_trip_us / pace.step_us);
   GuessPrices prices;
   for (uint32_t count = 1; count <= kMostGuessedTokens; ++count) {
     const double price = std::pow(1 + computing * (work(streams + count) / work(streams) - 1), streams);

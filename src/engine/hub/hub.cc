@@ -82,9 +82,9 @@ class Hub final : public Actor {
       watch_.on_state(from, state, now_);
     });
     envelope.handle<Roster>([&](const Roster& roster) {
- routes_.on_roster(roster);
- sender_.on_roster(roster);
-});
+      routes_.on_roster(roster);
+      sender_.on_roster(roster);
+    });
     envelope.handle<PassOn>([&](const PassOn& letter) {
       if (routes_.is_holder(letter.to.node()))
         context_.transport.send(letter.to, PassedOn{from, letter.kind, letter.body});
@@ -257,7 +257,8 @@ class Hub final : public Actor {
   }
 
   // `rows` are the step's last.
-  void on_step_done(HubStream& stream, const Step& step, ByteView rows, const DrawnToken& drawn, Guess& guess) {
+  void on_step_done(HubStream& stream, const Step& step, ByteView rows, const DrawnToken& drawn,
+                    Guess& guess) {
     const uint32_t end = step.position + step.count;
     if (end <= stream.confirmed || end > stream.sent) return;
     // The piece before it may have been lost or overtaken.

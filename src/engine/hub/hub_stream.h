@@ -78,7 +78,7 @@ struct HubStream {
   uint32_t last_mask_work = 0;
   Drafter drafter;
   std::shared_ptr<const Guess> guess;  // of its latest step, if the hub draws from that
-  uint32_t borne_out = 0;  // of that step's guessed tokens, so far
+  uint32_t borne_out = 0;              // of that step's guessed tokens, so far
 
   Micros created_wall = 0;
   BlockNames block_names;

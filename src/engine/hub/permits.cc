@@ -42,8 +42,10 @@ bool Permits::grant(HubStream& stream, uint32_t until, const GuessPrices& prices
     return has_room_for(tokens * sizeof(Token) + bias_bytes, context_.transport, runner);
   };
   // Guesses can do with less.
-  const bool may_guess = context_.settings.speculation == Speculation::kAuto && !stream.matcher && !stream.precedence.flex;
-  const bool sends_all_text = (needs_all_text || may_guess) && length >= stream.next_permit_at && has_room(length);
+  const bool may_guess =
+      context_.settings.speculation == Speculation::kAuto && !stream.matcher && !stream.precedence.flex;
+  const bool sends_all_text =
+      (needs_all_text || may_guess) && length >= stream.next_permit_at && has_room(length);
   if (!sends_all_text && (needs_all_text || !has_room(length % kBlockRows))) return false;
   const uint32_t text_from = sends_all_text ? 0 : length / kBlockRows * kBlockRows;
   if (sends_all_text) stream.next_permit_at = length + length / kTextForEachStep;
@@ -64,7 +66,7 @@ bool Permits::grant(HubStream& stream, uint32_t until, const GuessPrices& prices
                                  .last_block = stream.block_names.last(),
                                  .created_wall = stream.created_wall,
                                  .flex = stream.precedence.flex,
- .prices = prices});
+                                 .prices = prices});
   return true;
 }
 

@@ -94,7 +94,9 @@ void StepSender::send_decoding(const Route& route, std::span<const Ticket> ticke
   while (!tickets.empty()) {
     Flight flight{.route = route, .decoding = true};
     flight.streams.reserve(tickets.size());
-    for (size_t guessed_rows = 0; !tickets.empty() && (flight.rows + guessed_rows) * row_bytes_ < kMostBatchBytes; tickets = tickets.subspan(1)) {
+    for (size_t guessed_rows = 0;
+         !tickets.empty() && (flight.rows + guessed_rows) * row_bytes_ < kMostBatchBytes;
+         tickets = tickets.subspan(1)) {
       HubStream* stream = streams_.find(tickets.front());
       if (!stream) continue;
       count_gap(*stream);
@@ -133,7 +135,8 @@ void StepSender::add_guess(HubStream& stream) {
   const auto borne_out = std::span(stream.tokens).first(position).last(std::min(stream.borne_out, position));
   Guess guess{{borne_out.begin(), borne_out.end()}, guess_for(stream)};
   guess.hidden.resize(guess.tokens.size() * row_bytes_);
-  for (size_t row = 0; row < guess.tokens.size(); ++row) head_.embed(guess.tokens[row], &guess.hidden[row * row_bytes_]);
+  for (size_t row = 0; row < guess.tokens.size(); ++row)
+    head_.embed(guess.tokens[row], &guess.hidden[row * row_bytes_]);
   add_to_last_step(batch_, std::move(guess));
 }
 
@@ -144,8 +147,9 @@ const GuessPrices& StepSender::prices_for(const HubStream& stream) const {
 
 std::vector<Token> StepSender::guess_for(HubStream& stream) const {
   const uint32_t until = stream.prompt_length + stream.saved + kRunAhead;
-  return stream.drafter.guess({stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room), stream.matcher.get()},
-                              prices_for(stream), context_.machine.guesses);
+  return stream.drafter.guess(
+      {stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room), stream.matcher.get()},
+      prices_for(stream), context_.machine.guesses);
 }
 
 // While the budget holds anybody back, spare time is theirs.

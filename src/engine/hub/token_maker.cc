@@ -57,7 +57,13 @@ bool TokenMaker::score_prompt(const HubStream& stream, ByteView rows, uint32_t e
 
 void TokenMaker::queue(const HubStream& stream, uint32_t position, ByteView hidden, uint32_t guessed) {
   std::deque<Row>& line = stream.is_scoring() ? to_score_ : to_draw_;
-  line.push_back({Ticket::of(stream), position, context_.clock.now(), {hidden.begin(), hidden.end()}, false, guessed, stream.is_scoring() ? nullptr : stream.guess});
+  line.push_back({Ticket::of(stream),
+                  position,
+                  context_.clock.now(),
+                  {hidden.begin(), hidden.end()},
+                  false,
+                  guessed,
+                  stream.is_scoring() ? nullptr : stream.guess});
 }
 
 bool TokenMaker::take(const Envelope& envelope) {
@@ -158,7 +164,8 @@ Micros TokenMaker::gathered_at() const {
 bool TokenMaker::hand_over(const Row& row, const Guess* guess, std::span<const uint32_t> entry, Micros now) {
   HubStream* stream = streams_.find(row.ticket);
   if (stream == nullptr) return false;
-  if (row.guessed > 0 && (row.position != stream->tokens.size() || !is_borne_out(*guess, row.guessed, stream->tokens)))
+  if (row.guessed > 0 &&
+      (row.position != stream->tokens.size() || !is_borne_out(*guess, row.guessed, stream->tokens)))
     return false;
   if (entry.empty() || row.position != stream->wanted_row() + 1) {
     callbacks_.on_rows_lost(*stream, now);

@@ -47,8 +47,8 @@ class TokenMaker {
     uint32_t position = 0;  // of the token that it gives
     Micros queued_at = 0;
     Bytes hidden;
-    bool is_redraw = false;  // as in Matcher
-    uint32_t guessed = 0;  // the tokens of its step's guess that it follows
+    bool is_redraw = false;              // as in Matcher
+    uint32_t guessed = 0;                // the tokens of its step's guess that it follows
     std::shared_ptr<const Guess> guess;  // if that has any
   };
 

@@ -19,7 +19,8 @@ bool covers(const HeldPermit& permit, const Step& step, const Guess& guess, cons
   const uint32_t position = step.position + step.count;
   return step.stamp == cache.newest() && step.stamp.driver == permit.stamp.driver &&
          step.stamp >= permit.stamp && !permit.is_in_use && position == permit.length() &&
-         (!permit.needs_masks || (permit.masked_position == position && !permit.mask.empty() && guess.tokens.empty()));
+         (!permit.needs_masks ||
+          (permit.masked_position == position && !permit.mask.empty() && guess.tokens.empty()));
 }
 
 bool is_well_formed(const Permit& permit, const ModelConfig& config) {
@@ -76,9 +77,12 @@ void TokenDrawer::add(StepBatch& batch, Micros now) {
   std::vector<Row> rows;
   for (uint32_t index = 0; can_draw && index < batch.steps.size(); ++index) {
     const CachePtr cache = caches_.find(batch.steps[index].name(), last_span_);
-    if (!cache || !cache->permit || !covers(*cache->permit, batch.steps[index], guess_of(batch, index), *cache)) continue;
+    if (!cache || !cache->permit ||
+        !covers(*cache->permit, batch.steps[index], guess_of(batch, index), *cache))
+      continue;
     cache->permit->is_in_use = true;
-    rows.push_back({index, cache, cache->permit, std::move(cache->permit->mask), cache->permit->until, cache->permit->prices});
+    rows.push_back({index, cache, cache->permit, std::move(cache->permit->mask), cache->permit->until,
+                    cache->permit->prices});
   }
   if (rows.empty()) return send_to_hub(batch, {});
   if (!weights_) weights_ = holdings_.parts[last_span_].weights->drawing;
@@ -117,7 +121,8 @@ bool TokenDrawer::run_slice() {
                        {extras, permit.text, permit.prompt_length, row.mask}});
       const Draw sure = draws.back();
       const Guess& guess = guess_of(finished.batch, row.step);
-      for (uint32_t count = 1; count <= guess.tokens.size(); ++count) draws.push_back(draw_after(guess, count, sure));
+      for (uint32_t count = 1; count <= guess.tokens.size(); ++count)
+        draws.push_back(draw_after(guess, count, sure));
     }
   }
   std::vector<Token> tokens(draws.size());
@@ -153,11 +158,13 @@ void TokenDrawer::guess_next(Row& row) const {
   if (has_ended(permit)) return;
   const RoomGrowth room(permit.prompt_length, permit.final_length, context_.config);
   Guess& guess = row.next_guess;
-  guess.tokens = permit.drafter.guess({.text = permit.text, .room = room_to_guess(permit.length(), row.until, room)},
-                                      row.prices, context_.machine.guesses);
+  guess.tokens =
+      permit.drafter.guess({.text = permit.text, .room = room_to_guess(permit.length(), row.until, room)},
+                           row.prices, context_.machine.guesses);
   guess.hidden.resize(guess.tokens.size() * row_bytes_);
   for (size_t index = 0; index < guess.tokens.size(); ++index) {
-    if (!weights_->embedding.embed(guess.tokens[index], std::span(guess.hidden).subspan(index * row_bytes_, row_bytes_)))
+    if (!weights_->embedding.embed(guess.tokens[index],
+                                   std::span(guess.hidden).subspan(index * row_bytes_, row_bytes_)))
       guess.shorten(index);
   }
 }
@@ -215,8 +222,8 @@ bool TokenDrawer::has_ended(const Permit& permit) const {
 }
 
 void TokenDrawer::send_to_hub(StepBatch& batch, std::vector<DrawnToken> drawn) {
-  BatchDone done{batch.serial, std::move(batch.times), std::move(batch.steps), batch.hidden,
-                 std::move(drawn), std::move(batch.guesses)};
+  BatchDone done{batch.serial, std::move(batch.times), std::move(batch.steps),
+                 batch.hidden, std::move(drawn),       std::move(batch.guesses)};
   context_.transport.send(batch.hub, done);
   batch.times = std::move(done.times);
   batch.steps = std::move(done.steps);

@@ -219,11 +219,13 @@ void EngineCluster::expect_reference_answers(NodeId hub) {
 }
 
 // Each has come back at least once, as a sure row or after a right guess, and never otherwise than expected.
-void EngineCluster::check_hidden_states(const StreamId& id, uint32_t prompt_length, const Answer& expected) const {
+void EngineCluster::check_hidden_states(const StreamId& id, uint32_t prompt_length,
+                                        const Answer& expected) const {
   for (uint32_t index = 0; index < expected.tokens.size(); ++index) {
     std::set<uint64_t> seen;
     for (uint32_t sure = index - std::min(index, kMostGuessedTokens); sure <= index; ++sure) {
-      const auto found = checksums_.find({id, prompt_length + sure, {expected.tokens.begin() + sure, expected.tokens.begin() + index}});
+      const auto found = checksums_.find(
+          {id, prompt_length + sure, {expected.tokens.begin() + sure, expected.tokens.begin() + index}});
       if (found != checksums_.end()) seen.insert(found->second);
     }
     EXPECT_EQ(seen, std::set{expected.checksums[index]}) << index;
@@ -238,7 +240,8 @@ void EngineCluster::drop_buffers() {
 
 void EngineCluster::send_start(NodeId hub, const StartStream& start) {
   if (guesses_ && start.fresh) {
-    guesses_->add(start.generation.prompt, reference_answer(reference_, tokenizer_for(config()), start.generation)->tokens);
+    guesses_->add(start.generation.prompt,
+                  reference_answer(reference_, tokenizer_for(config()), start.generation)->tokens);
   }
   network.lane(Address::of(hub)).send(Address::of(hub, kFirstHubLane), start);
 }
