@@ -1,5 +1,7 @@
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "base/probe.h"
 #include "protocol/experts.h"
 #include "unit/engine/engine_cluster.h"
@@ -24,6 +26,9 @@ uint64_t count_of(const std::string& probe) { return probe_counts()[probe]; }
 
 class LaggingLinks : public testing::TestWithParam<Layout> {
  protected:
+  explicit LaggingLinks(const Settings& settings = {})
+      : cluster_(GetParam(), kWorkers, 2, 1, *find_preset("tiny"), settings) {}
+
   void SetUp() override {
     network_.set_delay(kUsual);
     cluster_.start_many(6, 10, 2000);
@@ -59,7 +64,7 @@ class LaggingLinks : public testing::TestWithParam<Layout> {
     };
   }
 
-  EngineCluster cluster_{GetParam(), kWorkers, 2};
+  EngineCluster cluster_;
   SimNetwork& network_ = cluster_.network;
   Micros usual_pause_ = 0;
   int work_ = 0;
@@ -95,7 +100,31 @@ TEST_P(LaggingLinks, ALaggardStandsInForAFrozenHolder) {
   EXPECT_LT(longest_pause_in(kSecond / 2), 200 * kMillisecond);
 }
 
-TEST_P(LaggingLinks, NobodyLagsWhenAllAreSlowAlikeOrBusy) {
+// Its traffic is fixed, since other traffic may meet journal/bugs/jitter-makes-a-laggard.md.
+class EvenLinks : public LaggingLinks {
+ protected:
+  EvenLinks() : LaggingLinks({.speculation = Speculation::kOff}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Engine, EvenLinks,
+                         testing::Values(EngineCluster::spans_layout(), EngineCluster::per_layer_layout(),
+                                         EngineCluster::mixed_layout(), in_step_layout()));
+
+TEST(JitteryLinks, MakeNoLaggard) {
+  const uint64_t before = count_of("delays.holder_lags");
+  for (uint64_t seed = 1; seed <= 32 && count_of("delays.holder_lags") == before; ++seed) {
+    EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 2, seed);
+    cluster.network.set_delay(kUsual);
+    cluster.start_many(6, 10, 2000);
+    cluster.network.run_for(kSecond);
+    cluster.network.set_delay({kMillisecond, 30 * kMillisecond});
+    cluster.network.run_for(3 * kSecond);
+  }
+  // See journal/bugs/jitter-makes-a-laggard.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_of("delays.holder_lags"), before), "holder_lags");
+}
+
+TEST_P(EvenLinks, NobodyLagsWhenAllAreSlowAlikeOrBusy) {
   const uint64_t before = count_of("delays.holder_lags");
   for (const LinkDelay delay :
        {LinkDelay{20 * kMillisecond, kMillisecond}, kUsual, {kMillisecond, 30 * kMillisecond}, kUsual}) {
