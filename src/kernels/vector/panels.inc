@@ -3,6 +3,7 @@
 // Each instruction set has a `Multiplier`, which adds up bytes times bytes in its own way:
 //   kMostRows                 the size of a group of rows that suits it
 //   blocks_at_once()          that of a run of blocks, for a group of so many rows
+//   reads_in_order()          whether it reads int8 weights just once, and as they lie
 //   kNeedsCorrections         whether its sums keep the weights' offset
 //   beats_quads()             whether a product with a scale a block gains from it
 //   prepare()                 finishes staging a group
@@ -24,19 +25,21 @@ constexpr size_t kMostRowsByBlocks = 32;
 
 using PanelSums = Vec[kPanelVectors];
 
-// Memory to be asked for a little at a time, so that it is read all through the arithmetic. It goes to the
-// second-level cache, which can wait for more lines at once than the first.
+// Memory to be asked for a little at a time, so that it is read all through the arithmetic.
 class Fetcher {
  public:
   Fetcher() = default;
-  MOEHUB_INLINE Fetcher(uintptr_t from, uint32_t bytes) : next_(from), step_(bytes) {}
+  MOEHUB_INLINE Fetcher(uintptr_t from, uint32_t bytes, bool is_amd) : next_(from), step_(bytes), is_amd_(is_amd) {}
 
-  MOEHUB_INLINE Fetcher in_steps(uint32_t count) const { return {next_, (step_ + count - 1) / count}; }
-  MOEHUB_INLINE Fetcher in_steps_of(uint32_t bytes) const { return {next_, bytes}; }
+  MOEHUB_INLINE Fetcher in_steps(uint32_t count) const { return in_steps_of((step_ + count - 1) / count); }
+  MOEHUB_INLINE Fetcher in_steps_of(uint32_t bytes) const { return {next_, bytes, is_amd_}; }
+  // For a loop in which a branch would cost registers.
+  template <bool IsAmd>
+  MOEHUB_INLINE Fetcher known() const { return {next_, step_, IsAmd}; }
   // Gives up its first half.
   MOEHUB_INLINE Fetcher split() {
     step_ = (step_ + 1) / 2;
-    return {std::exchange(next_, next_ + step_), step_};
+    return {std::exchange(next_, next_ + step_), step_, is_amd_};
   }
   MOEHUB_INLINE void step() {
     for (size_t offset = 0; offset < step_; offset += kCacheLine) fetch(next_ + offset);
@@ -51,13 +54,17 @@ class Fetcher {
   }
 
  private:
-  static MOEHUB_INLINE void fetch(uintptr_t address) {
+  // Either maker's processors read up to a fifth slower with the other's level of cache.
+  MOEHUB_INLINE void fetch(uintptr_t address) const {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
-    __builtin_prefetch(reinterpret_cast<const void*>(address), 0, /*second level*/ 2);
+    const auto* const line = reinterpret_cast<const void*>(address);
+    if (is_amd_) [[likely]] return __builtin_prefetch(line, 0, /*first level*/ 3);
+    __builtin_prefetch(line, 0, /*second level*/ 2);
   }
 
   uintptr_t next_ = 0;
   uint32_t step_ = 0;
+  bool is_amd_ = false;
 };
 
 // Stays a fixed distance ahead in a matrix, and then in what the caller reads next.
@@ -70,17 +77,19 @@ class Lookahead {
 
   MOEHUB_INLINE Fetcher while_reading(const uint8_t* from, uint32_t bytes) const {
     const uintptr_t next = reinterpret_cast<uintptr_t>(from) + distance_;
-    if (next + bytes <= end_ || upcoming_ == end_) return {next, bytes};
-    if (next >= end_) return {upcoming_ + (next - end_), bytes};
+    if (next + bytes <= end_ || upcoming_ == end_) return {next, bytes, is_amd_};
+    if (next >= end_) return {upcoming_ + (next - end_), bytes, is_amd_};
     const uint32_t left = end_ - next;
-    Fetcher(next, left).step();
-    return {upcoming_, bytes - left};
+    Fetcher(next, left, is_amd_).step();
+    return {upcoming_, bytes - left, is_amd_};
   }
+  MOEHUB_INLINE bool is_amd() const { return is_amd_; }
 
  private:
   uintptr_t end_;
   uintptr_t upcoming_;
   size_t distance_;
+  bool is_amd_ = is_amd_processor();
 };
 
 // Hands out a matrix's fetching, in order, to the parts of a product in the measure of their time.
@@ -91,6 +100,7 @@ class FetchCursor {
   MOEHUB_INLINE Fetcher take(uint32_t bytes) {
     return lookahead_.while_reading(std::exchange(from_, from_ + bytes), bytes);
   }
+  MOEHUB_INLINE bool is_amd() const { return lookahead_.is_amd(); }
 
  private:
   Lookahead lookahead_;
@@ -227,16 +237,21 @@ MOEHUB_INLINE void add_extras(const BlockRun& run, const RowGroup& group, PanelS
 template <typename Multiplier, MatrixForm Form>
 MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, uint32_t inputs, size_t most_rows,
                                 StagedRows& staged, const auto& arrange, const auto& stage_rest) {
+  // Other cores have written the rows, so they are slow to come.
+  const size_t rows_ahead = kPrefetchBytes / 2 / inputs + 1;
+  for (const QuantizedRow& early : rows.first(std::min(rows_ahead, rows.size()))) {
+    for (size_t start = 0; start <= inputs; start += kCacheLine) __builtin_prefetch(early.values + start);
+  }
   const QuantizedRow* row = rows.data();
   for (RowGroup& group : staged.regroup(rows.size(), most_rows, inputs)) {
     const size_t count = group.count;
     for (size_t index = 0; index < count; ++index, ++row) {
       const int8_t* const from = row->values;
       int8_t* const to = group.bytes[index];
-      // Other cores have written them.
-      const int8_t* const next = row[row != &rows.back()].values;
+      const int8_t* const later = row[std::min<size_t>(&rows.back() - row, rows_ahead)].values;
+      __builtin_prefetch(later + inputs);
       for (size_t start = 0; start < inputs; start += kBlockSize) {
-        __builtin_prefetch(next + start);
+        __builtin_prefetch(later + start);
         MOEHUB_UNROLL for (size_t i = 0; i < kBlockSize; i += sizeof(Vec))
             store_bytes(arrange(from + start, i), to + start * count + i);
       }

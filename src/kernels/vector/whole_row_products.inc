@@ -37,7 +37,7 @@ void stage_in_form(std::span<const QuantizedRow> rows, uint32_t inputs, StagedRo
       sum += value;
     }
     group.scales[index].correction = -kUnsignedOffset * sum;
-    group.steps[index] = std::ldexp(tail.step().mantissa, tail.step().exponent);
+    group.steps[index] = tail.step().mantissa * std::bit_cast<double>(std::bit_cast<int64_t>(1.0) + (int64_t{tail.step().exponent} << 52));
   };
   stage_groups<Multiplier, Form>(rows, inputs, Multiplier::kMostRows, staged, arrange, stage_tail);
 }
@@ -208,8 +208,10 @@ void multiply_whole_rows(const Product& product, const uint8_t* upcoming) {
   const uint32_t blocks = matrix.inputs / kBlockSize;
   const uint32_t groups = rows.groups().size();
   const uint32_t block_bytes = has_codes ? kFourBitBlockBytes : kBlockBytes;
-  // Each group fetches its share of the next panel. A lone group need only stay ahead of its run.
-  const size_t read_at_once = (groups > 1 ? blocks : std::min(blocks, Multiplier::blocks_at_once(product.row_count))) * size_t{block_bytes};
+  // Each group fetches its share of the next panel. A lone group need only stay ahead of what it reads at once.
+  const RowGroup& any = rows.groups().front();
+  const uint32_t in_a_run = !has_codes && Multiplier::reads_in_order(any) ? 1 : Multiplier::blocks_at_once(any.count);
+  const size_t read_at_once = (groups > 1 ? blocks : std::min(blocks, in_a_run)) * size_t{block_bytes};
   const Lookahead lookahead(matrix, upcoming, read_at_once + kPrefetchBytes * 3 / 4);
   // Memory should not rest during the rescaling either.
   const uint32_t for_a_row = std::min<uint32_t>(4 * kCacheLine, blocks * block_bytes / 8 / product.row_count);
