@@ -2,6 +2,7 @@
 
 // Each step of docs/arithmetic-4.md as obvious loops, but for those that it shares with the wide arithmetic.
 
+#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -41,6 +42,7 @@ struct Step {
 };
 constexpr int32_t kByteLimit = 127;
 constexpr int32_t kOutlierLimit = 32'000;
+constexpr uint32_t kMostOutliers = 256;
 
 struct Quantized {
   std::vector<int16_t> values;
@@ -81,7 +83,11 @@ constexpr int kNormBits = 23;
 
 // Of values that have lost `cut` bits.
 inline InverseRms inverse_rms(uint64_t mean_square, uint32_t epsilon, int cut) {
-  const uint64_t root = integer_sqrt((mean_square + (epsilon >> 2 * cut)) << 16);
+  const uint64_t square = (mean_square + (epsilon >> 2 * cut)) << 16;
+  // Far quicker than integer_sqrt(). A double's root is off by at most 1.
+  auto root = static_cast<uint64_t>(std::sqrt(static_cast<double>(square))) + 1;
+  root -= root * root > square;
+  root -= root * root > square;
   const int bits = std::bit_width(root);
   return {cut, static_cast<int32_t>((uint64_t{1} << (bits + 29)) / root), bits - 1};
 }

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "kernels/latent.h"
+#include "kernels/whole_row.h"
 #include "model/layer_shape.h"
 
 namespace moehub {
@@ -105,19 +106,19 @@ void add_whole_row_ranges(const ModelConfig& config, uint32_t widest, std::vecto
   const int64_t pairs = config.head_size / 2;
   const int64_t codes = config.expert_bits == 4 ? 16 : 0;
   const uint32_t narrowest = std::min(config.hidden, config.expert_width);
-  ranges.insert(ranges.end(),
-                {{"shared_intermediate_size", config.shared_width, 0, widest, kBlockSize},
-                 {"dense_layers", config.dense_layers, 0, config.layers - 1},
-                 {"dense_intermediate_size", config.dense_width, config.dense_layers > 0 ? kBlockSize : 0,
-                  widest, kBlockSize},
-                 {"the length of rope_turns", std::ssize(config.rope_turns), pairs, pairs},
-                 {"key_bits", config.key_bits, 8, 12, 4},
-                 {"gate_limit", config.gating.gate_limit, 0, kLimit},
-                 {"up_limit", config.gating.up_limit, 0, kLimit},
-                 {"up_offset", config.gating.up_offset, 0, kLimit},
-                 {"expert_bits", config.expert_bits, 4, 8, 4},
-                 {"the length of expert_codes", std::ssize(config.expert_codes), codes, codes},
-                 {"expert_outliers", config.expert_outliers, 0, std::min(narrowest / 2, 256U)}});
+  ranges.insert(ranges.end(), {{"shared_intermediate_size", config.shared_width, 0, widest, kBlockSize},
+                               {"dense_layers", config.dense_layers, 0, config.layers - 1},
+                               {"dense_intermediate_size", config.dense_width,
+                                config.dense_layers > 0 ? kBlockSize : 0, widest, kBlockSize},
+                               {"the length of rope_turns", std::ssize(config.rope_turns), pairs, pairs},
+                               {"key_bits", config.key_bits, 8, 12, 4},
+                               {"gate_limit", config.gating.gate_limit, 0, kLimit},
+                               {"up_limit", config.gating.up_limit, 0, kLimit},
+                               {"up_offset", config.gating.up_offset, 0, kLimit},
+                               {"expert_bits", config.expert_bits, 4, 8, 4},
+                               {"the length of expert_codes", std::ssize(config.expert_codes), codes, codes},
+                               {"expert_outliers", config.expert_outliers, 0,
+                                std::min(narrowest / 2, whole_row::kMostOutliers)}});
   for (const int8_t code : config.expert_codes) ranges.push_back({"one of expert_codes", code, -15, 15});
 }
 

@@ -132,6 +132,10 @@ MOEHUB_INLINE Vec exchange(Vec v) {
 MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) {
   return _mm256_movemask_ps(_mm256_castsi256_ps(raw(a < b))) ^ 0xff;
 }
+MOEHUB_INLINE Vec negate_lanes(Vec v, uint32_t lanes) {
+  const Vec signs = (Vec{} + static_cast<int32_t>(lanes)) << Vec{31, 30, 29, 28, 27, 26, 25, 24} | 1;
+  return vec(_mm256_sign_epi32(raw(v), raw(signs)));
+}
 MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
   return vec(_mm256_permutevar8x32_epi32(raw(v), raw(load_int8(&kSetLanes[lanes * kLanesInASet]))));
 }

@@ -62,6 +62,9 @@ MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) {
   asm("kmovw %1, %0" : "=r"(lanes) : "k"(_mm512_cmpge_epi32_mask(raw(a), raw(b))));
   return lanes;
 }
+MOEHUB_INLINE Vec negate_lanes(Vec v, uint32_t lanes) {
+  return vec(_mm512_mask_sub_epi32(raw(v), lanes, raw(Vec{}), raw(v)));
+}
 MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
   return vec(_mm512_mask_compress_epi32(raw(v), lanes, raw(v)));
 }

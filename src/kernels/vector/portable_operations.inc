@@ -90,6 +90,11 @@ MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) {
   const Vec bits = (a >= b) & Vec{1, 2, 4, 8};
   return bits[0] | bits[1] | bits[2] | bits[3];
 }
+// Those whose bits are set.
+MOEHUB_INLINE Vec negate_lanes(Vec v, uint32_t lanes) {
+  const Vec negates = (Vec{1, 2, 4, 8} & static_cast<int32_t>(lanes)) != 0;
+  return (v ^ negates) - negates;
+}
 // Moves the lanes whose bits are set to the front, in order. The rest hold anything.
 MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
   Vec packed{};

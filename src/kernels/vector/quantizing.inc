@@ -2,15 +2,15 @@
 
 template <int Distance = 1>
 MOEHUB_INLINE Vec mix_lanes(Vec v) {
+  // Those whose numbers have the bit Distance.
+  constexpr uint32_t kUpperLanes = UINT32_MAX / ((1U << Distance) + 1) << Distance;
   if constexpr (Distance < int{kLanes})
-    return mix_lanes<2 * Distance>(exchange<Distance>(v) + ((lane_numbers() & Distance) != 0 ? -v : v));
+    return mix_lanes<2 * Distance>(exchange<Distance>(v) + negate_lanes(v, kUpperLanes));
   return v;
 }
 
-// The Hadamard transform.
 template <size_t Vectors>
-MOEHUB_INLINE void mix(Vec (&block)[Vectors]) {
-  MOEHUB_UNROLL for (Vec& v : block) v = mix_lanes(v);
+MOEHUB_INLINE void mix_vectors(Vec (&block)[Vectors]) {
   MOEHUB_UNROLL for (size_t distance = 1; distance < Vectors; distance *= 2) {
     MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
       if ((v & distance) != 0) continue;
@@ -19,6 +19,13 @@ MOEHUB_INLINE void mix(Vec (&block)[Vectors]) {
       block[v + distance] = difference;
     }
   }
+}
+
+// The Hadamard transform.
+template <size_t Vectors>
+MOEHUB_INLINE void mix(Vec (&block)[Vectors]) {
+  MOEHUB_UNROLL for (Vec& v : block) v = mix_lanes(v);
+  mix_vectors(block);
 }
 
 // Lane i of the result is that of blocks[i].

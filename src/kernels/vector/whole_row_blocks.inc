@@ -27,37 +27,56 @@ MOEHUB_INLINE int32_t peak_of(const int32_t* values, size_t width) {
   return over_row<Larger>(values, width, [&](Vec v) __attribute__((always_inline)) { return abs(v); });
 }
 
-// `distance` is at least kLanes, but need not be a multiple.
-MOEHUB_INLINE void mix_stage(int32_t* values, size_t width, size_t distance) {
-  for (int32_t* first = values; first < values + width; first += 2 * distance) {
-    const auto replace = [&](size_t i, Vec a, Vec b) __attribute__((always_inline)) {
-      store(a + b, first + i);
-      store(a - b, first + i + distance);
+// Stages whose distances are `least` and its next doubles, in one pass. `least` is at least kLanes, but need not
+// be a multiple.
+template <size_t Stages>
+MOEHUB_INLINE void mix_stages(int32_t* values, size_t width, size_t least) {
+  using Some = Vec[1 << Stages];
+  for (int32_t* first = values; first < values + width; first += least << Stages) {
+    const auto read = [&](size_t i, Some& some) __attribute__((always_inline)) {
+      MOEHUB_UNROLL for (size_t v = 0; v < 1 << Stages; ++v) some[v] = load(first + i + v * least);
+    };
+    const auto replace = [&](size_t i, Some& some) __attribute__((always_inline)) {
+      mix_vectors(some);
+      MOEHUB_UNROLL for (size_t v = 0; v < 1 << Stages; ++v) store(some[v], first + i + v * least);
     };
     // The last vectors may overlap those before, so they are read first.
-    const size_t last = distance - kLanes;
-    const Vec ends[] = {load(first + last), load(first + last + distance)};
-    for (size_t i = 0; i < last; i += kLanes) replace(i, load(first + i), load(first + i + distance));
-    replace(last, ends[0], ends[1]);
+    const size_t last = least - kLanes;
+    Some ends;
+    read(last, ends);
+    for (size_t i = 0; i < last; i += kLanes) {
+      Some some;
+      read(i, some);
+      replace(i, some);
+    }
+    replace(last, ends);
+  }
+}
+
+// The stages whose distances are longer than a block's.
+__attribute__((noinline)) void mix_blocks(int32_t* values, uint32_t width) {
+  const whole_row::MixStages stages(width);
+  for (int first = ceil_log2(kBlockSize), count = 0; first < stages.count(); first += count) {
+    // The distances first double, and then halve from half of the row.
+    const int near = std::countr_zero(width);
+    count = std::min((first < near ? near : stages.count()) - first, 3);
+    const size_t least = std::min(stages.distance(first), stages.distance(first + count - 1));
+    with_constant<3>(count, [&](auto known) { mix_stages<known>(values, width, least); });
   }
 }
 
 // Returns how many low bits it cut off first. `mixed` may be `values`.
 MOEHUB_INLINE int mix_row(const int32_t* values, uint32_t width, int32_t* mixed) {
-  const whole_row::MixStages stages(width);
-  const int cut = excess_bits(peak_of(values, width), 30 - stages.count());
+  const int cut = excess_bits(peak_of(values, width), 30 - whole_row::MixStages(width).count());
   for (size_t start = 0; start < width; start += kBlockSize) {
     const uint64_t signs = whole_row::mix_signs(start / kBlockSize);
     Block block;
-    MOEHUB_UNROLL for (int i = 0; i < int{kBlockSize}; i += kLanes) {
-      const Vec negates = splat(signs >> i / 32 * 32) << (31 - i % 32 - lane_numbers()) >> 31;
-      block[i / kLanes] = (load(values + start + i) >> cut ^ negates) - negates;
-    }
+    MOEHUB_UNROLL for (size_t i = 0; i < kBlockSize; i += kLanes)
+        block[i / kLanes] = negate_lanes(load(values + start + i) >> splat(cut), signs >> i);
     mix(block);
     MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v) store(block[v], mixed + start + v * kLanes);
   }
-  for (int stage = ceil_log2(kBlockSize); stage < stages.count(); ++stage)
-    mix_stage(mixed, width, stages.distance(stage));
+  if (width > kBlockSize) mix_blocks(mixed, width);
   return cut;
 }
 

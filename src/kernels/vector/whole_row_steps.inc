@@ -23,51 +23,6 @@ void expand(const uint8_t* hidden, uint32_t count, int32_t* residual) {
   }
 }
 
-// Counting the values that a step leaves out is quicker than sorting them, and six halvings find it.
-MOEHUB_INLINE Step step_with_outliers(const int32_t* values, uint32_t width, int32_t outliers) {
-  const int32_t peak = peak_of(values, width);
-  int least = Step::to_reach(peak, whole_row::kOutlierLimit).number();
-  for (int most = Step::to_reach(peak, whole_row::kByteLimit).number(); least < most;) {
-    const int middle = (least + most) / 2;
-    const Step step = Step::numbered(middle);
-    const Vec reach = splat(whole_row::kByteLimit * step.mantissa << step.exponent);
-    const auto is_beyond = [reach](Vec v) __attribute__((always_inline)) { return abs(v) > reach; };
-    const bool suffices = -over_row<Sum>(values, width, is_beyond) <= outliers;
-    least = suffices ? least : middle + 1;
-    most = suffices ? middle : most;
-  }
-  return Step::numbered(least);
-}
-
-// `room` takes a row, and may be `values`.
-__attribute__((noinline)) void quantize_row(const int32_t* values, uint32_t width, int32_t* room,
-                                            QuantizedRow out) {
-  const int cut = out.outliers == 0 ? mix_row(std::exchange(values, room), width, room) : 0;
-  const Step step = out.outliers == 0 ? Step::to_reach(peak_of(values, width), whole_row::kByteLimit)
-                                      : step_with_outliers(values, width, out.outliers);
-  const Divider divide(step);
-  whole_row::TailWriter tail(out.values + width, {step.mantissa, step.exponent + cut}, out.outliers);
-  for (size_t start = 0; start < width; start += kBlockSize) {
-    Block block;
-    uint64_t large = 0;
-    MOEHUB_UNROLL for (size_t first = 0; first < std::size(block); first += 4) {
-      Vec low_bytes[4];
-      MOEHUB_UNROLL for (size_t v = first; v < first + 4; ++v) {
-        block[v] = divide(load(values + start + v * kLanes));
-        low_bytes[v - first] = block[v] << 24 >> 24;
-      }
-      store_bytes(pack_bytes(low_bytes), out.values + start + first * kLanes);
-    }
-    if (out.outliers == 0) continue;
-    MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v) large |=
-        uint64_t{lanes_at_least(abs(block[v]), splat(128))} << v * kLanes;
-    for (; large != 0; large &= large - 1) {
-      const size_t i = std::countr_zero(large);
-      tail.add(start + i, block[i / kLanes][i % kLanes]);
-    }
-  }
-}
-
 void quantize_attended(RowsView values, uint32_t width, const QuantizedRow* out) {
   int32_t* const room = thread_row(width);
   for (size_t row = 0; row < values.count; ++row) quantize_row(values[row], width, room, out[row]);

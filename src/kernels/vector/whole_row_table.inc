@@ -2,6 +2,7 @@
 
 // clang-format off
 #include "kernels/vector/whole_row_blocks.inc"
+#include "kernels/vector/whole_row_quantizing.inc"
 #include "kernels/vector/whole_row_softmax.inc"
 #include "kernels/vector/whole_row_steps.inc"
 #include "kernels/vector/whole_row_products.inc"
