@@ -29,17 +29,18 @@ using PanelSums = Vec[kPanelVectors];
 class Fetcher {
  public:
   Fetcher() = default;
-  MOEHUB_INLINE Fetcher(uintptr_t from, uint32_t bytes, bool is_amd) : next_(from), step_(bytes), is_amd_(is_amd) {}
+  MOEHUB_INLINE Fetcher(uintptr_t from, uint32_t bytes, bool to_first_level = false)
+      : next_(from), step_(bytes), to_first_level_(to_first_level) {}
 
   MOEHUB_INLINE Fetcher in_steps(uint32_t count) const { return in_steps_of((step_ + count - 1) / count); }
-  MOEHUB_INLINE Fetcher in_steps_of(uint32_t bytes) const { return {next_, bytes, is_amd_}; }
+  MOEHUB_INLINE Fetcher in_steps_of(uint32_t bytes) const { return {next_, bytes, to_first_level_}; }
   // For a loop in which a branch would cost registers.
-  template <bool IsAmd>
-  MOEHUB_INLINE Fetcher known() const { return {next_, step_, IsAmd}; }
+  template <bool ToFirstLevel>
+  MOEHUB_INLINE Fetcher known() const { return {next_, step_, ToFirstLevel}; }
   // Gives up its first half.
   MOEHUB_INLINE Fetcher split() {
     step_ = (step_ + 1) / 2;
-    return {std::exchange(next_, next_ + step_), step_, is_amd_};
+    return {std::exchange(next_, next_ + step_), step_, to_first_level_};
   }
   MOEHUB_INLINE void step() {
     for (size_t offset = 0; offset < step_; offset += kCacheLine) fetch(next_ + offset);
@@ -54,17 +55,16 @@ class Fetcher {
   }
 
  private:
-  // Either maker's processors read up to a fifth slower with the other's level of cache.
   MOEHUB_INLINE void fetch(uintptr_t address) const {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
     const auto* const line = reinterpret_cast<const void*>(address);
-    if (is_amd_) [[likely]] return __builtin_prefetch(line, 0, /*first level*/ 3);
+    if (to_first_level_) [[likely]] return __builtin_prefetch(line, 0, /*first level*/ 3);
     __builtin_prefetch(line, 0, /*second level*/ 2);
   }
 
   uintptr_t next_ = 0;
   uint32_t step_ = 0;
-  bool is_amd_ = false;
+  bool to_first_level_ = false;
 };
 
 // Stays a fixed distance ahead in a matrix, and then in what the caller reads next.
@@ -77,19 +77,20 @@ class Lookahead {
 
   MOEHUB_INLINE Fetcher while_reading(const uint8_t* from, uint32_t bytes) const {
     const uintptr_t next = reinterpret_cast<uintptr_t>(from) + distance_;
-    if (next + bytes <= end_ || upcoming_ == end_) return {next, bytes, is_amd_};
-    if (next >= end_) return {upcoming_ + (next - end_), bytes, is_amd_};
+    if (next + bytes <= end_ || upcoming_ == end_) return {next, bytes, to_first_level_};
+    if (next >= end_) return {upcoming_ + (next - end_), bytes, to_first_level_};
     const uint32_t left = end_ - next;
-    Fetcher(next, left, is_amd_).step();
-    return {upcoming_, bytes - left, is_amd_};
+    Fetcher(next, left, to_first_level_).step();
+    return {upcoming_, bytes - left, to_first_level_};
   }
-  MOEHUB_INLINE bool is_amd() const { return is_amd_; }
+  MOEHUB_INLINE bool to_first_level() const { return to_first_level_; }
 
  private:
   uintptr_t end_;
   uintptr_t upcoming_;
   size_t distance_;
-  bool is_amd_ = is_amd_processor();
+  // Weights come up to a fifth quicker into the first level of AMD's caches, and into the second of Intel's.
+  bool to_first_level_ = is_amd_processor();
 };
 
 // Hands out a matrix's fetching, in order, to the parts of a product in the measure of their time.
@@ -100,7 +101,7 @@ class FetchCursor {
   MOEHUB_INLINE Fetcher take(uint32_t bytes) {
     return lookahead_.while_reading(std::exchange(from_, from_ + bytes), bytes);
   }
-  MOEHUB_INLINE bool is_amd() const { return lookahead_.is_amd(); }
+  MOEHUB_INLINE bool to_first_level() const { return lookahead_.to_first_level(); }
 
  private:
   Lookahead lookahead_;

@@ -161,19 +161,19 @@ class QuadMultiplier {
     const uint32_t count = group.count;
     const uint32_t passes = (count + kMostRowsInAPass - 1) / kMostRowsInAPass;
     const uint32_t fetched_bytes = (run.fetched_bytes + passes - 1) / passes;
-    const bool is_amd = run.fetches.is_amd();
+    const bool to_first_level = run.fetches.to_first_level();
     for (uint32_t left = passes, row = 0; left > 0; --left) {
       const uint32_t rows = (count - row) / left;
       if (left == 1 && !group.extras.empty()) add_extras();
       const Pass pass{run, group, row, sums + row, fetched_bytes, left == 1 ? run.check : nullptr};
       with_constant<kMostRowsInAPass>(rows, [&](auto size) {
-        is_amd ? multiply_rows<size, true>(reader, pass) : multiply_rows<size, false>(reader, pass);
+        to_first_level ? multiply_rows<size, true>(reader, pass) : multiply_rows<size, false>(reader, pass);
       });
       row += rows;
     }
   }
 
-  template <size_t Rows, bool IsAmd, typename Reader>
+  template <size_t Rows, bool ToFirstLevel, typename Reader>
   __attribute__((noinline)) static void multiply_rows(const Reader& shared_reader, const Pass& pass) {
     constexpr size_t kVectors = Rows <= kRowsAtOnce ? kVectorsAtOnce : kVectorsAtOnce / 2;
     constexpr size_t kStrips = kPanelVectors / kVectors;
@@ -195,7 +195,7 @@ class QuadMultiplier {
       size_t vector = first;
       uint32_t left = pass.run.count;
       do {
-        Fetcher fetcher = pass.run.fetches.take(fetched_bytes).template known<IsAmd>().in_steps(kFetchesAtStart + kBlockQuads * kFetchesForAQuad);
+        Fetcher fetcher = pass.run.fetches.take(fetched_bytes).template known<ToFirstLevel>().in_steps(kFetchesAtStart + kBlockQuads * kFetchesForAQuad);
         MOEHUB_UNROLL for (size_t i = 0; i < kFetchesAtStart; ++i) fetcher.short_step();
         from += Reader::kStartBytes;
         const int8_t* inputs = block;
