@@ -180,6 +180,10 @@ Result<> ClusterClient::check_up(const std::string& node) const {
   });
 }
 
+Result<> ClusterClient::check_health(const std::string& url) const {
+  return fetch(url, "/health").map([](const json&) {}).map_error(std::bind_front(in_the_servers_words, url));
+}
+
 // Its peers see only its link, and not a certificate or a keys file that shuts clients out.
 Result<> ClusterClient::check_answers(const std::string& coordinator) const {
   const auto url = own_urls_.find(coordinator);

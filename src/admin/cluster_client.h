@@ -42,6 +42,8 @@ class ClusterClient {
   // Nothing, or why the node is not up. A coordinator must also have merged from every peer, and answer
   // at the address that the cluster file gives it.
   Result<> check_up(const std::string& node) const;
+  // Of a gateway, say.
+  Result<> check_health(const std::string& url) const;
   // For each group that `status` lists: a status, or {"group", "error"}.
   std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;
   // For each coordinator of every group: its answer to GET `path`, or {"error"}.

@@ -7,6 +7,7 @@
 #include <boost/asio/ip/address.hpp>
 
 #include "admin/certificates.h"
+#include "admin/deploy/remote.h"
 #include "api/keys.h"
 #include "base/files.h"
 #include "node/link_setup.h"
@@ -18,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kClusterFile = "cluster.toml";
+constexpr uint16_t kGatewayPort = 8080;
 constexpr const char* kOwnAuthority = "authority.pem";
 
 uint64_t whole_mebibytes(uint64_t bytes) { return bytes >> 20 << 20; }
@@ -35,7 +37,8 @@ bool is_host(const std::string& host) {
 Result<> check_hosts(const Deployment& deployment) {
   std::set<std::string> seen;
   for (const auto& [host, rack, site] : deployment.hosts) {
-    if (!is_host(host)) return fail(fmt::format("{:?} is not a host name or address", host));
+    if (!is_host(host) || host != host_in(host) || !deploy::check_destination(host))
+      return fail(fmt::format("{:?} is not a host name or address", host));
     if (!seen.insert(host).second) return fail(host + " is listed twice");
   }
   const size_t least = deployment.groups * std::max(2U, deployment.coordinators) + deployment.spares;
@@ -86,6 +89,8 @@ std::vector<NodeConfig> nodes_for(const Deployment& deployment, uint32_t coordin
   return nodes;
 }
 
+}  // namespace
+
 Result<> update_gateway_secret(const ClusterConfig& config) {
   const fs::path file = gateway_secret_file(config);
   return derive_gateway_secret(config).and_then([&](const std::string& secret) {
@@ -93,7 +98,42 @@ Result<> update_gateway_secret(const ClusterConfig& config) {
   });
 }
 
-}  // namespace
+Result<std::vector<std::string>> read_gateways(const fs::path& cluster_file) {
+  const fs::path file = cluster_file.parent_path() / kGatewaysFile;
+  if (is_absent(file)) return {};
+  return read_file(file)
+      .and_then(parse_hosts)
+      .and_then([](const std::vector<Host>& hosts) -> Result<std::vector<std::string>> {
+        std::vector<std::string> gateways;
+        for (const Host& host : hosts) {
+          if (Result<> plain = deploy::check_destination(host.address); !plain)
+            return tl::unexpected(plain.error());
+          gateways.push_back(host.address);
+        }
+        return gateways;
+      })
+      .map_error([&](const Error& error) { return Error{file.string() + ": " + error.message}; });
+}
+
+std::string host_in(const std::string& destination) { return destination.substr(destination.find('@') + 1); }
+
+std::vector<std::string> hosts_in(std::vector<std::string> destinations) {
+  std::ranges::transform(destinations, destinations.begin(), host_in);
+  return destinations;
+}
+
+std::string gateway_url(const ClusterConfig& config, const std::string& destination) {
+  const Endpoint endpoint{host_in(destination), kGatewayPort};
+  return config.url_of({.role = Role::kCoordinator, .link = endpoint, .api = endpoint});
+}
+
+std::vector<std::string> secret_files_for(const ClusterConfig& config, bool has_node, bool serves_api) {
+  std::vector<std::string> files{has_node ? config.secret_file : gateway_secret_file(config).string(),
+                                 config.tls_ca};
+  if (serves_api) files.insert(files.end(), {config.keys_file, config.tls_certificate, config.tls_key});
+  std::erase(files, "");
+  return files;
+}
 
 std::vector<std::string> find_crowded_coordinators(const ClusterConfig& config) {
   std::vector<std::string> crowds;
@@ -143,9 +183,16 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
   });
 }
 
-Result<std::string> write_deployment(const ClusterConfig& config, const fs::path& dir) {
+Result<std::string> write_deployment(const ClusterConfig& config, const std::vector<std::string>& gateways,
+                                     const fs::path& dir) {
+  std::string gateway_lines;
+  for (const std::string& gateway : gateways) {
+    if (Result<> plain = deploy::check_destination(gateway); !plain) return tl::unexpected(plain.error());
+    gateway_lines += gateway + "\n";
+  }
   ClusterConfig placed = config;
-  std::vector<fs::path> files{dir / kClusterFile, dir / config.secret_file, dir / config.keys_file};
+  std::vector<fs::path> files{dir / kClusterFile, dir / kGatewaysFile, dir / config.secret_file,
+                              dir / config.keys_file};
   const bool certifies = config.tls_ca == kOwnAuthority;
   if (certifies) {
     for (std::string* file : {&placed.tls_certificate, &placed.tls_key, &placed.tls_ca})
@@ -156,11 +203,12 @@ Result<std::string> write_deployment(const ClusterConfig& config, const fs::path
     if (fs::exists(file)) return fail(file.string() + " exists already; choose another --out");
   }
   fs::create_directories(dir);
-  const auto certify = [&] { return issue_certificate(placed, {}, kCertificateDays); };
+  const auto certify = [&] { return issue_certificate(placed, hosts_in(gateways), kCertificateDays); };
   placed.secret_file = dir / config.secret_file;
   return write_new_secret(placed.secret_file)
       .and_then([&] { return update_gateway_secret(placed); })
       .and_then([&] { return certifies ? create_authority(placed).and_then(certify) : Result<>(); })
+      .and_then([&] { return write_file_atomically(dir / kGatewaysFile, gateway_lines); })
       .and_then([&] { return write_cluster_config(config, dir / kClusterFile); })
       .and_then([&] { return add_key(dir / config.keys_file, {.name = "admin", .admin = true}); });
 }
@@ -179,11 +227,7 @@ Result<std::vector<std::string>> files_for_host(const ClusterConfig& config, con
     if (const Result<> updated = update_gateway_secret(config); !updated)
       return tl::unexpected(updated.error());
   }
-  std::vector<std::string> files{has_node ? config.secret_file : gateway_secret_file(config).string(),
-                                 config.tls_ca};
-  if (serves_api) files.insert(files.end(), {config.keys_file, config.tls_certificate, config.tls_key});
-  std::erase(files, "");
-  return files;
+  return secret_files_for(config, has_node, serves_api);
 }
 
 }  // namespace moehub

@@ -14,6 +14,9 @@
 
 namespace moehub {
 
+// Beside the cluster file, with one [USER@]HOST a line. Nodes do not read it.
+constexpr const char* kGatewaysFile = "gateways.txt";
+
 struct Deployment {
   std::vector<Host> hosts;
   std::string model;  // the folder's path on every host
@@ -37,12 +40,26 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
 // Names each site or rack that has most of a group's coordinators, in a cluster that has others.
 std::vector<std::string> find_crowded_coordinators(const ClusterConfig& config);
 
-// Writes cluster.toml, secret, keys.toml and, unless a certificate is brought or none wanted, an authority
-// and its certificate. Refuses if one of them exists. Returns the admin's key.
-Result<std::string> write_deployment(const ClusterConfig& config, const std::filesystem::path& dir);
+// Writes cluster.toml, gateways.txt, secret, keys.toml and, unless a certificate is brought or none wanted,
+// an authority and its certificate. Refuses if one of them exists. Returns the admin's key.
+Result<std::string> write_deployment(const ClusterConfig& config, const std::vector<std::string>& gateways,
+                                     const std::filesystem::path& dir);
 
-// Besides the cluster file. Only a host that serves the API gets the users' keys and the TLS key. The
-// gateways' secret is written again if the cluster's has changed.
+// None if there is no such file.
+Result<std::vector<std::string>> read_gateways(const std::filesystem::path& cluster_file);
+// Of [USER@]HOST.
+std::string host_in(const std::string& destination);
+std::vector<std::string> hosts_in(std::vector<std::string> destinations);
+// Where the package's unit listens.
+std::string gateway_url(const ClusterConfig& config, const std::string& destination);
+
+// Only a host that serves the API gets the users' keys and the TLS key, and only a node's the cluster's
+// secret.
+std::vector<std::string> secret_files_for(const ClusterConfig& config, bool has_node, bool serves_api);
+// Writes it again if the cluster's secret has changed.
+Result<> update_gateway_secret(const ClusterConfig& config);
+
+// Those files for one host, with the gateways' secret up to date.
 Result<std::vector<std::string>> files_for_host(const ClusterConfig& config, const std::string& host,
                                                 bool gateway);
 

@@ -21,8 +21,8 @@ Result<pid_t> spawn_process(const std::vector<std::string>& argv, const std::fil
 }
 
 Result<pid_t> spawn_process(const std::vector<std::string>& argv, int output, int errors,
-                            ChildLifetime lifetime) {
-  const Descriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
+                            ChildLifetime lifetime, int input) {
+  const Descriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
   std::vector<char*> words(argv.size() + 1);
   for (size_t i = 0; i < argv.size(); ++i) words[i] = const_cast<char*>(argv[i].c_str());
 
@@ -33,7 +33,7 @@ Result<pid_t> spawn_process(const std::vector<std::string>& argv, int output, in
   const pid_t pid = vfork();
   if (pid == 0) {
     lifetime == ChildLifetime::kOwnSession ? setsid() : prctl(PR_SET_PDEATHSIG, SIGKILL);
-    dup2(input.get(), STDIN_FILENO);
+    dup2(input < 0 ? nothing.get() : input, STDIN_FILENO);
     dup2(output, STDOUT_FILENO);
     dup2(errors, STDERR_FILENO);
     closefrom(STDERR_FILENO + 1);

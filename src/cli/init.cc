@@ -12,6 +12,7 @@ namespace {
 
 struct InitArguments {
   DeploymentOptions hosts;
+  std::vector<std::string> gateways;
   std::string out;
 };
 
@@ -20,8 +21,9 @@ void show_deployment(const ClusterConfig& config, const std::string& dir, const 
   for (const NodeConfig& node : config.nodes) {
     rows.push_back({node.name, node.link.host, format_bytes(node.memory), config.url_of(node)});
   }
-  fmt::print("{}\nWrote the cluster's files in {}. `moehub files HOST` lists those to copy to a host.\n",
-             format_table(rows), dir);
+  fmt::print(
+      "{}\nWrote the cluster's files in {}. `moehub deploy` takes them to the hosts, and starts the nodes.\n",
+      format_table(rows), dir);
   fmt::print(
       "One host must have the model in {}. The others fetch what they need into that folder, so their\n"
       "nodes must be able to make or write it, as the package's can below /srv/moehub.\n",
@@ -35,7 +37,8 @@ void show_deployment(const ClusterConfig& config, const std::string& dir, const 
 
 Result<> initialise(InitArguments arguments) {
   return arguments.hosts.design().and_then([&](const ClusterConfig& config) {
-    return write_deployment(config, arguments.out).map([&](const std::string& key) {
+    if (arguments.gateways.empty()) arguments.gateways = {config.nodes.front().link.host};
+    return write_deployment(config, arguments.gateways, arguments.out).map([&](const std::string& key) {
       show_deployment(config, arguments.out, key);
     });
   });
@@ -45,6 +48,10 @@ CommandAction declare(CLI::App& app) {
   const auto arguments = std::make_shared<InitArguments>();
   arguments->hosts.add_to(app);
   app.add_option("--out", arguments->out, "The folder to write the files in")->required();
+  app.add_option("--gateway", arguments->gateways,
+                 "A host for a gateway; repeatable [the first coordinator's]")
+      ->default_str("")
+      ->type_name("HOST");
   app.add_option("--spares", arguments->hosts.deployment.spares,
                  "Hosts kept for any group that loses a worker")
       ->check(CLI::Range(0, 1024));

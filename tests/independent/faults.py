@@ -560,7 +560,7 @@ class Faults:
         await self.restart_in_turn(self.cluster.coordinators)
 
     async def restart_in_turn(self, nodes: list[Node]) -> None:
-        """The loop of docs/operations.md. Only a draining coordinator's own clients may get an error."""
+        """The restarts of `moehub deploy`. Only a draining coordinator's own clients may get an error."""
         for node in self.rng.sample(nodes, len(nodes)):
             with self.period("tolerated"):
                 with self.period("draining") as period:

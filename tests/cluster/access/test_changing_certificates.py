@@ -1,4 +1,4 @@
-"""New certificates and authorities, rolled through a cluster with the manual's loop."""
+"""New certificates and authorities, rolled through a cluster."""
 
 import shutil
 import socket
@@ -7,9 +7,8 @@ import urllib.parse
 
 import pytest
 from harness import PATIENCE, moehub, wait_until
-from procedures import commands_of, follow
+from procedures import ROLL, follow
 
-[ROLL] = [block for block in commands_of("operations.md") if "moehub drain" in block]
 FILES = {"tls_certificate": "cert.pem", "tls_key": "key.pem", "tls_ca": "authority.pem"}
 
 

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import subprocess
 import time
 import tomllib
 
@@ -188,17 +187,3 @@ def test_a_removed_groups_usage_counts_once_and_outlasts_its_heir(start_cluster)
     assert heirs[0].post("/admin/usage", [], key=ana).status == 403
     for wrong in ({"keys": 1}, {"since": 1e300}, {"group": 70_000}, {"keys": {"ana": {"requests": -1}}}):
         assert heirs[0].post("/admin/usage", [{"group": 0, "since": 1, "keys": {}} | wrong]).status == 400
-
-
-@pytest.mark.parametrize("block", [REMOVE_WORKERS, REMOVE_COORDINATORS], ids=["workers", "coordinators"])
-def test_a_removal_stops_no_node_in_service_and_forgets_none_that_was_off(tmp_path, block):
-    stand_ins = """
-    moehub() { if [ "$1" = nodes ]; then echo reused c3; else printf 'off c0\\non c1\\n'; fi; }
-    ssh() { [ "$2" != off ] && echo "${@: -1}" >> stopped; }
-    push() { :; }
-    sleep() { :; }
-    """
-    (tmp_path / "nodes-to-stop.txt").write_text("reused c3\nrespelt c3\n")
-    assert subprocess.run(["bash", "-c", stand_ins + block], cwd=tmp_path).returncode == 1
-    assert (tmp_path / "stopped").read_text() == "moehub@c1\n"
-    assert (tmp_path / "nodes-to-stop.txt").read_text() == "off c0\n"

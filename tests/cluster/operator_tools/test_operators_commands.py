@@ -12,9 +12,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from harness import PATIENCE, completion, moehub, wait_until
-from procedures import commands_of, follow
-
-(ROLL,) = (block for block in commands_of("operations.md") if "moehub drain" in block)
+from procedures import ROLL, follow
 
 
 def command(cluster, *arguments, **options):

@@ -5,7 +5,6 @@ import shutil
 import signal
 
 from harness import completion, moehub
-from procedures import commands_of, follow
 
 
 def test_usage_counts_outlast_a_renaming(start_cluster, tmp_path):
@@ -31,11 +30,3 @@ def test_usage_counts_outlast_a_renaming(start_cluster, tmp_path):
     node.wipe()
     moehub("restore", "--accept-undone-erasures", "--config", config, "--name", "c9", "--from", backup)
     assert requests_after_a_start() == 1
-
-
-def test_the_steps_for_a_new_model_call_hosts_and_not_racks(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=2, set=["w0.machine=rack-0", "w1.machine=rack-1"])
-    (restart,) = (block for block in commands_of("changing-the-model.md", "In place") if "systemctl" in block)
-    noting = 'ssh() { echo "$2" >> called; }\n'
-    follow(cluster, noting + restart, tmp_path, MOEHUB_CONFIG=str(cluster.dir / "cluster.toml"))
-    assert (tmp_path / "called").read_text().split() == ["127.0.0.1"] * 6

@@ -1,0 +1,21 @@
+#pragma once
+
+// Carries a plan's steps out.
+
+#include "admin/cluster_client.h"
+#include "admin/deploy/steps.h"
+
+namespace moehub::deploy {
+
+struct Rollout {
+  const Goal& goal;
+  const Ssh& ssh;
+  ClusterAddress address;
+  Micros patience = 0;  // for one node to drain, or for a step's nodes to come up
+  bool drains = true;
+
+  // A host that cannot be updated is added to `missed`.
+  Result<> carry_out(const Step& step, std::map<std::string, std::string>& missed) const;
+};
+
+}  // namespace moehub::deploy

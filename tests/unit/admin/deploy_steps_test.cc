@@ -1,0 +1,206 @@
+// Carries plans out on made-up hosts, cuts them short anywhere, and checks what runs after every action.
+
+#include <random>
+
+#include <gtest/gtest.h>
+
+#include "admin/deploy/steps.h"
+#include "admin/deployment.h"
+#include "model/presets.h"
+
+namespace moehub::deploy {
+namespace {
+
+using Kind = Step::Kind;
+
+const std::string kLast = "0.13.1";
+const std::string kThis = "0.14.0";
+
+Goal goal_for(uint32_t groups) {
+  Deployment deployment{
+      .model = "/model", .machine_memory = uint64_t{4} << 30, .groups = groups, .spares = 1};
+  for (uint32_t i = 0; i < 4 * groups + 1; ++i) deployment.hosts.push_back({"host" + std::to_string(i)});
+  const std::string text = format_cluster_config(design_deployment(deployment, *find_preset("tiny")).value());
+  Goal goal{.config = parse_cluster_config(text, kClusterFileOnHosts).value(), .gateways = {"host0", "door"}};
+  for (const std::string& name : goal.secrets()) goal.files[name] = name;
+  goal.files[kClusterFileName] = text;
+  goal.package = {.version = kLast, .program_hash = kLast};
+  return goal;
+}
+
+class World {
+ public:
+  explicit World(const Goal& goal) : goal_(goal) {
+    std::set<std::string> names(goal.gateways.begin(), goal.gateways.end());
+    for (const NodeConfig& node : goal.config.nodes) names.insert(node.link.host);
+    for (const std::string& name : names) survey.hosts.push_back({.destination = name, .names = {name}});
+  }
+
+  // False if it has been cut short, after so many actions on hosts.
+  bool deploy(const Wishes& wishes, size_t actions = SIZE_MAX) {
+    const Survey before = survey;
+    const Plan plan = plan_steps(goal_, before, wishes).value();
+    for (const Step& step : plan.steps) {
+      for (const HostUpdate& update : step.updates) {
+        if (actions-- == 0) return false;
+        apply(update);
+      }
+      for (const Unit& unit : step.units) {
+        if (actions-- == 0) return false;
+        apply(step.kind, unit);
+      }
+    }
+    return true;
+  }
+
+  HostState& host(const std::string& name) {
+    return *std::ranges::find(survey.hosts, name, &HostState::destination);
+  }
+
+  // Empty if it does not run.
+  std::string version_of(const NodeConfig& node) {
+    HostState& its = host(node.link.host);
+    const auto unit = its.units.find("moehub@" + node.name);
+    return unit == its.units.end() || !unit->second.runs
+               ? ""
+               : unit->second.replaced_version.value_or(its.version);
+  }
+
+  Survey survey;
+  std::map<std::string, int> starts;
+  std::function<void(Kind, const Unit&)> before_action = [](Kind, const Unit&) {};
+
+ private:
+  void apply(const HostUpdate& update) {
+    HostState& its = host(update.host->destination);
+    if (update.package && goal_.package) {
+      for (auto& [name, unit] : its.units) {
+        if (unit.runs && !unit.replaced_version) unit.replaced_version = its.version;
+      }
+      its.version = goal_.package->version;
+      its.program_hash = goal_.package->program_hash;
+    }
+    for (const std::string& name : update.files) its.folder.hashes[name] = sha256_of(goal_.files.at(name));
+    for (const std::string& name : update.removed_files) its.folder.hashes.erase(name);
+    if (std::ranges::count(update.files, kClusterFileName) > 0) its.folder.config = goal_.config;
+  }
+
+  void apply(Kind kind, const Unit& unit) {
+    before_action(kind, unit);
+    HostState& its = host(unit.host->destination);
+    if (kind == Kind::kHalt) its.units[unit.service()] = {};
+    if (kind == Kind::kDisable) its.units.erase(unit.service());
+    if (kind != Kind::kStart && kind != Kind::kRoll) return;
+    its.units[unit.service()] = {.runs = true, .started_with = its.folder};
+    ++starts[unit.name()];
+  }
+
+  const Goal& goal_;
+};
+
+void edit_file(Goal& goal, const std::string& assignment) {
+  ASSERT_TRUE(apply_override(goal.config, assignment));
+  goal.files[kClusterFileName] = format_cluster_config(goal.config);
+}
+
+TEST(DeploySteps, HoweverItIsCutShortEachNodeRestartsOnceAndInASafeOrder) {
+  const std::array first_goals{goal_for(1), goal_for(2)};
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Goal goal = first_goals[random() % 2];
+    const ClusterConfig& config = goal.config;
+    World world(goal);
+    while (!world.deploy({}, random() % 40)) continue;
+    ASSERT_EQ(world.starts.size(), config.nodes.size() + goal.gateways.size());
+
+    const bool upgrades = random() % 4 != 0;
+    if (upgrades) goal.package = {.version = kThis, .program_hash = kThis};
+    if (!upgrades || random() % 2 == 0) edit_file(goal, "stall_timeout_s=40");
+    for (const GroupId group : config.groups()) goal.keeps_in_step[group] = random() % 2 == 0;
+    goal.keeps_in_step[std::nullopt] = goal.keeps_in_step[0];
+    const auto is_new = [&](const NodeConfig* node) { return world.version_of(*node) == kThis; };
+    const auto is_old = [&](const NodeConfig* node) { return world.version_of(*node) == kLast; };
+    world.before_action = [&](Kind kind, const Unit& unit) {
+      if (kind != Kind::kHalt && kind != Kind::kStart && kind != Kind::kRoll) return;
+      const NodeConfig* node = config.find(unit.node);
+      if (node == nullptr) {
+        for (const NodeConfig& other : config.nodes)
+          EXPECT_EQ(world.starts[other.name], 2) << "gateways go last";
+        return;
+      }
+      const bool together = upgrades && goal.keeps_in_step[node->own_group()];
+      EXPECT_EQ(kind != Kind::kRoll, together && node->role == Role::kWorker) << unit.node;
+      if (!together || node->spare) return;
+      const bool one_is_ahead = std::ranges::any_of(config.coordinators(node->group), is_new);
+      if (node->role == Role::kWorker) {
+        EXPECT_TRUE(one_is_ahead) << unit.node;
+        EXPECT_TRUE(kind == Kind::kHalt || std::ranges::none_of(config.workers(node->group), is_old));
+      } else {
+        EXPECT_TRUE(!one_is_ahead || std::ranges::all_of(config.workers(node->group), is_new)) << unit.node;
+      }
+    };
+    while (!world.deploy({}, random() % 60)) continue;
+    for (const auto& [name, count] : world.starts) EXPECT_EQ(count, 2) << name;
+    const Plan last = plan_steps(goal, world.survey, {}).value();
+    for (const Step& step : last.steps) EXPECT_EQ(step.kind, Kind::kAwait);
+  }
+}
+
+class DeployedCluster : public testing::Test {
+ protected:
+  DeployedCluster() { world_.deploy({}); }
+
+  std::string plan(const Wishes& wishes = {}) {
+    const Result<Plan> plan = plan_steps(goal_, world_.survey, wishes);
+    if (!plan) return plan.error().message;
+    std::string text;
+    for (const Step& step : plan->steps) text += step.kind == Kind::kAwait ? "" : describe_step(step) + "\n";
+    return text;
+  }
+
+  Goal goal_ = goal_for(1);
+  World world_{goal_};
+};
+
+TEST_F(DeployedCluster, AnEditThatWasSentAndThenUndoneRestartsNothing) {
+  const Goal original = goal_;
+  edit_file(goal_, "model=/other");
+  EXPECT_NE(plan().find("runs with another model"), std::string::npos);
+  world_.deploy({.files_only = true});
+  EXPECT_NE(plan().find("runs with another model"), std::string::npos);
+  goal_ = original;
+  EXPECT_EQ(plan(), "Update\n      door host0 host1 host2 host3 host4: cluster.toml\n");
+}
+
+TEST_F(DeployedCluster, AMachineUnderTwoNamesKeepsItsNodesAndItsSecret) {
+  goal_.gateways.emplace_back("ops@alias");
+  world_.host("host3").names.insert("alias");
+  EXPECT_EQ(plan(), "Update\n      host3: keys.toml, cert.pem, key.pem\nStart the gateway on host3\n");
+}
+
+TEST_F(DeployedCluster, ANodeWhoseNewAddressDoesNotAnswerIsLeftRunning) {
+  edit_file(goal_, "w2.link=typo:7001");
+  world_.survey.missed["typo"] = "no such host";
+  EXPECT_EQ(plan(), "Update\n      door host0 host1 host2 host4: cluster.toml\n");
+}
+
+TEST_F(DeployedCluster, AWorkerThatMovesIsDrainedAndStoppedBeforeItStartsAgain) {
+  edit_file(goal_, "w2.link=door:7001");
+  const std::string text = plan();
+  EXPECT_TRUE(text.starts_with("Drain w2\n")) << text;
+  EXPECT_NE(text.find("Stop and disable w2 on host3\nRun preflight for w2\nStart w2\n"), std::string::npos)
+      << text;
+}
+
+TEST_F(DeployedCluster, GatewaysGoBackFirst) {
+  goal_.package = {.version = kThis, .program_hash = kThis};
+  goal_.keeps_in_step = {{0, false}, {std::nullopt, false}};
+  world_.deploy({});
+  goal_.package = {.version = kLast, .program_hash = kLast};
+  const std::string text = plan();
+  EXPECT_LT(text.rfind("Restart the gateway"), text.find("Drain and restart")) << text;
+}
+
+}  // namespace
+}  // namespace moehub::deploy
