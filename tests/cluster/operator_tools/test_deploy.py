@@ -18,7 +18,7 @@ from procedures import commands_of
 from random_checkpoints import write_checkpoint
 
 HOME = "/home/moehub-ops"
-BODY = completion(1, prompt_tokens=10, max_tokens=60, stream=True)
+BODY = completion(1, prompt_tokens=10, max_tokens=60, temperature=0.2, stream=True)
 # Whatever took this for shell syntax would leave a file.
 AWKWARD_MODEL = '/srv/moehub/it\'s $(touch pwned) `touch pwned`; a "model" *'
 
@@ -117,7 +117,7 @@ def in_turn(*units):
 @contextlib.contextmanager
 def installed(package, tmp_path, count, hosts, place=AWKWARD_MODEL):
     """The manual's commands, with an imported model that only the first host has."""
-    moehub("import", write_checkpoint(tmp_path / "checkpoint", "granitemoe"), "--out", tmp_path / "model")
+    moehub("import", write_checkpoint(tmp_path / "checkpoint", "qwen3_moe"), "--out", tmp_path / "model")
     with Machines(tmp_path, count) as machines:
         operator = Operator(machines, package, tmp_path / "model", place, hosts)
         (block,) = (block for block in commands_of("operations.md") if "moehub init" in block)
@@ -222,7 +222,7 @@ def test_a_deploy_goes_on_after_a_missed_host_a_kill_and_a_node_that_does_not_st
 
 
 def import_another_model(operator, folder):
-    checkpoint = write_checkpoint(folder / "other-checkpoint", "granitemoe", rope_theta=5000)
+    checkpoint = write_checkpoint(folder / "other-checkpoint", "granitemoe")
     moehub("import", checkpoint, "--out", folder / "other")
     before = operator.expected
     operator.put_model(folder / "other", "/srv/moehub/other")

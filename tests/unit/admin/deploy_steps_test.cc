@@ -189,8 +189,8 @@ TEST_F(DeployedCluster, AWorkerThatMovesIsDrainedAndStoppedBeforeItStartsAgain) 
   edit_file(goal_, "w2.link=door:7001");
   const std::string text = plan();
   EXPECT_TRUE(text.starts_with("Drain w2\n")) << text;
-  EXPECT_NE(text.find("Stop and disable w2 on host3\nRun preflight for w2\nStart w2\n"), std::string::npos)
-      << text;
+  EXPECT_LT(text.find("Stop and disable w2 on host3"), text.find("host3: remove")) << text;
+  EXPECT_TRUE(text.ends_with("Start w2\nRestart the gateway on door (secret)\n")) << text;
 }
 
 TEST_F(DeployedCluster, GatewaysGoBackFirst) {
