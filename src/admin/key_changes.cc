@@ -153,7 +153,7 @@ Result<> check_file_knows_the_key(const KeyCommand& command, KeysFile keys, cons
     if (std::ranges::includes(known, answer.at("working_keys").get<ShortHashes>())) continue;
     return fail(fmt::format(
         "{} has another key for {}, which {} does not know, and that key works as before. Run this on the "
-        "latest keys file, or push this one if it is the latest",
+        "latest keys file, or deploy this one if it is the latest",
         answer.at("coordinator").get<std::string>(), command.name, command.file.string()));
   }
   return {};

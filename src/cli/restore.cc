@@ -46,7 +46,7 @@ constexpr const char* kUnmarked =
 
 constexpr const char* kRevocationsInDoubt =
     "a key that was revoked after the backup would work again, unless a keys file, a disk or a log knows "
-    "better. Make sure that the keys file that you push has every revocation, and add "
+    "better. Make sure that the keys file that you send has every revocation, and add "
     "--accept-undone-revocations";
 
 // check_cluster() deals with a mark that is damaged.
