@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/quantile.h"
+#include "protocol/ballast.h"
 #include "protocol/delays.h"
 
 namespace moehub {
@@ -13,12 +14,6 @@ constexpr Micros kSmallRoundsUntil = LinkSurvey::kLength / 2;
 constexpr Micros kHeavyRoundsFrom = LinkSurvey::kLength * 3 / 4;
 constexpr Micros kRoundInterval = 2 * kMillisecond;
 constexpr size_t kHeavyRoundBytes = 4 << 20;
-
-// No actor reads it, but the sounding behind it has to wait for it.
-struct Ballast {
-  static constexpr MessageKind kKind = 0x018f;
-  Bytes bytes;
-};
 
 }  // namespace
 

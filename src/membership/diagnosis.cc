@@ -132,7 +132,7 @@ void note_link_faults(GroupView& view, BadLinks& bad_links, Micros gap_us, Micro
     if (member.live && member.is_worker()) workers.push_back(Address::of(member.id));
   }
   bad_links.judge(workers, gap_us / view.model().layers, now);
-  for (const Address worker : workers) view.find(worker.node())->link_fault = bad_links.fault_of(worker);
+  for (const Address worker : workers) view.set_link_fault(worker.node(), bad_links.fault_of(worker));
 }
 
 std::vector<std::string> find_pending_changes(const GroupView& view) {

@@ -190,7 +190,10 @@ void GroupView::tick(Micros now, Micros overslept) {
 }
 
 Holder GroupView::holder_of(const Member& member) const {
-  Holder holder{.node = member.id, .machine = member.failure_domain, .speed = member.config.speed};
+  Holder holder{.node = member.id,
+                .machine = member.failure_domain,
+                .speed = member.config.speed,
+                .has_bad_links = !member.link_fault.empty()};
   const WorkerState& worker = member.report.worker;
   for (const PartId part : worker.loaded) {
     (holds(worker.assigned, part) && !member.report.draining ? holder.parts : holder.leaving).push_back(part);
@@ -199,6 +202,12 @@ Holder GroupView::holder_of(const Member& member) const {
     (member.report.draining ? holder.leaving : holder.parts).push_back(0);
   }
   return holder;
+}
+
+void GroupView::set_link_fault(NodeId worker, std::string fault) {
+  std::string& known = find(worker)->link_fault;
+  changed_ |= known.empty() != fault.empty();
+  known = std::move(fault);
 }
 
 bool GroupView::refresh() {

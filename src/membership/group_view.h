@@ -66,6 +66,7 @@ class GroupView {
   GroupView(const ClusterConfig& config, ModelConfig model, Layout layout, NodeId self, Micros now);
 
   void reconfigure(const ClusterConfig& config, Micros now);
+  void set_link_fault(NodeId worker, std::string fault);
   // Null unless `from` is a member, or a spare that has joined this group.
   Member* record(NodeId from, const NodeReport& report, Micros now, Micros wall);
   void lose(Member& member, const char* why);

@@ -17,6 +17,7 @@
 #include "membership/own_lag.h"
 #include "membership/proposer.h"
 #include "membership/status_json.h"
+#include "protocol/ballast.h"
 
 namespace moehub {
 namespace {
@@ -210,10 +211,19 @@ class Membership::Impl {
         static_cast<double>(tokens - std::exchange(tokens_at_tick_, tokens)) * kSecond / elapsed;
     token_rate_ += (rate - token_rate_) * kRateWeight;
     called_ = 0;
+    if (now >= ballast_at_) send_ballast(now);
     if (view.self().heard) return record_self();
     // A first, unasked report makes the peers call us at once.
     announce();
     call_the_roll(kNever);
+  }
+
+  void send_ballast(Micros now) {
+    ballast_at_ = now + kBallastPeriod;
+    for (const Member& member : view.members()) {
+      if (member.live && &member != &view.self())
+        transport_.send(Address::of(member.id), Ballast{Bytes(kJumboFrameBytes)});
+    }
   }
 
   // Spread over half the interval: calls made together would hold up this lane's tokens, and time each other.
@@ -294,6 +304,7 @@ class Membership::Impl {
   std::map<Lane, HubReport> lane_reports_;
   uint64_t tokens_at_tick_ = 0;
   double token_rate_ = 0;
+  Micros ballast_at_ = 0;
   Roster sent_roster_;
   std::vector<std::pair<Address, uint64_t>> queries_;
   StatusReply status_;

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "protocol/ballast.h"
 
 namespace moehub {
 namespace {
@@ -116,8 +117,11 @@ Micros WorkerAgent::poll() {
   load_assigned_parts();
 
   next_turn_ = kNever;
+  const bool adds_ballast = now >= ballast_at_;
+  if (adds_ballast) ballast_at_ = now + kBallastPeriod;
   for (const auto& [coordinator, due] : report_due_) {
     if (changed_ || now >= due) report(coordinator, 0);
+    if (adds_ballast) transport_.send(Address::of(coordinator), Ballast{Bytes(kJumboFrameBytes)});
     next_turn_ = std::min(next_turn_, due);
   }
   changed_ = false;

@@ -89,6 +89,7 @@ class WorkerAgent final : public Actor {
   std::map<PartId, Failure> failures_;
   DrainState drain_;
   bool changed_ = false;
+  Micros ballast_at_ = 0;
   Micros next_turn_ = 0;
 };
 

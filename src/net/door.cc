@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <array>
+#include <cerrno>
 #include <map>
 #include <random>
 #include <thread>
@@ -18,6 +19,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "net/acceptors.h"
+#include "protocol/ballast.h"
 #include "protocol/supply.h"
 
 namespace moehub {
@@ -69,6 +71,13 @@ struct Attempt {
   bool over = false;
 };
 using AttemptPtr = std::shared_ptr<Attempt>;
+
+constexpr const char* kLargePacketsAreLost =
+    "small packets reach it but large ones are lost, so check the MTU of both hosts and of the ports between";
+
+// Just after a read has failed. The kernel gives up after 3 s without an acknowledgement, which even a
+// frozen peer's would have sent.
+bool was_hello_dropped(const Attempt& attempt) { return attempt.greeted && errno == ETIMEDOUT; }
 
 struct LookUp {
   std::vector<AttemptPtr> waiting;
@@ -223,7 +232,7 @@ class AsioDoor final : public Door {
     write_and_wait(attempt);
   }
 
-  // A flight is a few hundred bytes on an empty socket, so one write takes it all.
+  // A flight is under 10 KB on an empty socket, so one write takes it all.
   void write_and_wait(const AttemptPtr& attempt) {
     if (!attempt->link->transmit()) return give_up(*attempt);
     attempt->watcher.async_wait(asio::posix::descriptor_base::wait_read, [this, attempt](error_code) {
@@ -233,8 +242,9 @@ class AsioDoor final : public Door {
 
   void read(const AttemptPtr& attempt) {
     Link& link = *attempt->link;
+    errno = 0;
     if (const auto received = link.receive(scratch_); !received)
-      return give_up(*attempt, received.error().message);
+      return give_up(*attempt, was_hello_dropped(*attempt) ? kLargePacketsAreLost : received.error().message);
     if (attempt->dialling && link.established() && !attempt->greeted) greet(*attempt);
     const std::optional<Frame> frame = link.next_frame();
     if (!frame && !link.frame_too_large()) return write_and_wait(attempt);
@@ -286,7 +296,8 @@ class AsioDoor final : public Door {
   }
 
   void greet(Attempt& attempt) {
-    const Hello hello{options_.identity, boot_, Address::of(node_, attempt.lane), attempt.peer};
+    const Hello hello{options_.identity, boot_, Address::of(node_, attempt.lane), attempt.peer,
+                      Bytes(kJumboFrameBytes)};
     Bytes frame;
     append_frame(frame, kHelloFrame, encode_hello(hello));
     attempt.link->take(frame);

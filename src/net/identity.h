@@ -38,6 +38,7 @@ struct Hello {
   uint64_t boot = 0;  // random for each run of the process
   Address from;
   Address to;
+  Bytes ballast;  // see protocol/ballast.h
 };
 
 // The protocol version comes first, as 32 bits, so that every release can read it.

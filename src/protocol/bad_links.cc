@@ -10,7 +10,6 @@
 namespace moehub {
 namespace {
 
-constexpr Micros kLookPeriod = 50 * kMillisecond;
 // By then a change that all links share shows in every worker's figure.
 constexpr Micros kTimeToConvict = 750 * kMillisecond;
 constexpr Micros kLeastFeltToll = 500;
@@ -19,10 +18,7 @@ constexpr Probation::Terms kTerms{.relapse = 10 * kSecond, .first = 8 * kSecond,
 
 }  // namespace
 
-bool BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros now) {
-  if (now < next_look_) return false;
-  // A suspicion from before a rest says nothing about the time between.
-  const bool has_rested = now > std::exchange(next_look_, now + kLookPeriod) + kTimeToConvict;
+void BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros now) {
   std::vector<Micros> tolls;
   std::vector<uint32_t> sizes;
   for (const Address worker : workers) {
@@ -35,7 +31,6 @@ bool BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros n
   usual_us_ = quantile(std::move(tolls), 0.75);
   const Micros unfelt_us = std::max(unfelt_delay(layer_us, 1), kLeastFeltToll);
   const double usual_bytes = std::max(quantile(std::move(sizes), 0.5), 1U);
-  bool changed = false;
   for (const Address worker : workers) {
     const Toll toll = delays_.toll_of(worker);
     // Large writes, as for a prompt, take longer on a sound link too.
@@ -48,10 +43,8 @@ bool BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros n
       suspect.toll_us = toll.us();
       suspect.stalls = toll.stalls_us > (toll.us() - usual_us_) / 2;
     }
-    if (has_rested) suspect.since = kNever;
-    changed |= follow(suspect, seems_bad, now);
+    follow(suspect, seems_bad, now);
   }
-  return changed;
 }
 
 std::string BadLinks::fault_of(Address worker) const {
@@ -62,7 +55,7 @@ std::string BadLinks::fault_of(Address worker) const {
                      suspect.toll_us / 1000.0, usual_us_ / 1000.0);
 }
 
-bool BadLinks::follow(Suspect& suspect, bool seems_bad, Micros now) {
+void BadLinks::follow(Suspect& suspect, bool seems_bad, Micros now) {
   suspect.since = seems_bad ? std::min(suspect.since, now) : kNever;
   if (!suspect.is_bad && now - suspect.since >= kTimeToConvict) {
     MOEHUB_PROBE("delays.bad_links_avoided");
@@ -70,10 +63,9 @@ bool BadLinks::follow(Suspect& suspect, bool seems_bad, Micros now) {
   } else if (suspect.is_bad && !seems_bad && suspect.probation.is_over(now)) {
     suspect.probation.note_return(now);
   } else {
-    return false;
+    return;
   }
   suspect.is_bad = !suspect.is_bad;
-  return true;
 }
 
 }  // namespace moehub

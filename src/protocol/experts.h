@@ -76,12 +76,21 @@ struct NextCalls {
   Tick tick = kNoTick;
   bool needs_team = false;  // it has too many rows to read their experts alone
   RoundLoad load;           // by which the others size their prompts' slices
+  Address steward;          // from a spokesman: who is to send the next OwnerPlan
 };
 
-// From a server that has long been holding a tick.
+// In a wide team a runner sends this to its spokesman instead (engine/experts/spokesman.h).
+struct OwnNextCalls {
+  static constexpr MessageKind kKind = 0x0188;
+  NextCalls next;
+  Tick front = kNoTick;
+};
+
+// From a server or a spokesman that has long been holding a tick.
 struct AskNextCalls {
   static constexpr MessageKind kKind = 0x0185;
   PartId span = 0;
+  bool by_spokesman = false;
 };
 
 // From one runner to all of its span: whom to call in a layer. An expert that is listed several times has its
@@ -97,6 +106,13 @@ struct OwnerPlan {
 // runners with few rows would otherwise hold up the round one after another.
 struct ServerIsSilent {
   static constexpr MessageKind kKind = 0x0187;
+  Address server;
+};
+
+// In a wide team it asks its spokesman to tell them.
+struct SilenceToPassOn {
+  static constexpr MessageKind kKind = 0x0189;
+  PartId span = 0;
   Address server;
 };
 

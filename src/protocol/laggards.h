@@ -19,12 +19,7 @@ class Laggards {
   void watch(Micros now);
   // True if a verdict has changed. A holder may be `unfelt_us` slower at no cost worth avoiding.
   bool judge(Micros unfelt_us = 0);
-  bool refresh(Micros now, Micros unfelt_us = 0) {
-    watch(now);
-    return judge(unfelt_us);
-  }
   bool lags(size_t part, Address holder) const;
-  const std::vector<Address>& peers() const { return peers_; }
 
  private:
   using Reading = LinkDelays::Reading;

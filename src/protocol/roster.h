@@ -15,6 +15,7 @@ struct Holder {
   std::vector<PartId> parts;    // loaded, verified and staying
   std::vector<PartId> leaving;  // still served, but to be emptied of streams: a drain or a move
   uint32_t speed = 100;         // relative, for sharing load
+  bool has_bad_links = false;   // work in step does without it where it can (protocol/bad_links.h)
   bool operator==(const Holder&) const = default;
 };
 

@@ -71,6 +71,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                             &Faults::hang_checkpoint_disk,
                             &Faults::restart_onto_a_hung_disk,
                             &Faults::split_workers,
+                            &Faults::drop_large_packets,
                             &Faults::harm_checkpoints,
                             &Faults::harm_checkpoints}) {
       if (dice_.one_in(3)) kinds_.push_back(kind);

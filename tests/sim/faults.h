@@ -83,6 +83,7 @@ class Faults {
   void hang_checkpoint_disk();
   void restart_onto_a_hung_disk();
   void split_workers();
+  void drop_large_packets();
   void lose_workers_of_a_group();
   void cut_between_groups();
   void strike_a_visit();

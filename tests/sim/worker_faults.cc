@@ -10,6 +10,14 @@ void Faults::split_workers() {
   heal_links_later();
 }
 
+void Faults::drop_large_packets() {
+  MOEHUB_PROBE("fault.large_packets_dropped");
+  const SimNode& worker = *dice_.pick(cluster_.workers);
+  cluster_.note("the port of {} drops large packets", worker.name);
+  network_.drop_large_packets(worker.id);
+  heal_links_later();
+}
+
 void Faults::cut_between_workers() {
   MOEHUB_PROBE("fault.cut_between_workers");
   const uint32_t one_in = dice_.between(1, 3);

@@ -78,6 +78,7 @@ class SimLane final : public Transport, public Clock {
     SimLane* to = nullptr;
     std::deque<Packet> packets;
     bool blocked = false;
+    bool choked = false;  // by a packet that is too large
     LinkDelay delay;
     uint64_t departures = 0;  // but for those that a lane without actors refuses
     Micros transit = 0;       // of the oldest packet that came with the latest
@@ -209,8 +210,13 @@ class SimNetwork {
       if (address.node() != node) cut(node, address.node());
     }
   }
+  // As a port with too small an MTU. A link is cut from its first large message on, since hellos are large
+  // too.
+  void drop_large_packets(NodeId node) { narrow_ports_.insert(node); }
   void heal() {
     cuts_.clear();
+    narrow_ports_.clear();
+    for (Link& link : links_) link.choked = false;
     refresh_links();
   }
 
@@ -238,6 +244,7 @@ class SimNetwork {
 
  private:
   friend class SimLane;
+  static constexpr size_t kOrdinaryMtu = 1500;
   using Link = SimLane::Link;
   using Packet = SimLane::Packet;
 
@@ -314,7 +321,7 @@ class SimNetwork {
   void refresh(Link& link) {
     const std::pair ends{link.from->self_.node(), link.to->self_.node()};
     link.delay = delays_.contains(ends) ? delays_[ends] : default_delay_;
-    if (std::exchange(link.blocked, cuts_.contains(ends))) schedule_carry(link);
+    if (std::exchange(link.blocked, link.choked || cuts_.contains(ends))) schedule_carry(link);
   }
   void refresh_links() {
     for (Link& link : links_) refresh(link);
@@ -333,6 +340,10 @@ class SimNetwork {
       arrive(lane(to), std::move(packet));
     } else {
       Link& link = link_between(from, to);
+      if (body.size() > kOrdinaryMtu &&
+          (narrow_ports_.contains(to.node()) || narrow_ports_.contains(from.self_.node()))) {
+        for (Link* way : {&link, &reverse_of(link)}) way->choked = way->blocked = true;
+      }
       link.departures += link.blocked || !link.to->actors_.empty();
       enqueue(link, std::move(packet));
     }
@@ -409,6 +420,7 @@ class SimNetwork {
   LinkDelay default_delay_;
   std::map<std::pair<NodeId, NodeId>, LinkDelay> delays_;
   std::set<std::pair<NodeId, NodeId>> cuts_;
+  std::set<NodeId> narrow_ports_;
   std::vector<Packet> turn_inbox_;
   std::vector<Bytes> spare_bodies_;
 };

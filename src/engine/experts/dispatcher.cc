@@ -45,7 +45,7 @@ void Dispatcher::dispatch(LayerExchange& exchange) {
 
 Dispatcher::Calls Dispatcher::deal(LayerExchange& exchange, std::span<const ExpertChoice> visits,
                                    Micros now) {
-  holders_.follow_delays(lockstep_.layer_us(), now);
+  holders_.follow_delays(now);
   destinations_.choose(exchange.layer, exchange.tick, now);
   Calls calls;
   for (const ExpertChoice& visit : visits) {
@@ -165,11 +165,13 @@ void Dispatcher::on_message(const Envelope& envelope) {
   envelope.handle<PassedOn>([&](const PassedOn& letter) {
     if (letter.opened().read(reply_)) on_reply(letter.from, from);
   });
-  envelope.handle<NextCalls>(
-      [&](const NextCalls& next) { lockstep_.on_promise(from, next, context_.clock.now()); });
-  envelope.handle<AskNextCalls>([&](const AskNextCalls& ask) { lockstep_.repeat_to(from, ask.span); });
+  envelope.handle<NextCalls>([&](const NextCalls& next) {
+    lockstep_.on_promise(from, next, context_.clock.now());
+    if (next.steward == context_.transport.self()) steward_.take_turn();
+  });
+  lockstep_.on_message(envelope);
   envelope.handle<ServerIsSilent>(
-      [&](const ServerIsSilent& news) { probe(news.server, context_.clock.now()); });
+      [&](const ServerIsSilent& news) { probe(news.server, context_.clock.now(), true); });
   envelope.handle<OwnerPlan>([&](OwnerPlan& plan) { destinations_.on_plan(std::move(plan)); });
   envelope.handle<Roster>(
       [&](const Roster& roster) { on_roster(rosters_.add(from.node(), roster, context_.clock.now())); });
@@ -221,10 +223,15 @@ void Dispatcher::combine(Calls::iterator call, Address from, Micros now) {
   const TimedZone zone(Zone::kCombining);
   LayerExchange& exchange = *call->exchange;
   exchange.batch->add_partials(partials_);
-  if (const std::optional<TickReport>& report = reply_.report) {
+  if (std::optional<TickReport>& report = reply_.report) {
     const bool is_timed = call->tries == 1 && from != context_.transport.self();
     lockstep_.on_report(exchange, *report,
                         is_timed ? std::optional(now - call->sent_at - report->held_us) : std::nullopt);
+    if (holders_.is_wide()) {
+      // Servers know only the spokesman, who names the stewards.
+      report->names_steward = false;
+      if (is_timed) context_.delays.add_sample(from, call->sent_at);
+    }
     steward_.on_report(from, exchange.layer, *report);
   }
   close(call);
@@ -232,6 +239,7 @@ void Dispatcher::combine(Calls::iterator call, Address from, Micros now) {
 }
 
 void Dispatcher::on_link_down(Address peer) {
+  lockstep_.on_link_down(peer);
   for (const auto& [address, server] : holders_.servers) {
     if (peer != (server.via ? server.via : address)) continue;
     for (Call& call : calls_) call.may_be_lost |= call.server == address;
@@ -283,17 +291,21 @@ void Dispatcher::shun(Address address, Micros now) {
   deal_again_if(can_move, now);
 }
 
-void Dispatcher::probe(Address address, Micros now) {
+void Dispatcher::probe(Address address, Micros now, bool others_know) {
   const auto server = holders_.servers.find(address);
-  if (server == holders_.servers.end() || server->second.silent || server->second.asked_at != 0) return;
+  if (server == holders_.servers.end() || server->second.silent) return;
+  server->second.others_know = others_know;
+  if (server->second.asked_at != 0) return;
   send_via(context_.transport, server->second.via, address, ExpertCall{});
   server->second.asked_at = now;
 }
 
-void Dispatcher::tell_of_silence(Address server) {
-  const Call& call = *std::ranges::find(calls_, server, &Call::server);
-  for (const Address runner : holders_.runners(context_.layout.span_of(call.exchange->layer)))
-    context_.transport.send(runner, ServerIsSilent{server});
+void Dispatcher::give_up_on(Address address, Micros now) {
+  const auto call = std::ranges::find(calls_, address, &Call::server);
+  const bool is_news = in_step_ && call != calls_.end() && !holders_.servers[address].others_know;
+  const PartId span = is_news ? context_.layout.span_of(call->exchange->layer) : 0;
+  shun(address, now);
+  if (is_news) lockstep_.tell_of_silence(span, address, now);
 }
 
 // In step, a healthy server may hold a call for long, so it is asked before it is doubted.
@@ -304,7 +316,7 @@ Micros Dispatcher::watch_servers(Micros now) {
   // A server that is always slow must not pass for normal, so it is also judged by the others.
   const Micros most_limit = 2 * total_limit / static_cast<Micros>(holders_.servers.size());
   const auto due = [&](const Server& server) {
-    if (server.silent || server.calls == 0) return kNever;
+    if (server.silent || (server.calls == 0 && server.asked_at == 0)) return kNever;
     if (!in_step_)
       return server.silence.reaches(budget_.stretch(std::min(server.silence.limit(), most_limit)));
     return server.asked_at == 0 ? server.silence.reaches(lockstep_.patience())
@@ -313,11 +325,10 @@ Micros Dispatcher::watch_servers(Micros now) {
   for (auto& [address, server] : holders_.servers) {
     if (now < due(server)) continue;
     if (in_step_ && server.asked_at == 0) {
-      probe(address, now);
+      probe(address, now, false);
       continue;
     }
-    if (in_step_) tell_of_silence(address);
-    shun(address, now);
+    give_up_on(address, now);
   }
   Micros next = kNever;
   for (const auto& [address, server] : holders_.servers) next = std::min(next, due(server));

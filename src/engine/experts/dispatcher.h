@@ -62,8 +62,8 @@ class Dispatcher {
   void combine(Calls::iterator call, Address from, Micros now);
   Micros repeat_at(const Call& call);
   void shun(Address address, Micros now);
-  void probe(Address address, Micros now);
-  void tell_of_silence(Address server);
+  void probe(Address address, Micros now, bool others_know);
+  void give_up_on(Address address, Micros now);
   Micros watch_servers(Micros now);
 
   EngineContext context_;

@@ -1,8 +1,14 @@
 #include "engine/experts/expert_holders.h"
 
-#include "protocol/experts.h"
+#include "engine/experts/ticks.h"
 
 namespace moehub {
+namespace {
+
+// Each that some runner turns to costs a message to every server in each layer.
+constexpr size_t kMostSpokesmen = 4;
+
+}  // namespace
 
 ExpertHolders::ExpertHolders(const EngineContext& context, Micros probe_interval)
     : context_(context),
@@ -11,7 +17,6 @@ ExpertHolders::ExpertHolders(const EngineContext& context, Micros probe_interval
       holders_(context.layout.part_count()),
       quick_holders_(holders_),
       laggards_(context.delays),
-      bad_links_(context.delays),
       runners_(context.layout.spans.size()),
       teams_(context.layout.spans.size()),
       are_all_here_(teams_.size()),
@@ -29,11 +34,15 @@ bool ExpertHolders::on_roster(const Roster& roster) {
         if (context_.layout.is_span(part)) {
           runners_[part].push_back(Address::of(holder.node, context_.transport.self().lane()));
         } else if (part < holders.size() && staying[part].empty()) {
-          servers[holders[part].emplace_back(Address::of(holder.node))].speed = std::max(holder.speed, 1U);
+          Server& server = servers[holders[part].emplace_back(Address::of(holder.node))];
+          server.speed = std::max(holder.speed, 1U);
+          server.has_bad_links = holder.has_bad_links;
         }
       }
     }
   }
+  const auto are_many = [](const auto& runners) { return runners.size() > kMostRunnersWithoutSpokesman; };
+  is_wide_ = context_.layout.in_step && std::ranges::any_of(runners_, are_many);
   for (std::vector<Address>& some : holders) std::ranges::sort(some);
   if (holders == holders_) return false;
   holders_ = std::move(holders);
@@ -43,9 +52,17 @@ bool ExpertHolders::on_roster(const Roster& roster) {
   return true;
 }
 
-void ExpertHolders::follow_delays(Micros layer_us, Micros now) {
-  bad_links_.judge(laggards_.peers(), layer_us, now);
-  if (laggards_.refresh(now)) leave_out_laggards();
+void ExpertHolders::follow_delays(Micros now) {
+  // A wide team's calls serve as its probes, but a laggard gets none.
+  if (!is_wide_) laggards_.watch(now);
+  for (const Address holder : lagging_) context_.delays.watch(holder, now);
+  if (laggards_.judge()) leave_out_laggards();
+}
+
+Address ExpertHolders::spokesman(PartId span, Micros now) {
+  if (!is_wide_ || teams_[span].empty()) return {};
+  const auto first = std::span(teams_[span]).first(std::min(kMostSpokesmen, teams_[span].size()));
+  return std::ranges::min(first, {}, [&](Address it) { return doubt(it, now) + lagging_.contains(it); });
 }
 
 void ExpertHolders::leave_out_laggards() {
@@ -119,7 +136,7 @@ int ExpertHolders::doubt(Address address, Micros now) {
     context_.transport.send(address, ExpertCall{});
     server.shunned_until = now + probe_interval_;
   }
-  return server.silent + (now < server.shunned_until || bad_links_.has(address));
+  return server.silent + (now < server.shunned_until || server.has_bad_links);
 }
 
 }  // namespace moehub

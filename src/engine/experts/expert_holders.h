@@ -8,7 +8,6 @@
 
 #include "engine/context.h"
 #include "engine/experts/silence.h"
-#include "protocol/bad_links.h"
 #include "protocol/laggards.h"
 #include "protocol/roster.h"
 
@@ -21,8 +20,10 @@ class ExpertHolders {
     Silence silence;
     uint32_t calls = 0;
     uint32_t speed = 100;
+    bool has_bad_links = false;
     bool silent = false;
-    Address via;  // the hub through which it answers, while it does not answer directly
+    bool others_know = false;  // that it is in doubt
+    Address via;               // the hub through which it answers, while it does not answer directly
     Micros silent_since = 0;
     Micros asked_at = 0;       // if since it was last heard
     Micros shunned_until = 0;  // while silent or behind a hub: when to probe it next
@@ -34,7 +35,7 @@ class ExpertHolders {
   bool on_roster(const Roster& roster);
   const std::vector<PartId>& shards_in(uint32_t layer) const { return shards_[layer]; }
   // Call it whenever there is work.
-  void follow_delays(Micros layer_us, Micros now);
+  void follow_delays(Micros now);
   // But for those that lag.
   const std::vector<Address>& of(PartId shard) const { return quick_holders_[shard]; }
   const std::vector<Address>& runners(PartId span) const { return runners_[span]; }
@@ -42,6 +43,10 @@ class ExpertHolders {
   std::vector<Address> sound_runners(PartId span, Micros now);
   // Those that hold any of the span's experts, ascending.
   const std::vector<Address>& team(PartId span) const { return teams_[span]; }
+  // Some span has too many runners for each to tell or probe every server.
+  bool is_wide() const { return is_wide_; }
+  // Nobody unless the team is wide.
+  Address spokesman(PartId span, Micros now);
   bool are_all_here(PartId span) const { return are_all_here_[span]; }
 
   // The shard's least doubted holders. Valid until the next call.
@@ -65,11 +70,11 @@ class ExpertHolders {
   std::vector<std::vector<Address>> holders_;  // of shards, by part
   std::vector<std::vector<Address>> quick_holders_;
   Laggards laggards_;
-  BadLinks bad_links_;
   std::set<Address> lagging_;                  // for any shard
   std::vector<std::vector<Address>> runners_;  // by span
   std::vector<std::vector<Address>> teams_;    // by span
   std::vector<bool> are_all_here_;             // by span
+  bool is_wide_ = false;
   std::vector<Address> trusted_;
   std::minstd_rand random_;
 };

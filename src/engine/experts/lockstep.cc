@@ -5,11 +5,9 @@
 namespace moehub {
 namespace {
 
-// Both in times the patience. A pass that has not called by then was given up, or is so slow that the others
+// In times the patience. A pass that has not called by then was given up, or is so slow that the others
 // should go on.
 constexpr Micros kWaitForNextLayer = 32;
-// Longer than the rest between two rounds.
-constexpr Micros kTeamMemory = 16;
 constexpr double kWireSmoothing = 32;
 constexpr double kWireMemoryPasses = 256;
 
@@ -17,7 +15,10 @@ constexpr double kWireMemoryPasses = 256;
 
 Lockstep::Lockstep(const EngineContext& context, ExpertHolders& holders)
     : context_(context), holders_(holders), patience_(time_to_ask(context.config)) {
-  for (PartId span = 0; span < context.layout.spans.size(); ++span) spans_.push_back({.told = {span}});
+  for (PartId span = 0; span < context.layout.spans.size(); ++span) {
+    spans_.push_back({.told = {span}});
+    spokesmen_.emplace_back(span, context.layout.spans[span], time_to_ask(context.config), context.transport);
+  }
 }
 
 bool Lockstep::can_go_alone(PartId span) {
@@ -28,7 +29,7 @@ bool Lockstep::can_go_alone(PartId span) {
 bool Lockstep::goes_alone(PartId span, bool is_quicker, Micros now) {
   if (!can_go_alone(span)) return false;
   spans_[span].needs_team = !is_quicker;
-  if (!is_quicker || now < spans_[span].others_need_team_until) return false;
+  if (!is_quicker || spans_[span].others.needs_team(now)) return false;
   MOEHUB_PROBE("engine.experts_read_alone");
   // It fades, so that a bad moment on the network is not believed for ever.
   wire_us_ -= wire_us_ / kWireMemoryPasses;
@@ -97,15 +98,55 @@ void Lockstep::on_report(const LayerExchange& pass, const TickReport& report, st
     wire_us_ += (std::clamp<double>(*wire_us, 0, 4 * wire_us_ + kMillisecond) - wire_us_) / kWireSmoothing;
 }
 
-void Lockstep::on_promise(Address runner, const NextCalls& next, Micros now) {
-  if (next.span >= spans_.size() || runner == context_.transport.self()) return;
-  if (next.needs_team) spans_[next.span].others_need_team_until = now + kTeamMemory * patience();
-  Heard& heard = spans_[next.span].others[runner];
-  heard.load.prompts = std::min(next.load.prompts, 1U);
-  heard.prompts_until = now + kTeamMemory * patience();
-  // Streams that are late in coming back still count.
-  if (next.load.streams > 0)
-    std::tie(heard.load.streams, heard.streams_until) = std::tie(next.load.streams, heard.prompts_until);
+void Lockstep::on_promise(Address from, NextCalls next, Micros now) {
+  if (next.span >= spans_.size()) return;
+  SpanState& state = spans_[next.span];
+  if (from == state.told_to) {
+    next.load.streams -= std::min(next.load.streams, state.told.load.streams);
+    next.load.prompts -= std::min(next.load.prompts, state.told.load.prompts);
+  } else if (from == context_.transport.self()) {
+    return;
+  }
+  state.others.hear(from, next, now + kTeamMemory * patience());
+}
+
+void Lockstep::on_message(const Envelope& envelope) {
+  envelope.handle<OwnNextCalls>([&](const OwnNextCalls& own) {
+    if (own.next.span < spans_.size())
+      spokesmen_[own.next.span].on_promise(envelope.from, own, context_.clock.now());
+  });
+  envelope.handle<AskNextCalls>([&](const AskNextCalls& ask) {
+    if (ask.span < spans_.size()) answer(envelope.from, ask);
+  });
+  envelope.handle<SilenceToPassOn>([&](const SilenceToPassOn& news) {
+    if (news.span < spans_.size())
+      spokesmen_[news.span].pass_on(news.server, holders_.runners(news.span), context_.clock.now());
+  });
+}
+
+void Lockstep::on_link_down(Address peer) {
+  for (Spokesman& spokesman : spokesmen_) spokesman.forget(peer);
+}
+
+void Lockstep::answer(Address asker, const AskNextCalls& ask) {
+  const SpanState& state = spans_[ask.span];
+  if (ask.by_spokesman) {
+    const NextCalls next = asker == state.told_to ? state.told : NextCalls{ask.span};
+    return context_.transport.send(asker, OwnNextCalls{next, state.front});
+  }
+  if (state.told_to || state.told.tick == kNoTick) return spokesmen_[ask.span].repeat_to(asker);
+  context_.transport.send(asker, state.told);
+}
+
+void Lockstep::tell(const SpanState& state) {
+  if (state.told_to) return context_.transport.send(state.told_to, OwnNextCalls{state.told, state.front});
+  for (const Address server : holders_.team(state.told.span)) context_.transport.send(server, state.told);
+}
+
+void Lockstep::tell_of_silence(PartId span, Address server, Micros now) {
+  if (const Address spokesman = holders_.spokesman(span, now))
+    return context_.transport.send(spokesman, SilenceToPassOn{span, server});
+  for (const Address runner : holders_.runners(span)) context_.transport.send(runner, ServerIsSilent{server});
 }
 
 // Only calls that were made once are timed, and over slow links the first ones are all made twice.
@@ -113,19 +154,6 @@ Micros Lockstep::round_trip_us(PartId span) const { return std::max(wire_us(), i
 
 Micros Lockstep::idle_round_trip_us(PartId span) const {
   return context_.delays.usual(holders_.team(span), &LinkDelays::Reading::at_best).value_or(wire_us());
-}
-
-RoundLoad Lockstep::others_load(PartId span, Micros now) const {
-  RoundLoad all;
-  for (const auto& [runner, heard] : spans_[span].others) {
-    if (now < heard.streams_until) all.streams += heard.load.streams;
-    if (now < heard.prompts_until) all.prompts += heard.load.prompts;
-  }
-  return all;
-}
-
-void Lockstep::repeat_to(Address server, PartId span) {
-  if (span < spans_.size()) context_.transport.send(server, spans_[span].told);
 }
 
 Micros Lockstep::poll(Micros now) {
@@ -139,8 +167,11 @@ Micros Lockstep::poll(Micros now) {
       earliest.load.streams += promise.streams;
       next = std::min(next, promise.lapses_at);
     }
-    if (std::exchange(state.told, earliest).tick == earliest.tick) continue;
-    for (const Address server : holders_.team(earliest.span)) context_.transport.send(server, earliest);
+    const Address to = earliest.tick == kNoTick ? state.told_to : holders_.spokesman(earliest.span, now);
+    if (to != state.told_to && std::exchange(state.told.tick, kNoTick) != kNoTick) tell(state);
+    state.told_to = to;
+    if (std::exchange(state.told, earliest).tick != earliest.tick) tell(state);
+    next = std::min(next, spokesmen_[earliest.span].poll(holders_.team(earliest.span), now));
   }
   return next;
 }

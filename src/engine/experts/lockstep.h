@@ -1,12 +1,11 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "engine/context.h"
 #include "engine/experts/expert_holders.h"
 #include "engine/experts/layer_exchange.h"
-#include "engine/experts/ticks.h"
+#include "engine/experts/spokesman.h"
 
 namespace moehub {
 
@@ -29,12 +28,15 @@ class Lockstep {
   void end(const LayerExchange& pass, PartId span);
   void keep_place(Micros until);
   void set_has_prompt(bool has_prompt) { has_prompt_ = has_prompt; }
-  RoundLoad others_load(PartId span, Micros now) const;
+  RoundLoad others_load(PartId span, Micros now) const { return spans_[span].others.sum(now); }
 
   // `wire_us` is the call's time between the nodes, if that is known.
   void on_report(const LayerExchange& pass, const TickReport& report, std::optional<Micros> wire_us);
-  void on_promise(Address runner, const NextCalls& next, Micros now);
-  void repeat_to(Address server, PartId span);
+  void on_promise(Address from, NextCalls next, Micros now);
+  void on_message(const Envelope& envelope);
+  void on_link_down(Address peer);
+  // So that the span's other runners probe it at once.
+  void tell_of_silence(PartId span, Address server, Micros now);
   // Sends what has changed.
   Micros poll(Micros now);
 
@@ -44,7 +46,6 @@ class Lockstep {
   // What the probes say, if any have come back.
   Micros idle_round_trip_us(PartId span) const;
   ExpertCosts expert_costs() const { return costs_; }
-  Micros layer_us() const { return patience_.layer_us(); }
   Micros patience() const { return patience_.us(); }
 
  private:
@@ -55,21 +56,18 @@ class Lockstep {
     bool is_for_next_round = false;
     Micros lapses_at = kNever;
   };
-  struct Heard {
-    RoundLoad load;
-    Micros streams_until = 0;
-    Micros prompts_until = 0;
-  };
   struct SpanState {
     std::vector<Promise> promises;
     Tick front = kNoTick;
     NextCalls told;
+    Address told_to;  // its spokesman, or nobody for all servers
     bool needs_team = false;
-    Micros others_need_team_until = 0;
-    std::map<Address, Heard> others;
+    TeamLoad others;
   };
 
   bool can_go_alone(PartId span);
+  void tell(const SpanState& state);
+  void answer(Address asker, const AskNextCalls& ask);
   // Replaces the pass's promise by one for `layer`, which may be just past the span.
   Tick promise(const LayerExchange& pass, PartId span, uint32_t layer, Micros lapses_at);
 
@@ -77,6 +75,7 @@ class Lockstep {
   ExpertHolders& holders_;
   Patience patience_;
   std::vector<SpanState> spans_;
+  std::vector<Spokesman> spokesmen_;  // by span
   ExpertCosts costs_;
   bool has_prompt_ = false;
   double wire_us_ = 0;  // of a usual call and its reply

@@ -18,8 +18,8 @@ class MergedRosters {
     // In the fullest one's order, which is then the same on every runner whoever spoke last.
     const auto size = [](const auto& entry) { return entry.second.roster.holders.size(); };
     Roster merged = std::ranges::max_element(heard_, {}, size)->second.roster;
+    std::vector<NodeId> bad;  // in any one's opinion, or it would change with the speaker
     for (const auto& [node, heard] : heard_) {
-      if (heard.roster.holders == merged.holders) continue;
       for (const Holder& holder : heard.roster.holders) {
         const auto known = std::ranges::find(merged.holders, holder.node, &Holder::node);
         if (known == merged.holders.end()) {
@@ -27,8 +27,10 @@ class MergedRosters {
         } else if (node == coordinator) {
           *known = holder;
         }
+        if (holder.has_bad_links) bad.push_back(holder.node);
       }
     }
+    for (Holder& holder : merged.holders) holder.has_bad_links = std::ranges::count(bad, holder.node) > 0;
     return merged;
   }
 

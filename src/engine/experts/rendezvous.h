@@ -9,8 +9,9 @@ namespace moehub {
 // An expert server's side of keeping one span's runners in step: whom a tick still waits for.
 class Rendezvous {
  public:
-  Rendezvous(PartId part, const Span& span, Micros time_to_ask, Transport& transport)
-      : part_(part), span_(span), patience_(time_to_ask), transport_(transport) {}
+  Rendezvous(PartId part, const Span& span, Micros time_to_ask, Transport& transport,
+             bool of_spokesman = false)
+      : question_{part, of_spokesman}, span_(span), patience_(time_to_ask), transport_(transport) {}
 
   Tick front() const { return front_; }
   // The runners take turns. Nobody if there are none.
@@ -23,6 +24,14 @@ class Rendezvous {
   // late, and gives up on those that do not answer or are still late after the longest hold.
   Micros hold(Tick tick, Micros now);
 
+  // The parts of that, for a Spokesman.
+  Micros wait_for_runners(Tick tick, Micros now);
+  void release() { holding_since_ = kNever; }
+  void advance(Tick front, Micros now);
+  // The first and last ticks that are awaited, or kNoTick.
+  std::pair<Tick, Tick> promised() const;
+  Micros patience() const { return patience_.us(); }
+
  private:
   struct Runner {
     Tick next = kNoTick;
@@ -30,9 +39,10 @@ class Rendezvous {
     Micros asked_at = kNever;
   };
 
+  bool is_awaited(const Runner& runner) const;
   Micros gives_up_at(Address address, Runner& runner, Micros now);
 
-  PartId part_;
+  AskNextCalls question_;
   Span span_;
   Patience patience_;
   Transport& transport_;

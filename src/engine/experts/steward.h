@@ -18,6 +18,7 @@ class Steward {
   Steward(const EngineContext& context, ExpertHolders& holders);
 
   void on_report(Address server, uint32_t layer, const TickReport& report);
+  void take_turn() { is_named_ = true; }
   // Call it after a layer's calls, whose writes the plan then shares.
   void after_dispatch(uint32_t layer);
   // Plans while the calls are on their way.

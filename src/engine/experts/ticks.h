@@ -53,10 +53,14 @@ inline Micros time_to_ask(const ModelConfig& model) {
                           5 * kMillisecond);
 }
 
-// In times the least.
-constexpr Micros kMostPatience = 16;
-// In times the patience. No server holds a tick for longer, even for a runner that answers.
+// No server holds a tick for longer than kLongestHold times the patience, even for a runner that answers. The
+// patience counts there as at most kMostPatience times the least.
 constexpr Micros kLongestHold = 64;
+constexpr Micros kMostPatience = 16;
+// In times the patience. Longer than the rest between two rounds.
+constexpr Micros kTeamMemory = 16;
+// With more runners, a promise to every server would be most of a layer's messages.
+constexpr size_t kMostRunnersWithoutSpokesman = 20;
 
 // A peer that the others wait for is asked after this long, and given up after as long again. Most layers
 // must end sooner, or the questions would outnumber the calls.
@@ -65,8 +69,12 @@ class Patience {
   explicit Patience(Micros least) : least_(least) {}
 
   void add_layer(Micros took) { layer_.add(std::min(took, 2 * us())); }
-  Micros layer_us() const { return layer_.mean(); }
-  Micros us() const { return std::clamp(2 * layer_.mean(), least_, kMostPatience * least_); }
+  Micros us() const { return for_layers_of(layer_.mean(), least_); }
+  Micros longest_hold() const { return kLongestHold * std::min(us(), kMostPatience * least_); }
+
+  static Micros for_layers_of(Micros layer_us, Micros least) {
+    return std::clamp(2 * layer_us, least, std::max(kMostPatience * least, kSecond));
+  }
 
  private:
   Micros least_;

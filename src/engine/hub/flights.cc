@@ -60,14 +60,24 @@ void Flights::note_seen(const std::vector<uint64_t>& serials, Micros now) {
 Micros Flights::usual_silence_us() const {
   const auto links = static_cast<Micros>(context_.layout.spans.size() + 1);
   // In step, streams that move early enough still join the next round.
-  const Micros waited_out =
-      context_.layout.in_step ? std::max(step_us() / 5, 2 * time_to_ask(context_.config)) : step_us() / 2;
+  const Micros waited_out = context_.layout.in_step ? std::max(step_us() / 5, 2 * patience()) : step_us() / 2;
   return std::max(wire_time_.limit() - wire_us() + 2 * wire_us() / links, waited_out);
+}
+
+// As the workers in step have with each other.
+Micros Flights::patience() const {
+  return Patience::for_layers_of(step_us() / context_.config.layers, time_to_ask(context_.config));
+}
+
+// Where layers are very slow, more checks would only take their time.
+Micros Flights::check_period() const {
+  const bool is_one_stage = context_.layout.in_step && context_.layout.spans.size() == 1;
+  return std::max(waits::kLatestCheck, is_one_stage ? patience() : 0);
 }
 
 // Pieces queue behind each other and behind decoding, and nobody sees one come a little late.
 Micros Flights::late_at(const Flight& flight) const {
-  return flight.sent_at + std::min(decoding_time_.limit(), waits::kLatestCheck) +
+  return flight.sent_at + std::min(decoding_time_.limit(), check_period()) +
          (flight.decoding ? 0 : waits::kLatestCheck);
 }
 
@@ -122,7 +132,7 @@ void Flights::poll(Micros now) {
       on_given_up_(flights_.extract(entry).mapped(), lost);
     } else if (is_late) {
       // Ever less often, but several times before it could count as lost.
-      const Micros period = std::clamp((now - flight.sent_at) / 2, kMillisecond, waits::kLatestCheck);
+      const Micros period = std::clamp((now - flight.sent_at) / 2, kMillisecond, check_period());
       for (const Hop& hop : flight.route) watch_.doubt(hop.primary, period, now);
       next_look_ = std::min(next_look_, now + period);
     } else {

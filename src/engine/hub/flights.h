@@ -48,6 +48,8 @@ class Flights {
   Micros usual_silence_us() const;
 
  private:
+  Micros check_period() const;
+  Micros patience() const;
   Micros late_at(const Flight& flight) const;
   bool must_leave_its_route(const Flight& flight, Micros now);
   bool is_lost(const Flight& flight, Micros now) const;

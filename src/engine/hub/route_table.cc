@@ -52,7 +52,6 @@ RouteTable::RouteTable(const EngineContext& context)
       places_(context.layout.spans.size()),
       tracks_(kLeastTracks),
       laggards_(context.delays),
-      bad_links_(context.delays),
       even_out_at_(Tuning(context.config, context.layout).has_crews ? 0 : kNever),
       random_(context.seed) {}
 
@@ -132,7 +131,6 @@ uint64_t RouteTable::steps_lost_at_laggards(const Route& route) const {
 void RouteTable::follow_delays(Micros now) {
   if (std::exchange(delays_version_, context_.delays.version()) == context_.delays.version()) return;
   if (laggards_.judge(unfelt_us_)) deal_all();
-  if (bad_links_.judge(laggards_.peers(), layer_us_, now)) deal_all();
   if (!runners_.empty() && find_who_needs_detours(now)) deal_all();
 }
 
@@ -182,13 +180,14 @@ bool RouteTable::is_holder(Address address, PartId span) const {
 }
 
 bool RouteTable::lags(Address runner, PartId span) const {
-  const auto can_stand_in = [&](const Place& other) {
-    return !bad_links_.has(other.runner) && !laggards_.lags(span, other.runner) &&
-           is_holder(other.runner, span) && by_address_.at(other.runner).standing == Standing::kSound;
+  if (laggards_.lags(span, Address::of(runner.node(), own_lane()))) return true;
+  const auto can_stand_in = [&](const Place& place) {
+    const Runner& other = by_address_.at(place.runner);
+    return !other.holder.has_bad_links && other.standing == Standing::kSound && other.in_roster &&
+           holds(other.holder.parts, span) && !laggards_.lags(span, place.runner);
   };
-  return laggards_.lags(span, Address::of(runner.node(), own_lane())) ||
-         (bad_links_.has(runner) && span < places_.size() &&
-          std::ranges::any_of(places_[span], can_stand_in));
+  return is_in_roster(runner) && by_address_.at(runner).holder.has_bad_links && span < places_.size() &&
+         std::ranges::any_of(places_[span], can_stand_in);
 }
 
 bool RouteTable::is_gone(Address runner, PartId span) const {
@@ -357,7 +356,6 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
     place->total_inside_us += (Micros{times[span].queue_us} + times[span].compute_us) * steps;
     place->steps += steps;
   }
-  layer_us_ = step_us / context_.config.layers;
   if (now < balance_at_) return;
   const Micros exchanges = std::ssize(route) + (context_.layout.shards.empty() ? 0 : context_.config.layers);
   step_us_ = std::max<Micros>(step_us, 1);

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "engine/context.h"
-#include "protocol/bad_links.h"
 #include "protocol/driving.h"
 #include "protocol/laggards.h"
 #include "protocol/roster.h"
@@ -147,10 +146,8 @@ class RouteTable {
   std::vector<std::vector<Place>> places_;  // by span, then address
   std::vector<Track> tracks_;
   Laggards laggards_;
-  BadLinks bad_links_;
   uint32_t delays_version_ = 0;
   Micros step_us_ = kNever;  // at the last balancing
-  Micros layer_us_ = 0;
   Micros unfelt_us_ = 0;
   bool has_all_experts_ = false;
   uint32_t version_ = 1;

@@ -1,5 +1,6 @@
 // In step every layer waits for every worker, so links that are only a little worse set everybody's pace.
 
+#include "protocol/bad_links.h"
 #include "base/probe.h"
 #include "engine_cluster.h"
 #include "plan/planner.h"
@@ -28,10 +29,51 @@ Layout one_stage(const ModelConfig& model) {
 
 uint64_t verdicts() { return probe_counts()["delays.bad_links_avoided"]; }
 
+// What membership does, on a coordinator's control lane.
+class Judge final : public Actor {
+ public:
+  explicit Judge(EngineCluster& cluster)
+      : cluster_(cluster), lane_(cluster.network.lane(Address::of(EngineCluster::kHub))) {
+    for (NodeId worker = kFirst; worker < kFirst + kWorkers; ++worker)
+      workers_.push_back(Address::of(worker));
+    cluster.network.on_send = [&](Address, const Envelope& envelope) { envelope.read(roster_); };
+    cluster.give_every_worker(0);
+    cluster.network.on_send = nullptr;
+    lane_.add(*this);
+    lane_.add(delays_);
+  }
+
+  void on_message(const Envelope&) override {}
+  Micros poll() override {
+    if (lane_.now() < due_) return due_;
+    const HubReport& report = cluster_.control().report;
+    const Micros step_us =
+        (report.step_us - before_.step_us) / std::max(report.timed_steps - before_.timed_steps, 1UL);
+    before_ = report;
+    bad_links_.judge(workers_, step_us / cluster_.config().layers, lane_.now());
+    for (const Address worker : workers_) delays_.watch(worker, lane_.now());
+    for (Holder& holder : roster_.holders) holder.has_bad_links = bad_links_.has(Address::of(holder.node));
+    for (const Holder& holder : roster_.holders) {
+      cluster_.network.lane(Address::of(holder.node))
+          .send(Address::of(holder.node, holder.node < kFirst ? kFirstHubLane : kControlLane), roster_);
+    }
+    return due_ = lane_.now() + 200 * kMillisecond;
+  }
+
+ private:
+  EngineCluster& cluster_;
+  SimLane& lane_;
+  LinkDelays delays_{lane_, lane_};
+  BadLinks bad_links_{delays_};
+  std::vector<Address> workers_;
+  Roster roster_;
+  HubReport before_;
+  Micros due_ = 0;
+};
+
 class BadLinksInStep : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
-    cluster_.give_every_worker(0);
     network_.set_delay(kSound);
     cluster_.start_many(kWorkers, 4, 2000);
     network_.run_for(kSecond);
@@ -66,6 +108,7 @@ class BadLinksInStep : public testing::TestWithParam<uint64_t> {
   ModelConfig model_ = narrow_model();
   EngineCluster cluster_{one_stage(model_), kWorkers, 2, GetParam(), model_};
   SimNetwork& network_ = cluster_.network;
+  Judge judge_{cluster_};
   NodeId victim_ = kFirst + GetParam() % kWorkers;
   double healthy_ = 0;
 };

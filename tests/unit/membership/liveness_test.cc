@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "protocol/ballast.h"
 #include "unit/membership/simulated_group.h"
 
 namespace moehub {
@@ -30,6 +31,21 @@ TEST_F(Liveness, EveryHubGetsTheSameFullRoster) {
   EXPECT_NEAR(status_of("w3")["round_trip_us"].get<double>(), 350, 60);
   EXPECT_THAT(status()["at_risk"], IsEmpty());
   EXPECT_EQ(status()["safe_to_stop"].size(), 18);
+}
+
+TEST_F(Liveness, AWorkerThatOnlySmallPacketsReachCountsAsNoCopy) {
+  for (const char* name : {"w2", "w9"}) {
+    network.run_for(network.random()() % kBallastPeriod);
+    network.drop_large_packets(node_id_of(name));
+    network.run_for(kBallastPeriod + 2 * config.settings.silence_timeout);
+    for (const char* at : {"c0", "c1", "c2"}) {
+      EXPECT_FALSE(live(name, at));
+      EXPECT_EQ(hub_roster(at).holders.size(), 14);
+    }
+    network.heal();
+    network.run_for(kSecond);
+    EXPECT_TRUE(live(name));
+  }
 }
 
 TEST_F(Liveness, ACrashedWorkerIsGoneAtOnceAndBackAsSoonAsItHasLoaded) {
