@@ -44,3 +44,18 @@ through other rules, which leaves out the delays of the API lane and the client:
 | 118, 115, 112, 106 | 8.8, 12.2, 21 | 28.9, 40.7, 73 |
 
 The second rule stretches a gap by more than the quarter that the unit test allows. The last holds tokens longer for little.
+
+## Gaps that are longer than the hold
+
+The reserve was counted in whole tokens. A real-size round takes 130 to 300 ms in slow motion, so no second token was ever held, and the rule always saw an empty reserve.
+It then passed every gap of up to 112% of the usual one on unchanged. The reserve is now counted in time. Its aim rose by half a gap, which is what whole tokens had added.
+
+These replay 60 streams of 500 tokens, whose rounds vary by 4%, and of which one in ten is longer by 12% on average. Each cell gives the p99 gap, the pause after a stall of 1.3 gaps, and the mean hold in ms.
+
+| Usual gap | Whole tokens; stretched by 1/8 | Time; 1/8 | **Time; 1/12** | Time; 1/16 |
+|---|---|---|---|---|
+| 8 ms | 1.14; 1.05; 53 | 1.13; 1.05; 53 | 1.10; 1.05; 49 | 1.08; 1.05; 46 |
+| 36 ms | 1.13; 1.15; 70 | 1.11; 1.11; 72 | 1.08; 1.08; 70 | 1.07; 1.07; 69 |
+| 220 ms | 1.15; 1.81; 110 | 1.12; 1.84; 103 | 1.09; 1.85; 100 | 1.08; 1.86; 97 |
+
+A smaller stretch leaves a new stream without a reserve for longer, which this replay hardly tests. So I stopped at a twelfth.

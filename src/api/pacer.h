@@ -10,9 +10,9 @@
 namespace moehub {
 
 // Evens out the gaps between one reader's tokens. It lets them go a little slower than they come until half
-// of `longest_hold` is in reserve, and spends the reserve when a step or an fsync is late. No token waits
-// longer than `longest_hold`, and the first few do not wait at all. journal/even-gaps.md has the rules that
-// lost.
+// of `longest_hold` and half a gap are in reserve, and spends the reserve when a step or an fsync is late. No
+// token waits longer than `longest_hold`, and the first few do not wait at all. journal/even-gaps.md has the
+// rules that lost.
 class Pacer {
  public:
   explicit Pacer(Micros longest_hold) : longest_hold_(longest_hold) {}
@@ -44,7 +44,7 @@ class Pacer {
   static constexpr uint32_t kUnheld = 3;
   static constexpr uint32_t kMostHeld = 64;
   static constexpr uint32_t kGapsAveraged = 64;
-  static constexpr Micros kStretchDivisor = 8;  // with no reserve, a gap is longer by one part in this many
+  static constexpr Micros kStretchDivisor = 12;  // with no reserve, a gap is longer by one part in this many
 
   Micros usual_gap() const { return usual_gap_ns_ / 1000; }
 
@@ -54,9 +54,11 @@ class Pacer {
     const Micros arrived_at = arrivals_[released_ % kMostHeld];
     if (released_ < kUnheld) return arrived_at;
     const Micros usual = usual_gap();
-    const Micros wanted = std::max<Micros>(std::min(longest_hold_, kMostHeld * usual) / 2, 1);
-    const Micros lacking = wanted - (held - 1) * usual;
-    const Micros gap = usual + usual * lacking / (wanted * kStretchDivisor);
+    const Micros room = std::min(longest_hold_, kMostHeld * usual);
+    const Micros wanted = std::max<Micros>((room + std::min(usual, room)) / 2, 1);
+    // Not only in whole tokens, since a gap may be longer than the longest hold.
+    const Micros reserve = std::max(planned_at_ + usual - arrived_at, (held - 1) * usual);
+    const Micros gap = usual + usual * (wanted - reserve) / (wanted * kStretchDivisor);
     return std::clamp(planned_at_ + gap, arrived_at, arrived_at + longest_hold_);
   }
 

@@ -59,6 +59,18 @@ TEST(Pacer, KeepsASlowStreamNearItsPace) {
     EXPECT_LT(releases[i] - releases[i - 1], 36 * kMillisecond) << i;
 }
 
+TEST(Pacer, EvensOutGapsThatAreLongerThanTheLongestHold) {
+  for (const Micros usual : {60 * kMillisecond, 130 * kMillisecond, 250 * kMillisecond}) {
+    std::mt19937 random(usual);
+    std::vector<Micros> arrivals{kTick};
+    // One round in ten is a sixth longer.
+    for (int i = 1; i < 200; ++i) arrivals.push_back(arrivals.back() + usual + (random() % 10 == 0) * usual / 6);
+    const auto releases = pace(arrivals, 120 * kMillisecond);
+    for (size_t i = 40; i < arrivals.size(); ++i)
+      EXPECT_LT(releases[i] - releases[i - 1], usual * 110 / 100) << usual << " " << i;
+  }
+}
+
 TEST(Pacer, HoldsNoTokenPastTheLimitAndTheFirstNotAtAll) {
   const auto arrivals = uneven_arrivals();
   for (const Micros limit : {Micros{0}, 5 * kMillisecond, 50 * kMillisecond}) {
