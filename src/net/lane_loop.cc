@@ -172,7 +172,9 @@ void LaneLoop::run() {
   prctl(PR_SET_TIMERSLACK, 1);
   take_short_turns();
   Micros deadline = 0;
-  Micros wipe_at = clock_.now() + kWipePeriod;
+  // By the wall clock, so that workers in step pause together rather than one after another.
+  const auto next_wipe = [this] { return clock_.now() + kWipePeriod - clock_.wall() % kWipePeriod; };
+  Micros wipe_at = next_wipe();
   while (!stopping_) {
     const Micros idle_since = clock_.now();
     wait_until(std::min(deadline, wipe_at));
@@ -183,7 +185,7 @@ void LaneLoop::run() {
     note_turn(waited);
     if (looked_at_ < wipe_at) continue;
     drop_buffers();
-    wipe_at = looked_at_ + kWipePeriod;
+    wipe_at = next_wipe();
   }
 }
 

@@ -122,6 +122,8 @@ class ExpertServer final : public Actor {
       }
       next = waiting.erase(next);
     }
+    // Replies leave in this order, and the runner with the most rows needs longest for its next layer.
+    std::ranges::stable_sort(job.calls, std::greater(), &ReceivedCall::rows);
   }
 
   void finish_jobs() {
