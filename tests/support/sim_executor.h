@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "engine/executor.h"
@@ -20,8 +21,7 @@ class SimExecutor final : public Executor {
     fill_threads();
   }
   void set_background_share(uint32_t percent) override { queue_->set_background_share(percent); }
-  // Of the jobs that go first.
-  void set_least_first_slice(Micros time) { least_first_slice_ = time; }
+  void set_least_slice(std::function<Micros(const Job&)> time_for) { least_slice_ = std::move(time_for); }
   // Otherwise a job that reads the clock before and after its work finds that no time has passed.
   void let_jobs_time_themselves() { is_timed_ = true; }
   // While it hangs, no slice begins.
@@ -33,7 +33,7 @@ class SimExecutor final : public Executor {
  private:
   void fill_threads() {
     for (Job* job = nullptr; !is_hung_ && busy_ < threads_ && (job = queue_->take()) != nullptr; ++busy_) {
-      const Micros least = job->goes_first ? least_first_slice_ : 0;
+      const Micros least = least_slice_ ? least_slice_(*job) : 0;
       const Micros took = least + static_cast<Micros>(network_.random()() % longest_slice_);
       network_.after(took, [this, job, took, weak = std::weak_ptr(queue_)] {
         if (weak.expired()) return;
@@ -53,7 +53,7 @@ class SimExecutor final : public Executor {
   SimLane& lane_;
   size_t threads_;
   Micros longest_slice_;
-  Micros least_first_slice_ = 0;
+  std::function<Micros(const Job&)> least_slice_;
   size_t busy_ = 0;
   bool is_hung_ = false;
   bool is_timed_ = false;

@@ -42,7 +42,9 @@ TokenDrawer::TokenDrawer(const EngineContext& context, Holdings& holdings, Cache
       limits_(context.config),
       last_span_(context.layout.spans.size() - 1),
       row_bytes_(hidden_bytes(context.config)) {
-  goes_first = true;
+  // In step, the other micro-batch's runners may still need this worker's experts before they can draw.
+  goes_first = !context.layout.in_step;
+  ranking = {context.layout.in_step};
   takes_team = is_heavy(context.config) || context.layout.splits_head;
   const Executor* executor = context.machine.executor;
   draws_on_lane_ = executor == nullptr || (!takes_team && executor->threads() <= kMostThreadsForLaneToDraw);

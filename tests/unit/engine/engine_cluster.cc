@@ -1,4 +1,6 @@
 #include "unit/engine/engine_cluster.h"
+#include "engine/experts/expert_job.h"
+#include "engine/runner/span_pass.h"
 
 namespace moehub {
 namespace {
@@ -71,7 +73,11 @@ void EngineCluster::boot(NodeId id) {
   // With two threads the lane computes too, and with three it does not.
   if (!is_hub && draw_time_ > 0) {
     node.executor = std::make_unique<SimExecutor>(network, lane, 3, 100);
-    node.executor->set_least_first_slice(draw_time_);
+    node.executor->set_least_slice([time = draw_time_](const Job& job) {
+      const bool attends = job.takes_team && job.ranking.rank == 0 && !dynamic_cast<const ExpertJob*>(&job) &&
+                           !dynamic_cast<const SpanPass*>(&job);
+      return attends || job.goes_first || dynamic_cast<const TokenDrawer*>(&job) ? time : 0;
+    });
     if (are_jobs_timed_) node.executor->let_jobs_time_themselves();
   } else if (!is_hub && id % 2 == 1) {
     node.executor = std::make_unique<SimExecutor>(network, lane, 2 + id / 2 % 2, 100);
