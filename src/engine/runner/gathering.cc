@@ -18,7 +18,10 @@ constexpr Micros kWaitForAMove = 2 * kMillisecond;
 }  // namespace
 
 Gathering::Gathering(const EngineContext& context, const StepQueue& queue)
-    : queue_(queue), spans_(context.layout.spans.size()), least_wait_(time_to_ask(context.config)) {}
+    : queue_(queue),
+      spans_(context.layout.spans.size()),
+      is_in_step_(context.layout.in_step),
+      least_wait_(time_to_ask(context.config)) {}
 
 // A wait in vain was too short only if one of its streams still comes. Where runners draw, most have moved
 // instead, and each would lengthen the wait for the next.
@@ -39,6 +42,7 @@ void Gathering::time_the_hubs(std::span<const QueuedStep> steps, Micros now) {
 void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
   time_the_hubs(steps, now);
   begun_at_ = now;
+  gone_on_when_begun_ = queue_.steps_gone_on();
   expected_hubs_.clear();
   if (spans_ == 1 || !steps.front().open->batch.decoding) return;
   ++passes_;
@@ -51,6 +55,7 @@ void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
 void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us, Micros now) {
   overdue_if_before_ = std::midpoint(begun_at_, now);
   finished_at_ = now;
+  layer_us_ = layer_us;
   const Micros wait =
       spans_ == 1 ? std::min(come_round_.limit(), kMostLayersToComeRound * layer_us) : layer_us;
   awaited_until_ = now + std::max(wait, 2 * least_wait_);
@@ -75,17 +80,21 @@ size_t Gathering::group_size() const {
 
 // A group reaches the later spans in one write, but comes back to the first from each hub in turn.
 bool Gathering::awaits_hubs() const {
-  if (spans_ == 1) return expects_streams() && !queue_.expected_from_hubs(begun_at_).empty();
+  // In step the whole team would wait. If most streams have gone on, the others are probably moving away.
+  const uint64_t gone_on = is_in_step_ ? queue_.steps_gone_on() - gone_on_when_begun_ : 0;
+  if (spans_ == 1) return expects_streams() && queue_.expected_from_hubs(begun_at_).size() > gone_on;
   return std::ranges::any_of(expected_hubs_, [&](Address hub) {
     return std::ranges::count(line_, hub, [](const QueuedStep& step) { return step.open->batch.hub; }) == 0;
   });
 }
 
-Micros Gathering::begin_at(bool joins_a_round) {
+Micros Gathering::begin_at(size_t passes) {
   if (queue_.drawing() > 0) return kNever;
-  // Streams that leave a silent runner come one by one.
-  if (joins_a_round && !expects_streams())
-    return line_.empty() ? 0 : line_.front().open->arrived + least_wait_;
+  // Streams that leave a silent runner come one by one, and there are only so many passes for them.
+  if (passes > 0 && !expects_streams())
+    return line_.empty()
+               ? 0
+               : line_.front().open->arrived + std::min(passes < 3 ? layer_us_ / 4 : kNever, least_wait_);
   if (!awaits_hubs()) return move_awaited_until_;
   if (spans_ == 1) {
     has_awaited_hubs_ = true;

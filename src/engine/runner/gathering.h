@@ -33,8 +33,8 @@ class Gathering {
   // How long after its last pass the team's next round should wait for this runner.
   Micros place_kept_until() const;
 
-  // When a pass should begin at the latest.
-  Micros begin_at(bool joins_a_round);
+  // When a pass should begin at the latest, beside so many that are under way.
+  Micros begin_at(size_t passes);
   // Whole batches from the front of the line: a group, and all who have already waited through a pass.
   uint32_t rows_to_take() const;
 
@@ -46,6 +46,7 @@ class Gathering {
   const StepQueue& queue_;
   const std::deque<QueuedStep>& line_ = queue_.ready_steps(true);
   uint32_t spans_;
+  bool is_in_step_;
   Micros least_wait_;
   uint64_t passes_ = 0;
   // The recent decoding streams. Shared, since a new cache could get the address of a freed one.
@@ -60,6 +61,8 @@ class Gathering {
   Micros move_awaited_until_ = 0;
   Micros overdue_if_before_ = 0;  // the middle of the last pass
   Micros begun_at_ = 0;
+  uint64_t gone_on_when_begun_ = 0;
+  Micros layer_us_ = kNever;
 };
 
 }  // namespace moehub

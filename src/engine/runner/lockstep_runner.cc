@@ -108,7 +108,7 @@ class LockstepRunner final : public SpanRunner {
     const bool decodes = queue_.ready_rows(true) > 0 && may_begin(true);
     const bool takes_pieces = queue_.ready_rows(false) > 0 && may_begin(false);
     if (!decodes && !sharing_.waiting_slice() && (!takes_pieces || sharing_.awaits_aides(now))) return kNever;
-    const Micros begin_at = std::max(gathering_.begin_at(!passes_.empty()), sharing_.plan_awaited_until());
+    const Micros begin_at = std::max(gathering_.begin_at(passes_.size()), sharing_.plan_awaited_until());
     if (now < begin_at) return begin_at;
     const PartId span = sharing_.waiting_slice() ? 0 : choose_span(decodes, takes_pieces);
     if (takes_pieces) sharing_.plan(now);
@@ -157,8 +157,6 @@ class LockstepRunner final : public SpanRunner {
   }
 
   void add_load(Located& answer) override {
-    if (std::ranges::any_of(answer.offers, &SpanOffer::length))
-      gathering_.expect_a_move(context_.clock.now());
     answer.has_long_prompt = queue_.has_pieces();
     answer.pace = pace();
   }

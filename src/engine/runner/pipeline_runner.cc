@@ -40,7 +40,7 @@ class PipelineRunner final : public SpanRunner {
     const bool decodes = queue_.ready_rows(true) > 0;
     const bool takes_pieces = queue_.ready_rows(false) > 0;
     if (!passes_.empty() || (!decodes && !takes_pieces)) return kNever;
-    if (const Micros begin_at = gathering_.begin_at(false); now < begin_at) return begin_at;
+    if (const Micros begin_at = gathering_.begin_at(0); now < begin_at) return begin_at;
     const PartId span = choose_span(decodes, takes_pieces);
     const PassChoice choice{.decoding_rows = gathering_.rows_to_take(),
                             .piece_rows = takes_pieces ? tuning_.pass_prompt_rows : 0,

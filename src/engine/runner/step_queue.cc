@@ -78,6 +78,7 @@ std::vector<const StreamCache*> StepQueue::expected_from_hubs(Micros since) cons
 }
 
 void StepQueue::go_on(StepBatch& next, Micros now) {
+  steps_gone_on_ += next.steps.size();
   std::swap(spare_batch(), next);
   open_spare_batch(now);
 }

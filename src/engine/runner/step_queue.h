@@ -64,6 +64,8 @@ class StepQueue {
   // If the runner gathers: the streams that have left the first span since then, and whose next step is to
   // come from their hub.
   std::vector<const StreamCache*> expected_from_hubs(Micros since) const;
+  // Steps so far that have followed a draw without their hub.
+  uint64_t steps_gone_on() const { return steps_gone_on_; }
   uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
   const std::deque<QueuedStep>& ready_steps(bool decoding) const { return line(decoding).steps; }
   // Those of the first batch in the decoding line. Batches that shared a pass would stay together at every
@@ -118,6 +120,7 @@ class StepQueue {
   uint32_t longest_piece_;
   bool gathers_;
   TokenDrawer drawer_;
+  uint64_t steps_gone_on_ = 0;
   std::vector<Away> away_;
   std::list<OpenBatch> open_;
   std::list<OpenBatch> spare_;

@@ -64,7 +64,8 @@ TEST(Pacer, EvensOutGapsThatAreLongerThanTheLongestHold) {
     std::mt19937 random(usual);
     std::vector<Micros> arrivals{kTick};
     // One round in ten is a sixth longer.
-    for (int i = 1; i < 200; ++i) arrivals.push_back(arrivals.back() + usual + (random() % 10 == 0) * usual / 6);
+    for (int i = 1; i < 200; ++i)
+      arrivals.push_back(arrivals.back() + usual + (random() % 10 == 0) * usual / 6);
     const auto releases = pace(arrivals, 120 * kMillisecond);
     for (size_t i = 40; i < arrivals.size(); ++i)
       EXPECT_LT(releases[i] - releases[i - 1], usual * 110 / 100) << usual << " " << i;
