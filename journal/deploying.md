@@ -30,6 +30,7 @@ standard input. Only the host's name is an argument of `ssh`. That is checked fo
 - The first design stopped any node on a host that the file does not give it. A machine that is listed by address for its node and by name for its gateway would have lost its node and its secret.
   Hosts are now merged by boot id and mount namespace, and nothing is removed while some host is silent.
 - Secrets were first removed in the same step as the new files came, so a leaving coordinator ran for 2 s without its keys. They now go after the stop.
+- Preflight of a new group took 35 s, since it stayed for as long as anybody timed its link, and running groups always do. It now stays only for its peers.
 - Gateways cannot be listed in the cluster file, since 0.13.1 ignores a file with an unknown key. They are in `gateways.txt` beside it.
 
 ## The tests' machines

@@ -22,8 +22,8 @@ Sounder::Sounder(Transport& transport, const Clock& clock, SoundingPlan plan)
 void Sounder::on_message(const Envelope& envelope) {
   const NodeId peer = envelope.from.node();
   if (answer_sounding(envelope, clock_, transport_)) {
-    last_asked_ = clock_.now();
-    askers_.insert(peer);
+    // Other groups and gateways never stop asking.
+    if (askers_.insert(peer).second || std::ranges::count(plan_.peers, peer) > 0) last_asked_ = clock_.now();
   }
   envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) { on_echo(peer, echo); });
   envelope.handle<WorkerRates>([&](const WorkerRates& rates) { soundings_.workers[peer] = rates; });

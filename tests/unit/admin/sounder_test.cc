@@ -46,6 +46,21 @@ TEST(Sounder, LeavesTheWaitForAPeerOutOfItsRoundTrip) {
   EXPECT_NEAR(sounder.soundings().quickest.at(2).clock_offset, 0, 30);
 }
 
+// Other groups and gateways time their links to a coordinator for as long as it answers.
+TEST(Sounder, DoesNotStayForAStrangerThatGoesOnAsking) {
+  SimNetwork network;
+  SimLane& lane = network.lane(Address::of(1));
+  Sounder sounder(lane, lane, {.peers = {2}, .wait = 30 * kSecond});
+  lane.add(sounder);
+  const LatePeer peer(network.lane(Address::of(2)));
+  SimLane& stranger = network.lane(Address::of(3));
+  for (int round = 0; round < 50; ++round) {
+    stranger.send(lane.self(), Sounding{stranger.now()});
+    network.run_for(100 * kMillisecond);
+  }
+  EXPECT_EQ(sounder.finished.get_future().wait_for(std::chrono::seconds(0)), std::future_status::ready);
+}
+
 // The last also waits in vain for a coordinator, and so measures long after the others.
 TEST(Sounder, WorkersThatStartApartAllLearnEachOthersRates) {
   SimNetwork network;
