@@ -87,4 +87,13 @@ const Kernels& kernels_for(Isa isa, Arithmetic arithmetic) {
 
 const Kernels& kernels(Arithmetic arithmetic) { return kernels_for(active_isa(), arithmetic); }
 
+// Tiles have none of their own.
+const latent::ChunkKernels& latent::chunk_kernels() {
+#ifdef __x86_64__
+  if (active_isa() >= Isa::kAvx512) return avx512::kLatentKernels;
+  if (active_isa() == Isa::kAvx2) return avx2::kLatentKernels;
+#endif
+  return portable::kLatentKernels;
+}
+
 }  // namespace moehub

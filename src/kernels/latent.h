@@ -30,8 +30,11 @@ struct Position {
 using Selection = std::vector<uint32_t>;
 
 // Term, for vectors with `size` elements of `bits` bits.
+constexpr int dropped_bits(uint32_t size, int bits) {
+  return std::max(2 * bits + whole_row::MixStages(size).count() - 23, 0);
+}
 inline whole_row::Scorer term_of(Step query, uint32_t size, int bits) {
-  return {query, size, std::max(2 * bits + whole_row::MixStages(size).count() - 23, 0)};
+  return {query, size, dropped_bits(size, bits)};
 }
 
 // One head's weighted mean of the latents, which is still mixed.

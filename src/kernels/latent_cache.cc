@@ -1,7 +1,6 @@
 #include "kernels/latent_cache.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include <fmt/core.h>
 
@@ -13,9 +12,9 @@ namespace {
 
 static_assert(LatentShape::kIndexKeyBytes == latent::kIndexSize + 1);
 
-uint8_t store(const uint8_t* part, size_t bytes, uint8_t* slot) {
-  std::memcpy(slot, part, bytes);
-  return slot[bytes] = byte_parity(parity_of(part, bytes));
+// Moves a multiple of four bytes between their signed and their offset form, which have the same parity.
+void copy_flipped(const uint8_t* __restrict from, size_t bytes, uint8_t* __restrict to) {
+  for (size_t i = 0; i < bytes; ++i) to[i] = from[i] ^ kUnsignedOffset;
 }
 
 }  // namespace
@@ -33,20 +32,37 @@ void write_latent_row(const latent::Position& position, uint8_t* row) {
 }
 
 uint8_t LatentCache::write(uint32_t position, const uint8_t* row) const {
-  const uint8_t first = store(row, shape.attended_bytes(), attended(position));
+  const size_t bytes = shape.attended_bytes();
+  uint8_t* const own = attended(position);
+  const uint8_t first = own[bytes] = byte_parity(parity_of(row, bytes));
+  copy_flipped(row, shape.latent, own);
+  std::copy(row + shape.latent, row + bytes, own + shape.latent);
   if (!shape.has_index_key) return first;
-  return first ^ store(row + shape.attended_bytes(), LatentShape::kIndexKeyBytes, index_key(position));
+  const IndexPage page = index_page(position);
+  const size_t slot = position % kBlockRows;
+  row += bytes;
+  const uint8_t second = page.parities()[slot] = byte_parity(parity_of(row, LatentShape::kIndexKeyBytes));
+  for (size_t i = 0; i < IndexPage::kKeyBytes; i += 4) copy_flipped(row + i, 4, page.key(slot) + i * kTile);
+  page.steps()[slot] = row[IndexPage::kKeyBytes];
+  return first ^ second;
 }
 
 uint8_t LatentCache::read(uint32_t position, uint8_t* row) const {
-  row = std::copy_n(attended(position), shape.attended_bytes(), row);
-  if (shape.has_index_key) std::copy_n(index_key(position), LatentShape::kIndexKeyBytes, row);
+  const uint8_t* const own = attended(position);
+  copy_flipped(own, shape.latent, row);
+  row = std::copy(own + shape.latent, own + shape.attended_bytes(), row + shape.latent);
+  if (shape.has_index_key) {
+    const IndexPage page = index_page(position);
+    const size_t slot = position % kBlockRows;
+    for (size_t i = 0; i < IndexPage::kKeyBytes; i += 4) copy_flipped(page.key(slot) + i * kTile, 4, row + i);
+    row[IndexPage::kKeyBytes] = page.steps()[slot];
+  }
   return parity(position);
 }
 
 uint8_t LatentCache::parity(uint32_t position) const {
   return attended(position)[shape.attended_bytes()] ^
-         (shape.has_index_key ? index_key(position)[LatentShape::kIndexKeyBytes] : 0);
+         (shape.has_index_key ? index_page(position).parities()[position % kBlockRows] : 0);
 }
 
 void LatentCache::prefetch_range(uint32_t first, uint32_t last) const {

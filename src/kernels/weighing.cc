@@ -13,6 +13,10 @@ MOEHUB_CLONED int fold(std::span<int64_t> sums, int unit, const int32_t* later, 
   return both;
 }
 
+MOEHUB_CLONED void rescale(std::span<const int64_t> sums, Rescaling by, int32_t* out) {
+  for (const int64_t sum : sums) *out++ = saturate(round_shift(sum * by.factor, by.shift));
+}
+
 }  // namespace
 
 MOEHUB_CLONED ChunkTotal weigh_chunk(ValueView scores, const Step* value_steps, int16_t* weights) {
@@ -40,9 +44,6 @@ void ChunkFolder::add(const ChunkTotal& chunk, const int32_t* sums) {
   high_ = fold(sums_, high_, sums, chunk.high);
 }
 
-void ChunkFolder::write(int32_t* out) const {
-  const auto [factor, shift] = attention_rescaling(total_, top_, high_);
-  for (const int64_t sum : sums_) *out++ = saturate(round_shift(sum * factor, shift));
-}
+void ChunkFolder::write(int32_t* out) const { rescale(sums_, attention_rescaling(total_, top_, high_), out); }
 
 }  // namespace moehub::whole_row

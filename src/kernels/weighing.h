@@ -12,14 +12,15 @@
 
 namespace moehub::whole_row {
 
+// How far a product goes down to a score, where queries and keys have `size` elements and no exponents.
+constexpr int score_shift(uint32_t size, int drop) { return 20 + MixStages(size).count() - drop; }
+
 // Makes scores of one query's dot products with keys.
 class Scorer {
  public:
   // Queries and keys have `size` elements. A dot product first loses `drop` bits.
   Scorer(Step query, uint32_t size, int drop)
-      : mantissa_(query.mantissa),
-        drop_(drop),
-        shift_(20 + MixStages(size).count() - drop - query.exponent) {}
+      : mantissa_(query.mantissa), drop_(drop), shift_(score_shift(size, drop) - query.exponent) {}
 
   int32_t operator()(int32_t dot, Step key) const {
     return (dot >> drop_) * mantissa_ * key.mantissa >> std::clamp(shift_ - key.exponent, 0, 31);

@@ -1,10 +1,9 @@
 #include "model/latent_attention.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/check.h"
-#include "kernels/latent_chunks.h"
+#include "kernels/latent_rows.h"
 #include "kernels/parallel_kernels.h"
 #include "model/latent_steps.h"
 
@@ -13,22 +12,6 @@ namespace {
 
 // Enough to pay for reading the matrices. Each takes up to a megabyte of scratch.
 constexpr size_t kRowsAtOnce = 64;
-// Their sums are folded while they are still in the processor's caches.
-constexpr size_t kChunksForAThread = 4;
-
-struct RowQueries {
-  latent::HeadVectors folded;
-  latent::HeadVectors rotated;
-  latent::HeadVectors index;
-  latent::Values index_weights;
-};
-
-// Up to kChunkRows of the positions that a row reads.
-struct RowChunk {
-  uint32_t row = 0;
-  uint32_t first = 0;
-  uint32_t count = 0;
-};
 
 struct LatentScratch {
   QuantizedRows query_latents;
@@ -39,12 +22,8 @@ struct LatentScratch {
   QuantizedRows quantized;
 
   std::vector<Product> products;
-  std::vector<RowQueries> row_queries;
-  std::vector<RowChunk> chunks;
-  std::vector<size_t> starts;  // of each row's chunks, and then their end
-  Rows<int64_t> ranks;         // by chunk, as the last two are
-  Rows<ChunkTotal> totals;
-  Rows<int32_t> sums;
+  std::vector<latent::RowQueries> row_queries;
+  std::vector<latent::Row> rows;
 };
 
 // Takes up to kRowsAtOnce rows through the steps. Each step ends before the next begins.
@@ -57,7 +36,6 @@ class LatentPass {
   void run(int32_t* out) {
     make_queries();
     fold_queries();
-    if (rows_[0].cache.shape.has_index_key) select();
     attend();
     multiply_heads(weights_.unfold, scratch_.quantized, weights_.unfold.outputs,
                    [&](size_t head) { return out + head * config_.latent.value; });
@@ -125,9 +103,9 @@ class LatentPass {
 
   void finish_queries(size_t row) {
     const LatentSteps steps(config_, rows_[row].position);
-    RowQueries& own = scratch_.row_queries[row];
+    latent::RowQueries& own = scratch_.row_queries[row];
     own.folded.reshape(heads(), config_.latent.cached);
-    own.rotated.reshape(heads(), config_.head_size);
+    own.rotated.reshape(heads(), 2 * config_.head_size);
     for (size_t head = 0; head < heads(); ++head) {
       own.folded.set(head, quantize_slot(slot(head, row)));
       own.rotated.set(head, steps.rotated_query(scratch_.queries[row], head));
@@ -144,76 +122,19 @@ class LatentPass {
     return scratch_.quantized[index];
   }
 
-  // Cuts the `count_of(row)` positions of each row into chunks, and calls `step` whenever those of some whole
-  // rows are enough for all threads. It gets the first of these rows, and their number.
-  void in_waves(const auto& count_of, const auto& step) {
-    const size_t enough = kChunksForAThread * chain_.threads();
-    for (uint32_t row = 0; row < rows_.size();) {
-      const uint32_t first_row = row;
-      scratch_.chunks.clear();
-      scratch_.starts.assign(1, 0);
-      for (; row < rows_.size() && scratch_.chunks.size() < enough; ++row) {
-        const uint32_t count = count_of(rows_[row]);
-        for (uint32_t first = 0; first < count; first += kChunkRows)
-          scratch_.chunks.push_back({row, first, std::min(count - first, kChunkRows)});
-        scratch_.starts.push_back(scratch_.chunks.size());
-      }
-      step(first_row, row - first_row);
-    }
-  }
-
-  void select() {
-    const auto count_of = [&](const LatentRow& row) { return selects(row) ? row.position + 1 : 0; };
-    in_waves(count_of, [&](size_t first_row, size_t rows) {
-      scratch_.ranks.reshape(scratch_.chunks.size(), kChunkRows);
-      each(scratch_.chunks.size(), kChunkRows * latent::kIndexSize, [&](size_t index) {
-        const auto [row, first, count] = scratch_.chunks[index];
-        const RowQueries& own = scratch_.row_queries[row];
-        latent::rank_chunk(own.index, own.index_weights, rows_[row].cache, first,
-                           {scratch_.ranks[index], count});
-      });
-      each(rows, 8 * config_.index.count, [&](size_t index) {
-        const LatentRow& row = rows_[first_row + index];
-        if (!selects(row)) return;
-        latent::select({scratch_.ranks[scratch_.starts[index]], count_of(row)}, config_.index.count,
-                       *row.selection);
-      });
-    });
-  }
-
   void attend() {
-    const size_t size = config_.latent.cached;
-    const auto count_of = [&](const LatentRow& row) {
-      if (!selects(row)) return row.position + 1;
-      // Otherwise its span began at a layer without an index.
-      MOEHUB_CHECK(row.selection->size() == config_.index.count);
-      return config_.index.count;
-    };
-    in_waves(count_of, [&](size_t first_row, size_t rows) {
-      const size_t chunks = scratch_.chunks.size();
-      scratch_.totals.reshape(chunks, heads());
-      scratch_.sums.reshape(chunks, heads() * size);
-      each(chunks, kChunkRows * size, [&](size_t index) { attend_to_chunk(index); });
-      each(rows * heads(), size * (chunks / rows + 1), [&](size_t index) {
-        const size_t row = index / heads();
-        const size_t head = index % heads();
-        whole_row::ChunkFolder folder(size);
-        for (size_t chunk = scratch_.starts[row]; chunk < scratch_.starts[row + 1]; ++chunk)
-          folder.add(scratch_.totals[chunk][head], scratch_.sums[chunk] + head * size);
-        folder.write(scratch_.folded[slot(head, first_row + row)]);
-        quantize_slot(slot(head, first_row + row));
-      });
-    });
-  }
-
-  void attend_to_chunk(size_t index) {
-    const auto [row, first, count] = scratch_.chunks[index];
-    uint32_t neighbours[kChunkRows];
-    std::iota(neighbours, neighbours + count, first);
-    const uint32_t* const positions = selects(rows_[row]) ? &(*rows_[row].selection)[first] : neighbours;
-    const RowQueries& own = scratch_.row_queries[row];
-    latent::attend_to_chunk(own.folded, own.rotated, rows_[row].cache, {positions, count},
-                            scratch_.totals[index], scratch_.sums[index]);
+    scratch_.rows.clear();
+    for (size_t i = 0; const LatentRow& row : rows_) {
+      scratch_.rows.push_back({row.cache, row.position, &scratch_.row_queries[i],
+                               selects(row) ? row.selection : nullptr, scratch_.folded[slot(0, i)]});
+      ++i;
+    }
+    if (rows_[0].cache.shape.has_index_key) latent::select(chain_, scratch_.rows, config_.index.count);
+    // Otherwise its span began at a layer without an index.
+    for (const latent::Row& row : scratch_.rows)
+      MOEHUB_CHECK(!row.selection || row.selection->size() == config_.index.count);
+    latent::attend(chain_, scratch_.rows, rows_.size() * config_.latent.cached);
+    each(heads() * rows_.size(), config_.latent.cached, [&](size_t index) { quantize_slot(index); });
   }
 
   const ModelConfig& config_;

@@ -188,6 +188,9 @@ MOEHUB_INLINE Widened signed_quads(Vec bytes) {
 MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return dot_pairs(dot_pairs(sum, a.even, b.even), a.odd, b.odd);
 }
+MOEHUB_INLINE Vec add_quads_in_place(Vec sum, const Widened& a, const Widened& b) {
+  return add_pairs_in_place(add_pairs_in_place(sum, a.even, b.even), a.odd, b.odd);
+}
 
 namespace {
 // clang-format off

@@ -3,8 +3,11 @@
 namespace {
 // clang-format off
 #include "kernels/vector/row_check.inc"
+#include "kernels/vector/score_lanes.inc"
 #include "kernels/vector/attention_sheets.inc"
 #include "kernels/vector/vector_dots.inc"
+#include "kernels/vector/latent_attention.inc"
+#include "kernels/vector/latent_ranks.inc"
 // clang-format on
 
 namespace narrow_arithmetic {
@@ -22,6 +25,8 @@ namespace whole_row_arithmetic {
 }  // namespace whole_row_arithmetic
 }  // namespace wide_arithmetic
 }  // namespace
+
+const latent::ChunkKernels kLatentKernels{attend_to_latents, rank_chunk};
 
 const Kernels& kernels(Arithmetic arithmetic) {
   if (arithmetic == Arithmetic::kWholeRow) return wide_arithmetic::whole_row_arithmetic::kKernels;

@@ -19,6 +19,7 @@
 
 #include "kernels/kernels.h"
 #include "kernels/lane_tables.h"
+#include "kernels/latent_chunks.h"
 #include "kernels/parity.h"
 #include "kernels/staged_rows.h"
 #include "kernels/tile_list.h"

@@ -7,6 +7,7 @@ namespace {
 #include "kernels/vector/quad_multiplier.inc"
 #include "kernels/vector/tile_multiplier.inc"
 #include "kernels/vector/row_check.inc"
+#include "kernels/vector/score_lanes.inc"
 #include "kernels/vector/attention_sheets.inc"
 #include "kernels/vector/tile_dots.inc"
 // clang-format on

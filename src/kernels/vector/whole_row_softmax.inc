@@ -61,25 +61,16 @@ class ChunkSoftmax {
   static constexpr HeadShape kShape = HeadShape::of(Arithmetic::kWholeRow, Size, HasHighKeys ? 12 : 8);
 
   struct Steps {
-    struct Lanes {
-      Vec mantissas;
-      Vec exponents;
-    };
-
     explicit Steps(const Chunk& chunk) : chunk(chunk) {
       for (size_t slot = chunk.from; slot < chunk.to; slot += kLanes) {
-        keys[slot / kLanes] = numbered(chunk.key_exponents(slot));
-        values[slot / kLanes] = numbered(chunk.value_exponents(slot));
+        keys[slot / kLanes] = StepLanes::numbered(chunk.key_exponents(slot));
+        values[slot / kLanes] = StepLanes::numbered(chunk.value_exponents(slot));
       }
-    }
-    static MOEHUB_INLINE Lanes numbered(Vec numbers) {
-      const Vec exponents = max((numbers >> 3) - 1, Vec{});
-      return {numbers - 8 * exponents, exponents};
     }
 
     const Chunk& chunk;
-    Lanes keys[kChunkRows / kLanes];
-    Lanes values[kChunkRows / kLanes];
+    StepLanes keys[kChunkRows / kLanes];
+    StepLanes values[kChunkRows / kLanes];
   };
 
   MOEHUB_INLINE void begin(const Attention& attention, size_t head, Vec (&quantized)[Size / kLanes]) {
@@ -113,19 +104,12 @@ class ChunkSoftmax {
 
   MOEHUB_INLINE void weigh(const Steps& steps, const int32_t* scores, const auto& take) {
     const Vec top = splat(chunk_.top);
-    // One bit is left for rounding.
-    const Vec high = splat(chunk_.high + 7);
+    const Vec high = splat(chunk_.high);
     Vec total{};
     for (size_t slot = steps.chunk.from, to = steps.chunk.to; slot < to; slot += 2 * kLanes) {
       Vec weights[2];
-      MOEHUB_UNROLL for (size_t v = 0; v < 2; ++v) {
-        const auto& [mantissas, exponents] = steps.values[slot / kLanes + v];
-        const Vec score = load(scores + slot + v * kLanes);
-        const Vec root = (score & 255) | 256;
-        const Vec power = dot_pairs(splat(1 << 17), root, root);
-        total += shift_out(power, top - (score >> 8));
-        weights[v] = (shift_out(power * mantissas, high - exponents - (score >> 8)) + 1) >> 1;
-      }
+      MOEHUB_UNROLL for (size_t v = 0; v < 2; ++v) weights[v] =
+          weigh_lanes(load(scores + slot + v * kLanes), top, high, steps.values[slot / kLanes + v], total);
       take(slot, halves_of(weights[0], weights[1]));
     }
     chunk_.total = sum_across(total);

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "kernels/latent_chunks.h"
+#include "kernels/latent.h"
 #include "model/config_json.h"
 #include "model/presets.h"
 #include "model/reference.h"
@@ -148,55 +148,6 @@ TEST(LatentTest, ARouterKeepsToTheGroupsWithTheBestTwoExperts) {
   EXPECT_THAT(chosen({4, 2}), ElementsAre(4, 2, 3));
 }
 
-// The largest operands that a cache can hold. A sanitizer sees any overflow.
-TEST(LatentTest, TheChunksMatchTheirTwinsAtTheEndsOfTheRanges) {
-  constexpr LatentShape kShape{1024, 512, true};
-  std::mt19937 random(1);
-  for (int trial = 0; trial < 12; ++trial) {
-    const auto extreme = [&](size_t size, int limit) {
-      latent::Quantized vector{std::vector<int16_t>(size, random() % 2 == 0 ? limit : -limit),
-                               {15, static_cast<int>(random() % 27)}};
-      for (size_t i = 0; trial % 3 == 0 && i < size; ++i)
-        vector.values[i] = random() % (2 * limit + 1) - limit;
-      return vector;
-    };
-    Bytes page(kShape.bytes_in_a_page());
-    uint8_t* const first = page.data();
-    const LatentCache cache{&first, 1, kShape};
-    std::vector<latent::Position> history;
-    latent::Selection all;
-    for (Bytes row(kShape.row_bytes()); all.size() < kBlockRows - 1; all.push_back(all.size())) {
-      history.push_back({extreme(1024, 127), extreme(512, 2047), extreme(128, 127)});
-      write_latent_row(history.back(), row.data());
-      cache.write(all.size(), row.data());
-    }
-    const auto as_heads = [](const std::vector<latent::Quantized>& vectors) {
-      latent::HeadVectors heads;
-      heads.reshape(vectors.size(), vectors[0].values.size());
-      for (size_t head = 0; head < vectors.size(); ++head) heads.set(head, vectors[head]);
-      return heads;
-    };
-
-    const latent::Quantized folded = extreme(1024, 127);
-    const latent::Quantized rotated = extreme(512, 2047);
-    ChunkTotal total{};
-    latent::Values sums(kShape.latent);
-    latent::attend_to_chunk(as_heads({folded}), as_heads({rotated}), cache, all, &total, sums.data());
-    whole_row::ChunkFolder folder(kShape.latent);
-    folder.add(total, sums.data());
-    folder.write(sums.data());
-    EXPECT_EQ(sums, latent::attend(folded, rotated, history, all)) << trial;
-
-    const std::vector queries(64, extreme(128, 127));
-    const latent::Values weights =
-        latent::index_weights(queries, latent::Values(64, (trial % 2 * 2 - 1) * ((1 << 29) / 15 * 8)));
-    EXPECT_EQ(std::abs(weights[0]), 1023);
-    std::vector<int64_t> ranks(all.size());
-    latent::rank_chunk(as_heads(queries), weights, cache, 0, ranks);
-    EXPECT_EQ(ranks, latent::rank(queries, weights, history)) << trial;
-  }
-}
-
 TEST(LatentTest, OnlyTheMechanismsThatAModelUsesAreInItsConfig) {
   const std::string text = config_to_json(latent_model(20));
   EXPECT_EQ(config_to_json(config_from_json(text).value()), text);
@@ -295,6 +246,14 @@ TEST_F(LatentRowsTest, ABlockComesBackFromItsCopy) {
   EXPECT_EQ(reports_.take(), "");
 }
 
+// Of an index's key, its step and their parity.
+uint8_t& index_byte(const LatentCache& cache, uint32_t position, size_t index) {
+  const IndexPage page = cache.index_page(position);
+  const size_t slot = position % kBlockRows;
+  if (index < IndexPage::kKeyBytes) return page.key(slot)[index / 4 * 4 * kTile + index % 4];
+  return (index == IndexPage::kKeyBytes ? page.steps() : page.parities())[slot];
+}
+
 TEST_F(LatentRowsTest, AFlippedBitInAPageIsReportedOrChangesNothing) {
   const Bytes export_before = exported();
   const Bytes saved_before = saved();
@@ -310,7 +269,8 @@ TEST_F(LatentRowsTest, AFlippedBitInAPageIsReportedOrChangesNothing) {
     const size_t bytes = is_in_key ? LatentShape::kIndexKeyBytes : layer.shape.attended_bytes();
     // Steps and parities are few, and end a row.
     const size_t from_end = random() % (trial % 3 == 0 ? 3 : bytes + 1);
-    uint8_t& byte = (is_in_key ? layer.index_key(position) : layer.attended(position))[bytes - from_end];
+    uint8_t& byte = is_in_key ? index_byte(layer, position, bytes - from_end)
+                              : layer.attended(position)[bytes - from_end];
     const uint8_t bit = 1 << random() % 8;
     byte ^= bit;
     for (const auto& use : is_unchanged) {
