@@ -96,22 +96,30 @@ def test_three_changes_with_a_full_line_and_a_kill_in_each_step(start_cluster, t
 def test_a_group_counts_nothing_after_its_hand_over_until_it_begins_anew(namesakes):
     cluster, _, tuned = namesakes
     node, file = cluster.node("c0"), cluster.dir / "cluster.toml"
+    body, saved = completion(1, max_tokens=8), []
+
+    # Either group may save it, and one that holds no stream may begin anew at once.
+    def is_saved_by_group_1():
+        saved.append(node.stream(body | {"model": "tuned"}).read())
+        assert saved[-1].tokens == cluster.expected(body, tuned)
+        return saved[-1].stream_id.startswith("0001")
+
+    wait_until(is_saved_by_group_1, "a stream in group 1")
     moehub("plan", "--config", file, "--set", "group1.standby=true", "--write")
-    wait_for_answers_of(cluster, node, {"tuned": tuned})
     unpushed = shutil.copy(file, cluster.dir / "unpushed.toml")
     run(cluster, "group", "remove", 1, "--and-saved-streams", "--lose-streams", config=unpushed)
     cluster.node("c1").restart()
     cluster.wait_calm()
     for headers in ({}, {"Idempotency-Key": "as a guest"}):
         assert node.stream(completion(2, model="tuned"), headers=headers).status == 503
-    assert requests_counted(cluster) == 1
+    assert requests_counted(cluster) == len(saved)
     assert "empty folders" in run(cluster, "group", "switch", "--to", 1, "--wait", 1, check=False).stderr
     cluster.node("c1").kill()
     cluster.node("c1").wipe()
     cluster.node("c1").restart()
     run(cluster, "group", "switch", "--to", 1, "--wait", 60)
     wait_for_answers_of(cluster, node, {"tuned": tuned})
-    assert requests_counted(cluster) == 2
+    assert requests_counted(cluster) == len(saved) + 1
 
 
 def test_the_last_step_waits_for_a_parked_stream_its_retention_and_an_erased_ones_key(start_cluster):
