@@ -48,6 +48,11 @@ class SortedExtras {
   std::vector<uint32_t> starts_;
 };
 
+struct RowStep {
+  double step = 0;
+  double reach = 0;  // that none of the row's sums passes, times the step
+};
+
 // Few enough rows that their sums for one panel stay in the first-level cache.
 struct RowGroup {
   static constexpr size_t kMostRows = 64;
@@ -56,7 +61,7 @@ struct RowGroup {
   Rows<int8_t> bytes;              // one block of one row at each place()
   std::vector<BlockScale> scales;  // by place(); in version 4 the first block's stand for the row
   std::vector<int32_t> tops;       // by row, before version 4: the octaves of its largest block
-  std::vector<double> steps;       // by row, in version 4
+  std::vector<RowStep> steps;      // by row, in version 4
   std::vector<Extra> extras;
   SortedExtras<Extra> extras_by_block;
   SortedExtras<PlacedOutlier> outliers;  // by run of blocks and then row, if a Multiplier wants them so

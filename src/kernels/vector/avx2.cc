@@ -149,6 +149,7 @@ MOEHUB_INLINE Wide load_wide(const int32_t* from) {
 }
 MOEHUB_INLINE Reals load_reals(const int32_t* from) { return _mm256_cvtepi32_pd(load_128(from)); }
 MOEHUB_INLINE Reals add_floors(Reals large, Reals v) { return large + _mm256_floor_pd(v); }
+MOEHUB_INLINE Reals fused_multiply_add(Reals a, Reals b, Reals c) { return _mm256_fmadd_pd(a, b, c); }
 MOEHUB_INLINE Reals within(Reals v, double least, double most) {
   return _mm256_max_pd(_mm256_min_pd(v, _mm256_set1_pd(most)), _mm256_set1_pd(least));
 }

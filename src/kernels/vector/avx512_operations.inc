@@ -80,6 +80,7 @@ MOEHUB_INLINE Reals load_reals(const int32_t* from) { return _mm512_cvtepi32_pd(
 MOEHUB_INLINE Reals add_floors(Reals large, Reals v) {
   return _mm512_add_round_pd(large, v, _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC);
 }
+MOEHUB_INLINE Reals fused_multiply_add(Reals a, Reals b, Reals c) { return _mm512_fmadd_pd(a, b, c); }
 MOEHUB_INLINE Reals within(Reals v, double least, double most) {
   return _mm512_max_pd(_mm512_min_pd(v, _mm512_set1_pd(most)), _mm512_set1_pd(least));
 }

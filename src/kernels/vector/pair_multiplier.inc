@@ -4,7 +4,7 @@ class PairMultiplier {
   static constexpr size_t kMostRows = RowGroup::kMostRows;
   static constexpr bool kNeedsCorrections = false;
 
-  static constexpr uint32_t blocks_at_once(size_t /*rows*/) { return 2; }
+  static constexpr uint32_t blocks_at_once(MatrixForm /*form*/, size_t /*rows*/) { return 2; }
   static bool reads_in_order(const RowGroup& /*group*/) { return false; }
   static constexpr bool beats_quads(uint32_t inputs, size_t /*rows*/) {
     return inputs >= 2 * kBlockSize;

@@ -2,7 +2,7 @@
 //
 // Each instruction set has a `Multiplier`, which adds up bytes times bytes in its own way:
 //   kMostRows                 the size of a group of rows that suits it
-//   blocks_at_once()          that of a run of blocks, for a group of so many rows
+//   blocks_at_once()          that of a run of blocks, for a form of matrix and a group of so many rows
 //   reads_in_order()          whether it reads int8 weights just once, and as they lie
 //   kNeedsCorrections         whether its sums keep the weights' offset
 //   beats_quads()             whether a product with a scale a block gains from it

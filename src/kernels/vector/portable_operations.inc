@@ -115,6 +115,10 @@ MOEHUB_INLINE Wide load_wide(const int32_t* from) { return widen<int32_t, Wide, 
 MOEHUB_INLINE Reals load_reals(const int32_t* from) { return widen<int32_t, Reals, kLanes / 2>(from); }
 // Adds `v`, rounded down. It is right only where the sum lies between 2^52 and 2^53.
 MOEHUB_INLINE Reals add_floors(Reals large, Reals v) { return large + Reals{std::floor(v[0]), std::floor(v[1])}; }
+// It rounds only once.
+MOEHUB_INLINE Reals fused_multiply_add(Reals a, Reals b, Reals c) {
+  return Reals{std::fma(a[0], b[0], c[0]), std::fma(a[1], b[1], c[1])};
+}
 MOEHUB_INLINE Reals within(Reals v, double least, double most) {
   return Reals{std::clamp(+v[0], least, most), std::clamp(+v[1], least, most)};
 }

@@ -6,9 +6,10 @@ class QuadMultiplier {
   static constexpr size_t kMostRows = RowGroup::kMostRows;
   static constexpr bool kNeedsCorrections = true;
 
-  // A pass that takes the whole panel reads memory in order, and short runs let it fetch only a little ahead.
-  static constexpr uint32_t blocks_at_once(size_t rows) {
-    return rows <= kRowsAtOnce ? kFewestBlocks : kMostBlocks;
+  // Short runs need less fetching ahead, which matters while memory is the limit.
+  static constexpr uint32_t blocks_at_once(MatrixForm form, size_t rows) {
+    if (form == MatrixForm::kFourBits) return rows <= kRowsAtOnce ? kFewestBlocks : kMostBlocks;
+    return rows <= 2 * kMostRowsInAPass ? kMostBlocks / 2 : kMostBlocks;
   }
   static bool reads_in_order(const RowGroup& group) { return group.count <= kRowsAtOnce && group.extras.empty(); }
   static constexpr bool beats_quads(uint32_t /*inputs*/, size_t /*rows*/) {
@@ -29,7 +30,7 @@ class QuadMultiplier {
       };
       group.outliers.sort(group.extras, (inputs + RunInputs - 1) / RunInputs * group.count, bucket_of, placed);
     };
-    blocks_at_once(group.count) == kMostBlocks ? sort.template operator()<kMostBlocks * kBlockSize>()
+    blocks_at_once(Form, group.count) == kMostBlocks ? sort.template operator()<kMostBlocks * kBlockSize>()
                                                : sort.template operator()<kFewestBlocks * kBlockSize>();
   }
 
@@ -85,7 +86,7 @@ class QuadMultiplier {
   __attribute__((noinline)) static void add_outliers(Decoder decoder, const typename Decoder::Key* keys,
                                          const BlockRun& run, const RowGroup& group, PanelSums* sums) {
     const size_t count = group.count;
-    const size_t first_bucket = run.first / blocks_at_once(count) * count;
+    const size_t first_bucket = run.first / blocks_at_once(MatrixForm::kFourBits, count) * count;
     const uint8_t* const weights = run.weights;
     for (size_t row = 0; row < count; ++row) {
       PanelSums highs = {};

@@ -12,7 +12,7 @@ class TileMultiplier : public QuadMultiplier {
  public:
   static constexpr size_t kMostRows = 2 * kTile;
 
-  static constexpr uint32_t blocks_at_once(size_t /*rows*/) { return 10; }
+  static constexpr uint32_t blocks_at_once(MatrixForm /*form*/, size_t /*rows*/) { return 10; }
   // With fewer rows, vectors keep up with memory too.
   static constexpr bool beats_quads(uint32_t inputs, size_t rows) {
     return inputs >= 2 * kBlockSize && rows >= 8;

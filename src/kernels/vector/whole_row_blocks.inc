@@ -3,13 +3,24 @@
 using whole_row::Step;
 using Block = Vec[kBlockSize / kLanes];
 
+// Of the block's compact form, in every lane.
+MOEHUB_INLINE Vec exponent_of(const Block& block) {
+  Vec largest = abs(block[0]);
+  MOEHUB_UNROLL for (size_t v = 1; v < std::size(block); ++v) largest = max(largest, abs(block[v]));
+  return bit_widths(min(max_across(largest), splat(kWholeRowRanges.residual_limit())) >> 15);
+}
+
 // Leaves int16s, and returns their exponent in every lane.
 MOEHUB_INLINE Vec shrink_to_halves(Block& block) {
-  Vec largest{};
-  MOEHUB_UNROLL for (const Vec v : block) largest = max(largest, abs(v));
-  const Vec exponent = bit_widths(min(max_across(largest), splat(kWholeRowRanges.residual_limit())) >> 15);
+  const Vec exponent = exponent_of(block);
   MOEHUB_UNROLL for (Vec& v : block) v = clamp((v + (1 << exponent >> 1)) >> exponent, INT16_MIN, INT16_MAX);
   return exponent;
+}
+
+// Makes saturated values what their compact form stands for.
+MOEHUB_INLINE void round_to_halves(Block& block) {
+  const Vec exponent = exponent_of(block);
+  MOEHUB_UNROLL for (Vec& v : block) v = min((v + (1 << exponent >> 1)) & -1 << exponent, INT16_MAX << exponent);
 }
 
 // Combines `term` of each vector of a row, in four chains that do not wait for each other.

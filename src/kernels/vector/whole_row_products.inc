@@ -30,14 +30,18 @@ void stage_in_form(std::span<const QuantizedRow> rows, uint32_t inputs, StagedRo
   const auto stage_tail = [&](const QuantizedRow& row, RowGroup& group, size_t index) {
     uint32_t sum = sum_across(bytes_sum);
     bytes_sum = Vec{};
+    int32_t magnitudes = inputs * -INT8_MIN;
     const whole_row::TailReader tail(row.values, inputs);
     for (uint32_t i = 0; i < row.outliers; ++i) {
       const auto [input, value] = tail.outlier(i);
       if (value != 0) group.add_extra(index, Form == MatrixForm::kFourBits ? in_order_of_codes(input) : input, value);
       sum += value;
+      magnitudes += std::abs(value);
     }
     group.scales[index].correction = -kUnsignedOffset * sum;
-    group.steps[index] = tail.step().mantissa * std::bit_cast<double>(std::bit_cast<int64_t>(1.0) + (int64_t{tail.step().exponent} << 52));
+    const auto [mantissa, exponent] = tail.step();
+    const double step = mantissa * std::bit_cast<double>(std::bit_cast<int64_t>(1.0) + (int64_t{exponent} << 52));
+    group.steps[index] = {step, step * magnitudes * INT8_MAX};
   };
   stage_groups<Multiplier, Form>(rows, inputs, Multiplier::kMostRows, staged, arrange, stage_tail);
 }
@@ -128,7 +132,7 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
   const uint64_t outputs_with_fractions = kFourBits ? header.outputs_with_fractions : 0;
   const Vec table = kFourBits ? raised_codes(header) : Vec{};
   FractionBlocks fractions;
-  const uint32_t blocks_at_once = Multiplier::blocks_at_once(group.count);
+  const uint32_t blocks_at_once = Multiplier::blocks_at_once(Form, group.count);
   for (uint32_t first = 0; first < blocks; first += blocks_at_once) {
     const uint32_t count = std::min(blocks - first, blocks_at_once);
     const BlockRun run{weights + first * kStoredBytes, first, count, first + count == blocks, check, fetches, fetched_bytes};
@@ -151,37 +155,50 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
 // leave as the low halves of doubles from 2^52 on, which is much quicker than converting them.
 class Rescaler {
  public:
-  MOEHUB_INLINE Rescaler(const PackedMatrix::Scales& header, OutputKind kind) : kind_(kind) {
+  MOEHUB_INLINE Rescaler(const PackedMatrix::Scales& header, OutputKind kind)
+      : limit_(kind == OutputKind::kLogits ? kLogitLimit : kWholeRowRanges.value_limit), kind_(kind) {
     constexpr int64_t kOne = std::bit_cast<int64_t>(1.0);
+    Vec largest_scale{};  // in the high halves, which order doubles
     MOEHUB_UNROLL for (size_t i = 0; i < kPanelOutputs; i += kLanes / 2) {
       const Wide scales = load_wide(header.scales + i);
       const Reals mantissas = reinterpret_cast<Reals>((scales & 0xffff) | std::bit_cast<int64_t>(0x1p52)) - 0x1p52;
       scales_[2 * i / kLanes] = mantissas * reinterpret_cast<Reals>(kOne - ((scales & ~0xffff) << 36));
       raised_biases_[2 * i / kLanes] = load_reals(header.biases + i) + kZero;
+      largest_scale = max(largest_scale, reinterpret_cast<Vec>(scales_[2 * i / kLanes]));
     }
+    largest_scale_ = std::bit_cast<double>(int64_t{max_across(largest_scale)[0]} << 32);
+    room_ = limit_ - 1.0 - peak_of(header.biases, kPanelOutputs);
   }
 
   // The first `outputs` of each row. `fetcher` takes a step with each vector.
   __attribute__((noinline)) void write(const PanelSums* sums, const RowGroup& group, size_t outputs,
                                        int32_t* out, size_t out_stride, Fetcher fetcher) const {
-    const double limit = kind_ == OutputKind::kLogits ? kLogitLimit : kWholeRowRanges.value_limit;
     for (size_t row = 0; row < group.count; ++row, out += out_stride) {
-      const double step = group.steps[row];
-      const auto rescaled = [&](size_t i) __attribute__((always_inline)) {
-        const Reals exact = load_reals(reinterpret_cast<const int32_t*>(sums + row) + i * kLanes / 2) * step * scales_[i];
-        return within(add_floors(raised_biases_[i], exact + 0.5), kZero - limit, kZero + limit);
-      };
+      const auto [step, reach] = group.steps[row];
       Block values;
-      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-        fetcher.short_step();
-        values[v] = low_halves(rescaled(2 * v), rescaled(2 * v + 1));
+      const auto rescale = [&](const auto& raised) __attribute__((always_inline)) {
+        const auto half = [&](size_t i) __attribute__((always_inline)) {
+          return raised(load_reals(reinterpret_cast<const int32_t*>(sums + row) + i * kLanes / 2), i);
+        };
+        MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
+          fetcher.short_step();
+          values[v] = low_halves(half(2 * v), half(2 * v + 1));
+        }
+      };
+      if (reach * largest_scale_ <= room_) [[likely]] {
+        // No output can saturate. The nudge breaks ties upwards, and is too small to change anything else.
+        const double nudge = std::bit_cast<double>(std::bit_cast<int64_t>(step) >> 52 << 52) * 0x1p-20;
+        rescale([&](Reals some, size_t i) __attribute__((always_inline)) {
+          return fused_multiply_add(some * step + nudge, scales_[i], raised_biases_[i]);
+        });
+      } else {
+        rescale([&](Reals some, size_t i) __attribute__((always_inline)) {
+          return within(add_floors(raised_biases_[i], some * step * scales_[i] + 0.5), kZero - limit_, kZero + limit_);
+        });
       }
-      if (kind_ == OutputKind::kExpert) {
-        const Vec exponent = shrink_to_halves(values);
-        MOEHUB_UNROLL for (Vec& v : values) v <<= exponent;
-      }
+      if (kind_ == OutputKind::kExpert) round_to_halves(values);
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-        if (v * kLanes < outputs) store(values[v], out + v * kLanes);
+        if (outputs >= kPanelOutputs || v * kLanes < outputs) store(values[v], out + v * kLanes);
       }
     }
   }
@@ -195,6 +212,9 @@ class Rescaler {
 
   Reals scales_[2 * kPanelVectors];
   Reals raised_biases_[2 * kPanelVectors];  // by kZero
+  double limit_;
+  double largest_scale_;
+  double room_;  // between the largest bias and the limit
   OutputKind kind_;
 };
 
@@ -210,7 +230,7 @@ void multiply_whole_rows(const Product& product, const uint8_t* upcoming) {
   const uint32_t block_bytes = has_codes ? kFourBitBlockBytes : kBlockBytes;
   // Each group fetches its share of the next panel. A lone group need only stay ahead of what it reads at once.
   const RowGroup& any = rows.groups().front();
-  const uint32_t in_a_run = !has_codes && Multiplier::reads_in_order(any) ? 1 : Multiplier::blocks_at_once(any.count);
+  const uint32_t in_a_run = !has_codes && Multiplier::reads_in_order(any) ? 1 : Multiplier::blocks_at_once(matrix.form, any.count);
   const size_t read_at_once = (groups > 1 ? blocks : std::min(blocks, in_a_run)) * size_t{block_bytes};
   const Lookahead lookahead(matrix, upcoming, read_at_once + kPrefetchBytes * 3 / 4);
   // Memory should not rest during the rescaling either.
