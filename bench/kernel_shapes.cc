@@ -76,6 +76,7 @@ struct Workspace {
                     [&] { return values(random) * (1 << config.ranges().value_bits); });
     inputs.reshape(rows, config.hidden, config.expert_outliers);
     gate_up.reshape(rows, 2 * size_t{config.expert_width});
+    gated.reshape(rows, config.expert_width);
     activations.reshape(rows, config.expert_width, config.expert_outliers);
     outputs.reshape(rows, config.hidden);
     normalize(experts, rows);
@@ -85,7 +86,9 @@ struct Workspace {
     experts.kernel().normalize(residuals.view(0, rows), {gains.data(), 256}, gains.size(), inputs.data());
   }
   void swiglu(const Experts& experts, size_t rows) const {
-    experts.kernel().swiglu(gate_up.view(0, rows), gate_up.width() / 2, {}, activations.data());
+    const uint32_t width = gate_up.width() / 2;
+    experts.kernel().swiglu(gate_up.view(0, rows), width, gates_in_a_run(2 * width), {}, gated[0], width);
+    experts.kernel().quantize_gated(gated.view(0, rows), width, activations.data());
   }
   Product first_product(const Expert& expert, size_t rows) {
     return {expert.gate_up, inputs.data(), rows, gate_up[0], gate_up.width()};
@@ -98,6 +101,7 @@ struct Workspace {
   Rows<int32_t> residuals;
   QuantizedRows inputs;
   Rows<int32_t> gate_up;
+  mutable Rows<int32_t> gated;
   QuantizedRows activations;
   Rows<int32_t> outputs;
 };

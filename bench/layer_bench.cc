@@ -161,7 +161,9 @@ class Share {
     };
     const std::vector<Choice> visits = uneven_visits(layer);
     std::vector<Partial> partials;
-    time(kAttention, [&] { batch.attend_and_route(layers_[layer]); });
+    time(kAttention, [&] {
+      layer > 0 ? batch.finish_and_attend(layers_[layer]) : batch.attend_and_route(layers_[layer]);
+    });
     time(kShared, [&] { batch.add_shared_expert(layers_[layer]); });
     time(kRouted, [&] {
       served.clear();
@@ -169,6 +171,7 @@ class Share {
         served.add_row(batch.expert_input(i % rows()), {&visits[i], 1});
       served.run(experts_[layer]);
     });
+    batch.expect(layers_[(layer + 1) % config_.layers]);
     const auto arrival = std::chrono::steady_clock::now() + microseconds(options_.wire_us);
     while (std::chrono::steady_clock::now() < arrival) {
     }
@@ -179,7 +182,7 @@ class Share {
           partials.push_back({row, served.partial(first + row), visits[first + row].weight});
         batch.add_partials(partials);
       }
-      batch.finish_layer();
+      if (layer + 1 == config_.layers) batch.finish_layer();
     });
   }
 

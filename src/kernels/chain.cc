@@ -20,7 +20,11 @@ Schedule& Chain::schedule() {
 }
 
 void Chain::fuse(RowStep step, size_t rows, size_t values, Reads reads) {
-  if (reads.data) fused_reads_ = reads;
+  if (reads.data == fused_reads_.data + fused_reads_.bytes) {
+    fused_reads_.bytes += reads.bytes;
+  } else if (reads.data) {
+    fused_reads_ = reads;
+  }
   fused_.push_back(step);
   fused_rows_ = rows;
   fused_values_ += values;

@@ -12,12 +12,14 @@
 namespace moehub {
 
 // Steps of which each needs the one before. While they are too small to share, or if there is no pool, each
-// runs as it is added. From the first that is worth sharing they go into a schedule instead, which finish()
-// has the team run. So a step copies what it captures, and whatever it points to must last until then.
+// runs as it is added. From the first that is worth sharing they go into a schedule instead, which the team
+// begins at once and finish() waits for. So a step copies what it captures, and whatever it points to must be
+// left to it until then.
 class Chain {
  public:
   // `pool` may be null.
   explicit Chain(ThreadPool* pool) : pool_(pool && pool->threads() > 1 ? pool : nullptr) {}
+  ~Chain() { finish(); }
   Chain(const Chain&) = delete;
   Chain& operator=(const Chain&) = delete;
 
@@ -35,6 +37,7 @@ class Chain {
 
   // Calls `step(first, end)` for runs of the rows. It goes over about `values` values of each, a few times.
   // Neighbouring steps over as many rows are fused, so a row may need only its own part of such a step.
+  // All of its tasks share `reads`.
   template <typename Step>
   void each_row(size_t rows, size_t values, const Step& step, Reads reads = {}) {
     if (!is_waiting() && tasks_for_rows(rows, values) < kLeastSharedRowTasks) return step(0, rows);
@@ -49,14 +52,18 @@ class Chain {
     if (count == 0) return;
     Gate* const after = begin_stages();
     Gate* const done = schedule().add_gate();
-    schedule_->add_stage();
     schedule_->add({.tasks = count, .after = after, .opens = done, .reads = reads}, task);
+    end_stage();
     end_stages(done);
   }
 
   // For steps with gates of their own. The first must wait for the gate that this returns, and `done` must
   // not open before all are done.
   Gate* begin_stages();
+  void end_stage() {
+    schedule().end_stage();
+    pool_->offer(*schedule_);
+  }
   void end_stages(Gate* done) { last_gate_ = done; }
   Schedule& schedule();
 

@@ -28,6 +28,12 @@ struct Product {
   const StagedRows* staged = nullptr;  // all of the rows, if `rows` is not to be read
 };
 
+// A packed matrix of gates and ups has so many gates and then their ups, so that any panel can be gated
+// alone.
+constexpr uint32_t gates_in_a_run(uint32_t outputs) {
+  return outputs % PackedMatrix::kPanelOutputs == 0 ? PackedMatrix::kPanelOutputs / 2 : kTile;
+}
+
 // What version 4 makes of one chunk for one query, beside its sums. docs/arithmetic-4.md defines these.
 struct ChunkTotal {
   int32_t total;
@@ -107,7 +113,10 @@ struct Kernels {
   // Attention's outputs are already mixed, so before version 4 this one does not mix.
   void (*quantize_attended)(RowsView values, uint32_t width, const QuantizedRow* out);
   void (*normalize)(RowsView residuals, Norm norm, uint32_t width, const QuantizedRow* out);
-  void (*swiglu)(RowsView gate_up, uint32_t width, const Gating& gating, const QuantizedRow* out);
+  void (*quantize_gated)(RowsView values, uint32_t width, const QuantizedRow* out);
+  // SwiGLU, into `width` values a row. A row has `run` gates, their ups, and so on. It may work in place.
+  void (*swiglu)(RowsView gate_up, uint32_t width, uint32_t run, const Gating& gating, int32_t* out,
+                 size_t out_stride);
   // Fills in `row.blocks` from values and exponent bytes that came over a wire.
   void (*restore_scales)(uint32_t count, QuantizedRow row);
 

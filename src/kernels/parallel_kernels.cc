@@ -4,6 +4,7 @@
 
 #include "base/wiping.h"
 #include "kernels/attention_parts.h"
+#include "kernels/packed_outputs.h"
 #include "kernels/staged_rows.h"
 #include "kernels/topology.h"
 
@@ -21,7 +22,7 @@ constexpr size_t kLeastSharedWork = size_t{1} << 21;
 constexpr size_t kMostTaskWork = size_t{1} << 23;
 // The last thread ends about half a task after the mean one.
 constexpr size_t kTasksPerThread = 12;
-constexpr size_t kLeastRowsInAGroup = 32;
+constexpr size_t kLeastRowsInAGroup = 48;
 
 constexpr size_t divide_up(size_t value, size_t parts) { return (value + parts - 1) / parts; }
 
@@ -58,9 +59,11 @@ const uint8_t* read_after(Products products, size_t index) {
   return index + 1 < products.size() ? products[index + 1].matrix.data : matrix.data + matrix.bytes();
 }
 
-void add_rows_to(const Kernels& kernel, RowsView values, size_t width, int32_t* out, size_t stride) {
+void add_rows_to(RowsView values, size_t width, int32_t* out, size_t stride) {
+  // A wide partial is plain 32-bit sums.
+  const auto add = kernels(Arithmetic::kWide).add_partial;
   for (size_t row = 0; row < values.count; ++row)
-    kernel.add_weighted(values[row], 1 << kWeightBits, width, out + row * stride);
+    add(reinterpret_cast<const uint8_t*>(values[row]), width, out + row * stride);
 }
 
 // A thread's copy of a group of rows, which serves all of its tasks with them.
@@ -77,7 +80,7 @@ struct ProductScratch {
 // A product's tasks: each slice of its outputs, with each group of its rows in turn.
 class ProductTasks {
  public:
-  ProductTasks(const Kernels& kernel, const GatedProduct& product, size_t task_work, size_t least_rows,
+  ProductTasks(const Kernels& kernel, const ScheduledProduct& product, size_t task_work, size_t least_rows,
                uint64_t number, const uint8_t* upcoming)
       : kernel_(&kernel), product_(product), number_(number), upcoming_(upcoming), least_rows_(least_rows) {
     const size_t panel_work = work_of(product.matrix.slice(0, kPanelOutputs), product.row_count);
@@ -116,16 +119,45 @@ class ProductTasks {
       kernel_->stage(product_.matrix, {product_.rows + row, rows}, inputs.rows);
     scratch.outputs.reshape(rows, slice.outputs);
     const bool is_last = output + slice.outputs == product_.matrix.outputs;
+    for (size_t i = 0; i < rows; ++i) claim(row + i, output, slice.outputs);
     Overtakable::begin();
     kernel_->multiply(
         {slice, nullptr, rows, scratch.outputs[0], slice.outputs, product_.output, &inputs.rows},
         is_last ? upcoming_ : slice.data + slice.bytes());
-    if (!Overtakable::end()) return;
-    int32_t* const out = product_.out + row * product_.out_stride + output;
-    if (product_.adds)
-      return add_rows_to(*kernel_, scratch.outputs.view(0, rows), slice.outputs, out, product_.out_stride);
-    for (size_t i = 0; i < rows; ++i)
-      std::copy_n(scratch.outputs[i], slice.outputs, out + i * product_.out_stride);
+    if (Overtakable::end()) deliver(scratch.outputs.view(0, rows), row, output, slice.outputs);
+  }
+
+  int32_t* out_at(size_t row, size_t output) const {
+    return product_.out + row * product_.out_stride + output;
+  }
+
+  void claim(size_t row, size_t output, size_t count) const {
+    switch (product_.delivery.form) {
+      case Delivery::kGated:
+        return claim_lines(out_at(row, output / 2), count / 2 * sizeof(int32_t));
+      case Delivery::kPacked:
+        return claim_lines(product_.delivery.packed_rows[row] + output * sizeof(int16_t),
+                           count * sizeof(int16_t));
+      default:
+        return claim_lines(out_at(row, output), count * sizeof(int32_t));
+    }
+  }
+
+  void deliver(RowsView values, size_t row, size_t output, size_t count) const {
+    const uint32_t outputs = product_.matrix.outputs;
+    switch (product_.delivery.form) {
+      case Delivery::kStored:
+        for (size_t i = 0; i < values.count; ++i) std::copy_n(values[i], count, out_at(row + i, output));
+        return;
+      case Delivery::kAdded:
+        return add_rows_to(values, count, out_at(row, output), product_.out_stride);
+      case Delivery::kGated:
+        return kernel_->swiglu(values, count / 2, gates_in_a_run(outputs), *product_.delivery.gating,
+                               out_at(row, output / 2), product_.out_stride);
+      case Delivery::kPacked:
+        for (size_t i = 0; i < values.count; ++i)
+          pack_output_part(values[i], output, count, outputs, product_.delivery.packed_rows[row + i]);
+    }
   }
 
   // Even groups, that together fill no more tiles than the rows would in one.
@@ -135,7 +167,7 @@ class ProductTasks {
   }
 
   const Kernels* kernel_;
-  GatedProduct product_;
+  ScheduledProduct product_;
   uint64_t number_;  // that no other product has
   const uint8_t* upcoming_;
   uint32_t least_rows_;
@@ -143,12 +175,13 @@ class ProductTasks {
   uint32_t groups_;
 };
 
-void multiply_in_stage(Chain& chain, const Kernels& kernel, std::span<const Product> products, bool adds) {
+void multiply_in_stage(Chain& chain, const Kernels& kernel, std::span<const Product> products,
+                       Delivery delivery) {
   Gate* const after = chain.begin_stages();
   Gate* const done = chain.schedule().add_gate();
-  auto& gated = chain.scratch<std::vector<GatedProduct>>();
+  auto& gated = chain.scratch<std::vector<ScheduledProduct>>();
   gated.clear();
-  for (const Product& product : products) gated.push_back({product, after, done, adds});
+  for (const Product& product : products) gated.push_back({product, after, done, delivery});
   add_product_stage(chain, kernel, gated);
   chain.end_stages(done);
 }
@@ -164,6 +197,7 @@ void attend_in_order(const Kernels& kernel, std::span<const Attention> attention
 struct AttentionScratch {
   AttentionParts parts;
   std::vector<std::span<const Attention>> runs;
+  std::vector<TaskExtent> first_pages;
 };
 
 // Runs of about `task_work`, or up to `stretched_work` to keep a prompt's rows together, since they share a
@@ -181,13 +215,31 @@ void cut_into_runs(std::span<const Attention> parts, size_t task_work, size_t st
   }
 }
 
+// The pages of caches with which each thread will begin, if the runs are dealt evenly.
+void list_first_pages(std::span<const std::span<const Attention>> runs, size_t threads,
+                      std::vector<TaskExtent>& pages) {
+  constexpr size_t kMostForAThread = 8;
+  pages.clear();
+  for (size_t thread = 0; thread < threads; ++thread) {
+    const size_t most = pages.size() + kMostForAThread;
+    for (size_t run = runs.size() * thread / threads; run < runs.size() * (thread + 1) / threads; ++run) {
+      const Attention& attention = runs[run].front();
+      for (uint32_t block = attention.first / kBlockRows;
+           block <= attention.last / kBlockRows && pages.size() < most; ++block) {
+        const HeadPage page = attention.cache.page_of(block * kBlockRows);
+        pages.push_back({{page.parities(), page.shape.bytes_in_a_page()}, run});
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool) {
   return pool != nullptr && pool->threads() > 1 && bytes * (kWorkPerByte + rows) >= kLeastSharedWork;
 }
 
-void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const GatedProduct> products) {
+void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const ScheduledProduct> products) {
   static std::atomic<uint64_t> numbered = 1;
   const uint64_t first_number = numbered.fetch_add(products.size(), std::memory_order_relaxed);
   const size_t task_work = work_in_a_task(total_work(products), chain);
@@ -197,7 +249,6 @@ void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const Gate
     panel_rows += divide_up(product.matrix.outputs, kPanelOutputs) * product.row_count;
   const size_t least_rows = std::clamp<size_t>(divide_up(panel_rows, chain.threads()), 1, kLeastRowsInAGroup);
   Schedule& schedule = chain.schedule();
-  schedule.add_stage();
   // Tasks are dealt in order, and so are a node's seats.
   for (size_t node = 0; node < placement().nodes(); ++node) {
     for (size_t i = 0; i < products.size(); ++i) {
@@ -206,22 +257,23 @@ void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const Gate
           .add_steps(schedule, node);
     }
   }
+  chain.end_stage();
 }
 
 void multiply(Chain& chain, const Kernels& kernel, std::span<const Product> products) {
-  if (!runs_at_once(chain, products)) return multiply_in_stage(chain, kernel, products, /*adds=*/false);
+  if (!runs_at_once(chain, products)) return multiply_in_stage(chain, kernel, products, {});
   for (size_t i = 0; i < products.size(); ++i) kernel.multiply(products[i], read_after(products, i));
 }
 
 void multiply_onto(Chain& chain, const Kernels& kernel, const Product& product) {
   const std::span products(&product, 1);
-  if (!runs_at_once(chain, products)) return multiply_in_stage(chain, kernel, products, /*adds=*/true);
+  if (!runs_at_once(chain, products)) return multiply_in_stage(chain, kernel, products, {Delivery::kAdded});
   Rows<int32_t>& outputs = chain.scratch<ProductScratch>().outputs;
   const size_t width = product.matrix.outputs;
   outputs.reshape(product.row_count, width);
   kernel.multiply({product.matrix, product.rows, product.row_count, outputs[0], width, product.output},
                   read_after(products, 0));
-  add_rows_to(kernel, outputs.view(0, product.row_count), width, product.out, product.out_stride);
+  add_rows_to(outputs.view(0, product.row_count), width, product.out, product.out_stride);
 }
 
 void multiply_by_rows(Chain& chain, const Kernels& kernel, const Product& product) {
@@ -235,8 +287,7 @@ void multiply_by_rows(Chain& chain, const Kernels& kernel, const Product& produc
                      product.out + first * product.out_stride, product.out_stride, product.output},
                     product.matrix.data + product.matrix.bytes());
   };
-  chain.each_row(product.row_count, matrix.inputs, multiply_some,
-                 {matrix.data, static_cast<uint32_t>(matrix.bytes()), UINT32_MAX});
+  chain.each_row(product.row_count, matrix.inputs, multiply_some, Reads::by_all(matrix.data, matrix.bytes()));
 }
 
 void attend(Chain& chain, const Kernels& kernel, std::span<const Attention> attentions) {
@@ -244,16 +295,28 @@ void attend(Chain& chain, const Kernels& kernel, std::span<const Attention> atte
   const size_t work = total_work(attentions);
   const size_t task_work =
       std::clamp(work / (kTasksPerThread * chain.threads()), kLeastAttentionWork, kMostTaskWork);
-  auto& [parts, runs] = chain.scratch<AttentionScratch>();
+  auto& [parts, runs, first_pages] = chain.scratch<AttentionScratch>();
   const Attention& any = attentions[0];
   // Cutting an attention costs more than parting two, so it must be a large part of a thread's share.
   const size_t stretched_work = std::max(task_work, work / (4 * chain.threads()));
   const size_t most_scores = stretched_work * any.tiles() * kTile * any.heads / work_of(any);
   cut_into_runs(parts.cut(attentions, most_scores), task_work, stretched_work, runs);
+  list_first_pages(runs, chain.threads(), first_pages);
   chain.each_task(runs.size(),
-                  [&kernel, runs = runs.data()](size_t run) { attend_in_order(kernel, runs[run]); });
+                  [&kernel, runs = runs.data()](size_t run) { attend_in_order(kernel, runs[run]); },
+                  {.scattered = chain.schedule().keep_all<TaskExtent>(first_pages)});
   chain.each_task(parts.to_fold().size(),
                   [&kernel, wholes = parts.to_fold()](size_t index) { kernel.fold_chunks(wholes[index]); });
+}
+
+void fetch_for_quantizing(RowsView values, uint32_t width, const QuantizedRow* out) {
+  for (size_t row = 0; row < values.count; ++row) fetch_lines(values[row], width * sizeof(int32_t));
+  claim_quantized({out, values.count}, width);
+}
+
+void claim_quantized(std::span<const QuantizedRow> rows, uint32_t width) {
+  for (const QuantizedRow& row : rows)
+    claim_lines(row.values, quantized_bytes(Arithmetic::kWholeRow, width, row.outliers));
 }
 
 void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool) {

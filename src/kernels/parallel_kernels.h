@@ -12,16 +12,30 @@ namespace moehub {
 // Whether `rows` rows through `bytes` bytes of weights are worth a team. `pool` may be null.
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool);
 
+// What a task does with its part of a product, while that is still in its core's cache.
+struct Delivery {
+  enum Form : uint8_t {
+    kStored,
+    kAdded,   // to what `out` holds
+    kGated,   // by SwiGLU, so that half as many are stored
+    kPacked,  // by pack_output(), into `packed_rows` instead of `out`
+  };
+
+  Form form = kStored;
+  const Gating* gating = nullptr;
+  uint8_t* const* packed_rows = nullptr;
+};
+
 // A product that waits for one gate and counts towards another.
-struct GatedProduct : Product {
+struct ScheduledProduct : Product {
   Gate* after = nullptr;
   Gate* opens = nullptr;
-  bool adds = false;  // to `out`, instead of overwriting it
+  Delivery delivery;
 };
 
 // As one stage. A thread that was overtaken may read a matrix after the chain has finished, so matrices must
 // outlive the pool or come from allocate_huge_pages().
-void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const GatedProduct> products);
+void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const ScheduledProduct> products);
 
 void multiply(Chain& chain, const Kernels& kernel, std::span<const Product> products);
 // Adds the product to what `out` holds.
@@ -30,6 +44,11 @@ void multiply_onto(Chain& chain, const Kernels& kernel, const Product& product);
 void multiply_by_rows(Chain& chain, const Kernels& kernel, const Product& product);
 // `attentions` must last until the chain has finished, and until then it has room for no more.
 void attend(Chain& chain, const Kernels& kernel, std::span<const Attention> attentions);
+
+// For a task that is about to quantize rows which other cores have written, into lines that others have read.
+void fetch_for_quantizing(RowsView values, uint32_t width, const QuantizedRow* out);
+// Only the second half of that.
+void claim_quantized(std::span<const QuantizedRow> rows, uint32_t width);
 
 // These two are chains of one step. `pool` may be null.
 void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool);

@@ -29,7 +29,8 @@ class Rows {
  public:
   // Keeps the contents if the width is unchanged.
   void reshape(size_t rows, size_t width) {
-    width_ = width;
+    // A team may be reading it.
+    if (width_ != width) width_ = width;
     if (data_.size() < rows * width) data_.resize(rows * width);
   }
   size_t width() const { return width_; }

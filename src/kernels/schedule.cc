@@ -43,12 +43,6 @@ void uncount_overtaken_thread() {
   if (--overtaken_threads == 0) overtaken_threads.notify_all();
 }
 
-// Into the second-level cache.
-void fetch_lines(const void* from, size_t bytes) {
-  for (size_t offset = 0; offset < bytes; offset += kCacheLine)
-    __builtin_prefetch(static_cast<const uint8_t*>(from) + offset, 0, 2);
-}
-
 }  // namespace
 
 void Overtakable::begin() {
@@ -86,8 +80,8 @@ bool Schedule::is_visited() const {
 }
 
 void Schedule::clear() {
-  steps_.clear();
-  stage_count_ = kept_bytes_ = 0;
+  stage_count_.store(0, std::memory_order_relaxed);
+  width_ = kept_bytes_ = 0;
   kept_.release();
   if (++epoch_ != 0) return;
   for (Progress& progress : progress_) progress.epoch = 0;
@@ -95,56 +89,53 @@ void Schedule::clear() {
   epoch_ = 1;
 }
 
-void Schedule::add_stage() {
-  MOEHUB_CHECK(stage_count_ < kMostStages);
-  stages_[stage_count_++] = {.first_step = steps_.size()};
-}
-
 void Schedule::add(const ScheduleStep& step, const void* task, Call call) {
-  Stage& stage = stages_[stage_count_ - 1];
-  MOEHUB_CHECK(step.tasks > 0 && step.cost > 0 && stage.tasks + step.tasks <= kMostTasks);
-  steps_.push_back({step, task, call, stage.tasks, stage.cost});
-  ++stage.steps;
-  stage.tasks += step.tasks;
-  stage.cost += step.tasks * step.cost;
-  if (step.after) step.after->followers += step.tasks;
+  const size_t tasks_before = listed_.empty() ? 0 : listed_.back().end_task();
+  const size_t cost_before = listed_.empty() ? 0 : listed_.back().end_cost();
+  MOEHUB_CHECK(step.tasks > 0 && step.cost > 0 && tasks_before + step.tasks <= kMostTasks);
+  listed_.push_back({step, task, call, tasks_before, cost_before});
 }
 
-void Schedule::open() {
+// Only this thread writes these gates until the stage is shown, so it needs no locked instruction.
+void Schedule::end_stage() {
   constexpr size_t kSeatsInATally = 6;
-  tallies_.clear();
-  for (const Stage& stage : std::span(stages_).first(stage_count_)) {
-    for (Entry& step : std::span(steps_).subspan(stage.first_step, stage.steps)) {
-      const size_t seats = std::min(step.tasks, step.tasks * step.cost * team_ / stage.cost);
-      step.first_tally = tallies_.size();
-      step.tasks_in_a_tally = (step.tasks - 1) / std::max<size_t>(seats / kSeatsInATally, 1) + 1;
-      for (size_t first = 0; first < step.tasks; first += step.tasks_in_a_tally) {
-        tallies_.push_back({std::min<uint32_t>(step.tasks - first, step.tasks_in_a_tally)});
-        step.opens->left.store(step.opens->left.load(std::memory_order_relaxed) + 1,
-                               std::memory_order_relaxed);
-      }
-      step.opens->is_open.store(false, std::memory_order_relaxed);
-    }
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  const size_t stage = stage_count_.load(kRelaxed);
+  MOEHUB_CHECK(stage < kMostStages);
+  if (listed_.empty()) return;
+  const size_t tasks = listed_.back().end_task();
+  const size_t cost = listed_.back().end_cost();
+  for (Entry& step : listed_) {
+    const size_t seats = std::min(step.tasks, step.tasks * step.cost * team_ / cost);
+    step.tasks_in_a_tally = (step.tasks - 1) / std::max<size_t>(seats / kSeatsInATally, 1) + 1;
+    const size_t tallies = (step.tasks - 1) / step.tasks_in_a_tally + 1;
+    step.tallies = room_for<Tally>(tallies);
+    for (size_t i = 0; i < tallies; ++i)
+      step.tallies[i].left = std::min<size_t>(step.tasks - i * step.tasks_in_a_tally, step.tasks_in_a_tally);
+    step.opens->left.store(step.opens->left.load(kRelaxed) + tallies, kRelaxed);
+    step.opens->is_open.store(false, kRelaxed);
+    if (step.after) step.after->followers.store(step.after->followers.load(kRelaxed) + step.tasks, kRelaxed);
   }
-  is_open_ = true;
+  stages_[stage] = {keep_all<Entry>(listed_), tasks, cost, kept_bytes_};
+  listed_.clear();
+  width_ = std::max(width_, tasks);
+  stage_count_.store(stage + 1, std::memory_order_release);
 }
 
-size_t Schedule::width() const {
-  size_t most = 0;
-  for (const Stage& stage : std::span(stages_).first(stage_count_)) most = std::max(most, stage.tasks);
-  return most;
+// The opener will be listing for a while yet, so nothing of its first run is left to it.
+void Schedule::open(size_t seat) {
+  if (stage_count_ > 0) seats_[seat].runs[0].store(dealt_or({}, seat, 0), std::memory_order_relaxed);
+  is_open_ = true;
 }
 
 void Schedule::run_alone() const {
   const TaskTurn outer = std::exchange(this_turn, {});
-  for (const Entry& step : steps_) {
-    for (size_t index = 0; index < step.tasks; ++index) step.call(step.task, index);
+  for (const Stage& stage : std::span(stages_).first(stage_count_)) {
+    for (const Entry& step : stage.steps) {
+      for (size_t index = 0; index < step.tasks; ++index) step.call(step.task, index);
+    }
   }
   this_turn = outer;
-}
-
-std::span<const Schedule::Entry> Schedule::steps_of(size_t stage) const {
-  return std::span(steps_).subspan(stages_[stage].first_step, stages_[stage].steps);
 }
 
 const Schedule::Entry& Schedule::step_of(size_t stage, size_t task) const {
@@ -155,7 +146,7 @@ const Schedule::Entry& Schedule::step_of(size_t stage, size_t task) const {
 Schedule::Run Schedule::dealt_or(Run seen, size_t seat, size_t stage) const {
   if (seen.epoch == epoch_) return seen;
   const auto start_of = [&](size_t place) {
-    if (place >= team_ || stages_[stage].steps == 0) return stages_[stage].tasks;
+    if (place >= team_) return stages_[stage].tasks;
     const size_t cost = stages_[stage].cost * place / team_;
     const Entry& step = *--std::ranges::upper_bound(steps_of(stage), cost, {}, &Entry::cost_before);
     return step.first_task + (cost - step.cost_before) / step.cost;
@@ -170,7 +161,6 @@ bool Schedule::help(size_t seat, const std::function<bool()>& goes_on) {
   bool has_worked = false;
   own.is_inside = true;
   if (is_open_) {
-    if (own.epoch != epoch_) arrive(own);
     while (const std::optional<Claim> claim = find_task(seat)) {
       has_worked = true;
       if (!run_from(seat, *claim, goes_on)) break;
@@ -181,21 +171,28 @@ bool Schedule::help(size_t seat, const std::function<bool()>& goes_on) {
   return has_worked;
 }
 
-void Schedule::arrive(Progress& own) const {
+void Schedule::catch_up(Progress& own) const {
   constexpr size_t kMostBytes = 4096;
+  if (std::exchange(own.epoch, epoch_) != epoch_) {
+    own.spared_stage = SIZE_MAX;
+    own.idle_since = 0;
+    own.stages = own.stage = own.oldest_stage = own.queued_stages = 0;
+    own.fetches.restart(0);
+  }
+  const size_t stages = stage_count_.load(std::memory_order_acquire);
+  if (stages == own.stages) return;
   // All at once, since another core has just written them.
-  fetch_lines(stages_.data(), stage_count_ * sizeof(Stage));
-  fetch_lines(steps_.data(), std::min(steps_.size() * sizeof(Entry), kMostBytes));
-  fetch_lines(first_kept_.data(), std::min(kept_bytes_, kMostBytes));
-  own.epoch = epoch_;
-  own.spared_stage = SIZE_MAX;
-  own.idle_since = 0;
-  own.stage = own.oldest_stage = own.fetched_stage = own.fetched_bytes = 0;
+  const size_t seen = own.stages > 0 ? std::min(stages_[own.stages - 1].kept_bytes, kFirstKeptBytes) : 0;
+  fetch_lines(reinterpret_cast<const uint8_t*>(first_kept_.data()) + seen,
+              std::min({stages_[stages - 1].kept_bytes - seen, kFirstKeptBytes - seen, kMostBytes}));
+  own.stages = stages;
 }
 
 // A thread waits before it claims, so one that loses its core at a gate holds nothing.
 std::optional<Schedule::Claim> Schedule::find_task(size_t seat) {
-  for (size_t& stage = progress_[seat].stage; stage < stage_count_; ++stage) {
+  Progress& own = progress_[seat];
+  catch_up(own);
+  for (size_t& stage = own.stage; stage < own.stages; ++stage) {
     const Run run = dealt_or(seats_[seat].runs[stage].load(std::memory_order_relaxed), seat, stage);
     if (run.next < run.end) {
       const Entry& step = step_of(stage, run.next);
@@ -221,7 +218,7 @@ std::optional<Schedule::Claim> Schedule::take_own(size_t seat, size_t stage, siz
 // seat's only task is left to it at first, since its core has that task's code and data from the last time.
 std::optional<Schedule::Claim> Schedule::steal(size_t seat, size_t stage, size_t reach, bool takes_any) {
   const size_t seats = seats_.size();
-  if (stages_[stage].steps == 1 && (!steps_of(stage)[0].is_ready() || steps_of(stage)[0].is_done()))
+  if (steps_of(stage).size() == 1 && (!steps_of(stage)[0].is_ready() || steps_of(stage)[0].is_done()))
     return {};
   for (;;) {
     std::atomic<Run>* victim = nullptr;
@@ -292,24 +289,31 @@ std::optional<Schedule::Claim> Schedule::overtake(size_t seat, Micros now) {
   return {};
 }
 
-// A little at a time, so that the thread soon looks at its gate again.
 void Schedule::fetch_ahead(size_t seat) {
-  constexpr size_t kBytesAtOnce = 2048;
-  constexpr size_t kMostBytesOfAStage = 256 << 10;
   Progress& own = progress_[seat];
-  if (own.fetched_stage < own.stage) std::tie(own.fetched_stage, own.fetched_bytes) = std::pair(own.stage, 0);
-  for (size_t& stage = own.fetched_stage; stage < stage_count_; ++stage, own.fetched_bytes = 0) {
-    const Run run = dealt_or(seats_[seat].runs[stage].load(std::memory_order_relaxed), seat, stage);
-    if (run.next == run.end) continue;
-    const Entry& step = step_of(stage, run.next);
-    const auto [data, bytes, sharers] = step.reads;
-    const size_t first = (run.next - step.first_task) / sharers;
-    const size_t last = (std::min<size_t>(run.end, step.end_task()) - 1 - step.first_task) / sharers;
-    if (own.fetched_bytes >= std::min((last + 1 - first) * bytes, kMostBytesOfAStage)) continue;
-    fetch_lines(data + first * bytes + own.fetched_bytes, kBytesAtOnce);
-    own.fetched_bytes += kBytesAtOnce;
-    return;
+  if (own.queued_stages <= own.stage) {
+    own.queued_stages = own.stage;
+    own.fetches.restart(0);
   }
+  while (own.fetches.is_empty() && own.queued_stages < own.stages) queue_reads(seat, own.queued_stages++);
+  own.fetches.fetch_some();
+}
+
+// Those of the first step in the seat's run.
+void Schedule::queue_reads(size_t seat, size_t stage) {
+  constexpr size_t kMostBytes = 256 << 10;
+  FetchQueue& fetches = progress_[seat].fetches;
+  fetches.restart(kMostBytes);
+  const Run run = dealt_or(seats_[seat].runs[stage].load(std::memory_order_relaxed), seat, stage);
+  if (run.next == run.end) return;
+  const Entry& step = step_of(stage, run.next);
+  const auto& [data, bytes, sharers, scattered] = step.reads;
+  const size_t first = run.next - step.first_task;
+  const size_t last = std::min<size_t>(run.end, step.end_task()) - 1 - step.first_task;
+  fetches.add({data + first / sharers * bytes, (last / sharers + 1 - first / sharers) * bytes});
+  for (auto extent = std::ranges::lower_bound(scattered, first, {}, &TaskExtent::task);
+       extent != scattered.end() && extent->task <= last && !fetches.is_full(); ++extent)
+    fetches.add(*extent);
 }
 
 // Goes on through its own run as far as the tally's end, and counts all of those tasks at once. False if the
@@ -334,7 +338,7 @@ bool Schedule::run_from(size_t seat, Claim claim, const std::function<bool()>& g
     const bool stays = goes_on();
     const auto next = stays && claim.can_be_overtaken ? take_own(seat, claim.stage, limit) : std::nullopt;
     if (!next) {
-      count(tallies_[step.first_tally + tally], done, *step.opens);
+      count(step.tallies[tally], done, *step.opens);
       return stays;
     }
     claim = *next;
@@ -345,11 +349,15 @@ void Schedule::count(Tally& tally, size_t tasks, Gate& gate) {
   if (std::atomic_ref(tally.left).fetch_sub(tasks) != tasks || --gate.left > 0) return;
   gate.is_open = true;
   if (opener_sleeps_) opener_bell_.ring();
-  if (gate.followers > 1 && team_bell_.has_sleepers()) team_bell_.ring(gate.followers - 1);
+  const uint32_t followers = gate.followers.load(std::memory_order_relaxed);
+  if (followers > 1 && team_bell_.has_sleepers()) team_bell_.ring(followers - 1);
 }
 
 bool Schedule::is_done() const {
-  return std::all_of(steps_.rbegin(), steps_.rend(), std::mem_fn(&Entry::is_done));
+  for (size_t stage = stage_count_.load(std::memory_order_relaxed); stage-- > 0;) {
+    if (!std::ranges::all_of(steps_of(stage), &Entry::is_done)) return false;
+  }
+  return true;
 }
 
 void Schedule::sleep() {

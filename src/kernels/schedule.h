@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/bell.h"
-#include "kernels/layouts.h"
+#include "kernels/fetching.h"
 
 namespace moehub {
 
@@ -20,15 +20,24 @@ namespace moehub {
 struct Gate {
   // Apart, so that the threads which poll do not slow down those that count.
   alignas(kCacheLine) std::atomic<bool> is_open = true;
-  uint32_t followers = 0;                              // the tasks that wait for it
+  std::atomic<uint32_t> followers = 0;                 // the tasks that wait for it
   alignas(kCacheLine) std::atomic<uint32_t> left = 0;  // of its tallies
 };
 
-// The weights of a step's tasks, which a thread fetches while it waits.
+struct TaskExtent : Extent {
+  size_t task = 0;
+};
+
+// What a step's tasks will read, which a thread fetches while it waits.
 struct Reads {
   const uint8_t* data = nullptr;
-  uint32_t bytes = 0;    // of one task
-  uint32_t sharers = 1;  // consecutive tasks that read the same bytes
+  uint32_t bytes = 0;                     // of one task
+  uint32_t sharers = 1;                   // consecutive tasks that read the same bytes
+  std::span<const TaskExtent> scattered;  // by task, in the schedule's own memory
+
+  static Reads by_all(const void* data, size_t bytes) {
+    return {static_cast<const uint8_t*>(data), static_cast<uint32_t>(bytes), UINT32_MAX};
+  }
 };
 
 // Tasks that take about equally long.
@@ -36,14 +45,15 @@ struct ScheduleStep {
   size_t tasks = 0;
   size_t cost = 1;        // of one task, in any unit that its stage keeps to
   Gate* after = nullptr;  // only steps of earlier stages may count towards it
-  Gate* opens = nullptr;
+  Gate* opens = nullptr;  // which no other stage counts towards
   Reads reads;
 };
 
-// Stages of steps, which one thread lists and a team then runs without a leader. Each seat works out its own
-// run of each stage's tasks, and all runs cost the same. A thread that has finished its run takes half of a
-// neighbour's, and then goes on to the next stage, where only gates hold it up. While it waits there, it
-// takes what absent threads have left, overtakes stalled ones and fetches its next weights.
+// Stages of steps, which one thread lists and a team runs without a leader, each as soon as it is listed.
+// Each seat works out its own run of each stage's tasks, and all runs cost the same. A thread that has
+// finished its run takes half of a neighbour's, and then goes on to the next stage, where only gates hold it
+// up. While it waits there, it takes what absent threads have left, overtakes stalled ones and fetches what
+// it reads next.
 //
 // One thread at a time may use a seat. A thread that has no task touches nothing but the schedule itself.
 class Schedule {
@@ -68,22 +78,27 @@ class Schedule {
     return {copies, std::uninitialized_copy(values.begin(), values.end(), copies)};
   }
   Gate* add_gate() { return std::construct_at(room_for<Gate>(1)); }
-  void add_stage();
-  // To the last stage. It copies `task`, and calls it with each number below `step.tasks`.
+  // To the stage that is being listed. It copies `task`, and calls it with each number below `step.tasks`.
   template <typename Task>
   void add(const ScheduleStep& step, const Task& task) {
     add(step, &keep(task), [](const void* it, size_t index) { (*static_cast<const Task*>(it))(index); });
   }
+  // If the schedule is open, other threads may begin the stage at once.
+  void end_stage();
 
   // The most tasks in any stage.
-  size_t width() const;
+  size_t width() const { return width_; }
   // Instead of open() and what follows it.
   void run_alone() const;
 
-  void open();
+  // By the thread that lists, which has `seat`.
+  void open(size_t seat);
+  bool is_open() const { return is_open_.load(std::memory_order_relaxed); }
   // Runs tasks until it would have to wait, or `goes_on` refuses after one. False if it found none. Any
   // thread may call this at any time, even after close().
   bool help(size_t seat, const std::function<bool()>& goes_on);
+  // Whether the seat's last help() left something to fetch.
+  bool is_fetching(size_t seat) const { return !progress_[seat].fetches.is_empty(); }
   // These three are for the thread that has opened it.
   bool is_done() const;
   // Until a gate opens, or it is time to look for stalled threads.
@@ -93,29 +108,30 @@ class Schedule {
  private:
   using Call = void (*)(const void* task, size_t index);
 
-  struct Entry : ScheduleStep {
-    const void* task;
-    Call call;
-    size_t first_task;   // in its stage
-    size_t cost_before;  // in its stage
-    uint32_t first_tally = 0;
-    uint32_t tasks_in_a_tally = 0;
-
-    size_t end_task() const { return first_task + tasks; }
-    bool is_ready() const { return !after || after->is_open.load(std::memory_order_acquire); }
-    bool is_done() const { return opens->is_open; }
-  };
-
   // What is left of a few seats' tasks. Counting takes 0.1 us a thread, which would add up on one line.
   struct alignas(2 * kCacheLine) Tally {
     uint32_t left;
   };
 
+  struct Entry : ScheduleStep {
+    const void* task;
+    Call call;
+    size_t first_task;   // in its stage
+    size_t cost_before;  // in its stage
+    Tally* tallies = nullptr;
+    uint32_t tasks_in_a_tally = 0;
+
+    size_t end_task() const { return first_task + tasks; }
+    size_t end_cost() const { return cost_before + tasks * cost; }
+    bool is_ready() const { return !after || after->is_open.load(std::memory_order_acquire); }
+    bool is_done() const { return opens->is_open; }
+  };
+
   struct Stage {
-    size_t first_step = 0;
-    size_t steps = 0;
+    std::span<const Entry> steps;
     size_t tasks = 0;
     size_t cost = 0;
+    size_t kept_bytes = 0;  // with those of earlier stages
   };
 
   // Tasks [next, end) of a stage. One of an earlier epoch stands for all that is dealt to its seat.
@@ -143,14 +159,15 @@ class Schedule {
   struct alignas(2 * kCacheLine) Progress {
     std::atomic<bool> is_inside = false;
     uint16_t epoch = 0;
+    size_t stages = 0;  // that it has seen listed
     size_t stage = 0;
     size_t oldest_stage = 0;         // that may be unfinished
     size_t spared_stage = SIZE_MAX;  // the first in which its last look left a task to its own seat
     Micros idle_since = 0;
     Micros look_at = 0;
-    Micros task_us = 0;  // that its overtakable tasks have lately taken, or 0
-    size_t fetched_stage = 0;
-    size_t fetched_bytes = 0;
+    Micros task_us = 0;        // that its overtakable tasks have lately taken, or 0
+    size_t queued_stages = 0;  // the last of which is in `fetches`
+    FetchQueue fetches;
   };
 
   template <typename T>
@@ -161,17 +178,18 @@ class Schedule {
   }
   void add(const ScheduleStep& step, const void* task, Call call);
 
-  std::span<const Entry> steps_of(size_t stage) const;
+  std::span<const Entry> steps_of(size_t stage) const { return stages_[stage].steps; }
   const Entry& step_of(size_t stage, size_t task) const;
   Run dealt_or(Run seen, size_t seat, size_t stage) const;
 
-  void arrive(Progress& own) const;
+  void catch_up(Progress& own) const;
   std::optional<Claim> find_task(size_t seat);
   std::optional<Claim> take_own(size_t seat, size_t stage, size_t limit);
   std::optional<Claim> steal(size_t seat, size_t stage, size_t reach, bool takes_any);
   std::optional<Claim> look_around(size_t seat);
   std::optional<Claim> overtake(size_t seat, Micros now);
   void fetch_ahead(size_t seat);
+  void queue_reads(size_t seat, size_t stage);
   bool run_from(size_t seat, Claim claim, const std::function<bool()>& goes_on);
   void count(Tally& tally, size_t tasks, Gate& gate);
 
@@ -184,13 +202,14 @@ class Schedule {
   alignas(kCacheLine) std::atomic<bool> is_open_ = false;
   std::atomic<bool> opener_sleeps_ = false;
   uint16_t epoch_ = 0;
-  size_t stage_count_ = 0;
-  size_t kept_bytes_ = 0;
-  std::vector<Entry> steps_;
-  std::vector<Tally> tallies_;
-  std::array<Stage, kMostStages> stages_;
+  std::atomic<size_t> stage_count_ = 0;
+  alignas(kCacheLine) std::array<Stage, kMostStages> stages_;
 
   alignas(kCacheLine) Bell opener_bell_;
+  // The rest is for the thread that lists.
+  alignas(kCacheLine) std::vector<Entry> listed_;  // of the next stage
+  size_t width_ = 0;
+  size_t kept_bytes_ = 0;
   std::pmr::monotonic_buffer_resource kept_;
 };
 

@@ -93,25 +93,60 @@ void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
     return;
   }
   const Loan<Schedule> schedule = borrow_schedule();
-  schedule->add_stage();
   schedule->add({.tasks = count, .opens = schedule->add_gate()}, std::cref(task));
+  schedule->end_stage();
   run(*schedule);
 }
 
-void ThreadPool::run(Schedule& schedule) {
+void ThreadPool::offer(Schedule& schedule) {
   const size_t width = std::min(schedule.width(), threads_);
+  if (schedule.is_open()) {
+    if (news_.has_sleepers()) news_.ring(width);
+    return;
+  }
   const size_t preferred = own_seat() == 0 ? 0 : kPlaces - 1 - std::min(interruptions, kPlaces - 2);
   for (size_t i = 0; width > 1 && i < kPlaces; ++i) {
     std::atomic<Schedule*>& place = open_[(preferred + i) % kPlaces];
     if (Schedule* none = nullptr; !place.compare_exchange_strong(none, &schedule)) continue;
-    schedule.open();
+    schedule.open(own_seat());
     news_.ring(width);
     if (own_work_ && own_seat() != 0 && !outsider_has_looked_.exchange(false)) own_work_->call_outsider();
-    take_part(schedule);
-    place.store(nullptr, std::memory_order_relaxed);
-    return schedule.close();
+    return;
   }
-  schedule.run_alone();
+}
+
+void ThreadPool::run(Schedule& schedule) {
+  if (!schedule.is_open()) offer(schedule);
+  if (!schedule.is_open()) return schedule.run_alone();
+  take_part(schedule);
+  std::find(open_.begin(), open_.end(), &schedule)->store(nullptr, std::memory_order_relaxed);
+  schedule.close();
+}
+
+void ThreadPool::expect(std::span<const Extent> matrices) {
+  for (size_t i = 0; i < expected_.size(); ++i) {
+    const Extent matrix = i < matrices.size() ? matrices[i] : Extent{};
+    expected_[i].data.store(matrix.data, std::memory_order_relaxed);
+    expected_[i].bytes.store(matrix.bytes, std::memory_order_relaxed);
+  }
+  expectations_.store(expectations_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+}
+
+void ThreadPool::fetch_expected(size_t seat) const {
+  // Most of a second-level cache.
+  constexpr size_t kMostBytes = 768 << 10;
+  thread_local FetchQueue fetches;
+  thread_local uint32_t seen = 0;
+  if (const uint32_t latest = expectations_.load(std::memory_order_acquire);
+      std::exchange(seen, latest) != latest) {
+    fetches.restart(seat < threads_ ? kMostBytes : 0);
+    for (const Expected& matrix : expected_) {
+      const size_t share = matrix.bytes.load(std::memory_order_relaxed) / threads_;
+      if (const uint8_t* data = matrix.data.load(std::memory_order_relaxed))
+        fetches.add({data + seat * share, share});
+    }
+  }
+  fetches.fetch_some();
 }
 
 void ThreadPool::take_part(Schedule& schedule) {
@@ -128,17 +163,26 @@ void ThreadPool::take_part(Schedule& schedule) {
       --interruptions;
     } else if (schedule.help(seat, goes_on)) {
       polling.note_work(clock.now());
-    } else if (!polling.goes_on(clock.now())) {
-      schedule.sleep();
+    } else {
+      if (!schedule.is_fetching(seat)) fetch_expected(seat);
+      if (!polling.goes_on(clock.now())) schedule.sleep();
     }
   }
 }
 
+// A thread that only waits in a preferred schedule helps with a later one, and looks back after each task.
 bool ThreadPool::help_with_a_schedule(size_t seat, const std::function<bool()>& goes_on) {
-  return std::ranges::any_of(open_, [&](const std::atomic<Schedule*>& place) {
+  static const std::function<bool()> never = [] { return false; };
+  bool has_passed_one = false;
+  bool is_fetching = false;
+  for (const std::atomic<Schedule*>& place : open_) {
     Schedule* const schedule = place.load(std::memory_order_acquire);
-    return schedule && schedule->help(seat, goes_on);
-  });
+    if (!schedule) continue;
+    if (schedule->help(seat, std::exchange(has_passed_one, true) ? never : goes_on)) return true;
+    is_fetching |= schedule->is_fetching(seat);
+  }
+  if (!is_fetching) fetch_expected(seat);
+  return false;
 }
 
 bool ThreadPool::help() {

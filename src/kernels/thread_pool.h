@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -17,12 +18,16 @@ namespace moehub {
 
 class Schedule;
 class Workspace;
+struct Extent;
 
 // A team of `threads`: one thread from outside, and helpers. These poll for a while after a task, since a
 // layer brings many and waking takes longer than most of them. Any thread may call run(). Four schedules can
 // be open at once, and a further caller does its work alone.
 class ThreadPool {
  public:
+  // Helpers prefer the earlier places: the outsider's, then those of interruptions, the innermost first.
+  static constexpr size_t kPlaces = 4;
+
   // What helpers do besides helping. They may call run() from it, and the one thread outside then helps.
   class OwnWork {
    public:
@@ -58,10 +63,15 @@ class ThreadPool {
   Loan<Workspace> borrow_workspace();
   // An empty one, to be run once.
   Loan<Schedule> borrow_schedule();
+  // Lets the team begin the stages that are listed so far. run() must follow.
+  void offer(Schedule& schedule);
   // Returns when all of its tasks are done.
   void run(Schedule& schedule);
   // Calls task(0) to task(count - 1) in any order.
   void run(size_t count, const std::function<void(size_t)>& task);
+
+  // Up to three matrices that the team will multiply soon. Each idle thread fetches the start of its share.
+  void expect(std::span<const Extent> matrices);
 
   // For the outsider of a pool with own work: some tens of microseconds of tasks. False if there were none.
   bool help();
@@ -70,10 +80,14 @@ class ThreadPool {
   void wipe_threads();
 
  private:
-  // Helpers prefer the earlier places: the outsider's, then those of interruptions, the innermost first.
-  static constexpr size_t kPlaces = 4;
+  // A reader may find parts of two, which only wastes its fetches.
+  struct Expected {
+    std::atomic<const uint8_t*> data = nullptr;
+    std::atomic<size_t> bytes = 0;
+  };
 
   size_t own_seat() const;
+  void fetch_expected(size_t seat) const;
   void take_part(Schedule& schedule);
   void serve(size_t seat);
   bool help_with_a_schedule(size_t seat, const std::function<bool()>& goes_on);
@@ -92,6 +106,8 @@ class ThreadPool {
   alignas(kCacheLine) Bell news_for_stand_in_;
   std::atomic<size_t> at_own_work_ = 0;
   std::atomic<bool> outsider_has_looked_ = false;
+  alignas(kCacheLine) std::atomic<uint32_t> expectations_ = 0;
+  std::array<Expected, 3> expected_;
   alignas(kCacheLine) std::mutex spares_mutex_;
   // The last one was used last. A late thread may look at any schedule, so none is ever deleted.
   std::vector<std::unique_ptr<Schedule>> spare_schedules_;

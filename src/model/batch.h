@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/wire.h"
@@ -22,7 +23,7 @@ namespace moehub {
 //   attend_and_route();
 //   in any order add_shared_expert(), and each row's chosen experts exactly once, by add_experts() or
 //   add_partial();
-//   finish_layer().
+//   finish_layer(), which may be left to the next layer's finish_and_attend().
 // It may rest between any two calls, and allocates only while it grows. For one thread at a time. Views stay
 // valid until the next add_rows(), attend_and_route() or finish_layer().
 class Batch {
@@ -45,7 +46,9 @@ class Batch {
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
-  // The same in three steps, where the rows from `first` on follow positions that another runner is
+  // With finish_layer() before it, which saves the team a stop.
+  void finish_and_attend(const LayerWeights& weights);
+  // attend_and_route() in three steps, where the rows from `first` on follow positions that another runner is
   // computing. The first step writes their keys and values, and only the last needs those positions.
   void project_from(const LayerWeights& weights, size_t first);
   void attend_and_route_before(const LayerWeights& weights, size_t first);
@@ -66,6 +69,9 @@ class Batch {
   // They are an ExpertBatch's, and their rows all differ.
   void add_partials(std::span<const Partial> partials);
   void add_partial(uint32_t row, ByteView sum) { add_partials(std::array{Partial{row, sum}}); }
+
+  // Has idle threads fetch the weights with which that layer begins.
+  void expect(const LayerWeights& weights) const;
 
   void finish_layer();
   // hidden_bytes() long. Consecutive rows are adjacent in memory.
@@ -103,6 +109,22 @@ class Batch {
     RowRun part(size_t from, size_t to) const { return {first + from, first + to}; }
   };
 
+  // Some of a run's KV heads. They are numbered by head and then by row, since a prompt's rows share lines.
+  struct HeadRun {
+    RowRun rows;
+    size_t first = 0;
+    size_t end = 0;
+
+    // With its number, its row and its KV head.
+    void for_each(const auto& visit) const {
+      size_t row = first % rows.size();
+      for (size_t index = first, kv_head = first / rows.size(); index < end; ++index) {
+        visit(index, rows.first + row, kv_head);
+        if (++row == rows.size()) std::tie(row, kv_head) = std::pair(0, kv_head + 1);
+      }
+    }
+  };
+
   ExpertRows expert_rows(const QuantizedRows& inputs, size_t first = 0, size_t end = SIZE_MAX);
   // What the router and the shared expert read.
   const QuantizedRows& dense_inputs() const {
@@ -121,7 +143,8 @@ class Batch {
   LatentRow latent_row(const LayerWeights& weights, size_t row, const int32_t* latents);
 
   // It finishes the chain, and leaves check_numbers() to its caller.
-  void run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count);
+  void run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count,
+                      const LayerWeights* next = nullptr);
   // These add steps to a chain, and their results are in its scratch. `qkv` is that of the run's first row.
   void run_dense(Chain& chain, const LayerWeights& weights, RowRun run);
   void share_rows(Chain& chain, const LayerWeights& weights, size_t count);
@@ -131,9 +154,9 @@ class Batch {
   void compact_rows(Chain& chain);
 
   // Parts of those steps, for any one thread.
-  void find_heads(const LayerWeights& weights, RowRun run, HeadCache* heads, bool attends_next) const;
+  void find_heads(const LayerWeights& weights, HeadRun run, HeadCache* heads) const;
   void begin_layer(RowRun run);
-  void write_heads(const LayerWeights& weights, RowRun run, const HeadCache* heads, int32_t* qkv);
+  void write_heads(const LayerWeights& weights, HeadRun run, const HeadCache* heads, int32_t* qkv);
   void write_latents(const LayerWeights& weights, RowRun run, const int32_t* latents);
   void normalize_for_experts(const LayerWeights& weights, RowRun run);
 
@@ -152,7 +175,7 @@ class Batch {
   Rows<int32_t> residuals_;
   Rows<int32_t> projected_;            // by project_from()
   Rows<int32_t> received_;             // the sums of add_partial()
-  std::vector<uint8_t> has_received_;  // by row
+  std::vector<uint8_t> has_received_;  // by row, until its layer is finished
   QuantizedRows expert_inputs_;
   QuantizedRows mixed_inputs_;  // only if the routed experts' are not mixed
   Rows<Choice> choices_;

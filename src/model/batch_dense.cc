@@ -20,6 +20,8 @@ struct Scratch {
   Rows<int32_t> logits;
 };
 
+Reads reads_of(const PackedVector& gains) { return Reads::by_all(gains.data(), gains.values.size_bytes()); }
+
 }  // namespace
 
 void Batch::attend_and_route(const LayerWeights& weights) {
@@ -30,7 +32,7 @@ void Batch::attend_and_route(const LayerWeights& weights) {
 void Batch::make_room(const LayerWeights& weights) {
   const size_t count = rows();
   residuals_.reshape(count, config_.hidden);
-  has_received_.assign(count, false);
+  has_received_.resize(count);
   expert_inputs_.reshape(count, config_.hidden, config_.expert_outliers);
   if (config_.expert_outliers > 0) mixed_inputs_.reshape(count, config_.hidden);
   choices_.reshape(count, config_.is_dense(weights.layer()) ? 0 : config_.experts_per_token);
@@ -45,7 +47,8 @@ void Batch::attend_and_route_before(const LayerWeights& weights, size_t first) {
 // Threads take rows all the way if each can afford to read all of a layer's dense weights, since that needs
 // the fewest gates. Otherwise they split each product by outputs, and each step between two products by
 // rows.
-void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count) {
+void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count,
+                           const LayerWeights* next) {
   constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastSharedRows = 6;
   if (count == 0) return;
@@ -54,9 +57,19 @@ void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t cou
     share_rows(chain, weights, count);
   } else {
     run_dense(chain, weights, {0, count});
+    // Memory would rest while the experts are chosen.
+    if (next && chain.is_waiting()) expect(*next);
   }
   chain.finish();
   weights.check_vectors();
+}
+
+void Batch::expect(const LayerWeights& weights) const {
+  const auto extent_of = [](const PackedMatrix& matrix) { return Extent{matrix.data, matrix.bytes()}; };
+  if (!pool_) return;
+  const Expert* const shared = weights.shared();
+  pool_->expect(std::array{extent_of(weights.qkv_), extent_of(weights.attention_output_),
+                           shared ? extent_of(shared->gate_up) : Extent{}});
 }
 
 void Batch::project_from(const LayerWeights& weights, size_t first) {
@@ -161,43 +174,49 @@ void Batch::project(Chain& chain, const LayerWeights& weights, RowRun run, int32
   const QuantizedRow* const normalized = scratch.normalized.data();
   HeadCache* const heads = scratch.heads.data();
   const bool is_alone = !chain.pool();
-  chain.each_row(run.size(), 2 * config_.hidden, [=, this, &weights, &kernel](size_t from, size_t to) {
-    const RowRun part = run.part(from, to);
-    if (!config_.is_latent()) find_heads(weights, part, &heads[from * config_.kv_heads], is_alone);
-    begin_layer(part);
-    kernel.normalize(residuals_.view(part.first, part.size()),
-                     {weights.attention_gains_.data(), config_.norm_epsilon}, config_.hidden,
-                     &normalized[from]);
-  });
-  multiply(chain, kernel,
-           std::array{Product{weights.qkv_, normalized, run.size(), qkv, weights.qkv_.outputs}});
-  chain.each_row(run.size(), weights.qkv_.outputs, [=, this, &weights](size_t from, size_t to) {
-    if (config_.is_latent())
-      return write_latents(weights, run.part(from, to), qkv + from * weights.qkv_.outputs);
-    write_heads(weights, run.part(from, to), &heads[from * config_.kv_heads],
-                qkv + from * weights.qkv_.outputs);
-  });
-}
-
-// Also starts fetching what the rows will write, and if this thread `attends_next`, what the first will read.
-void Batch::find_heads(const LayerWeights& weights, RowRun run, HeadCache* heads, bool attends_next) const {
-  // In a loop of its own, so that its cache misses overlap.
-  for (size_t row = run.first, i = 0; row < run.end; ++row) {
-    for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
-      heads[i++] = places_[row].cache->head(weights.layer(), kv_head);
-  }
-  if (attends_next) {
-    // Each attention fetches the next one's rows; the first one's arrive during the product.
+  const size_t head_count = scratch.heads.size();
+  if (is_alone && !config_.is_latent()) {
+    // These arrive during the product. After the first, each attention fetches the next one's rows.
+    find_heads(weights, {run, 0, head_count}, heads);
     const Attention first = attention_of(weights, run.first, 0);
     first.cache.prefetch_range(first.first, first.last);
   }
-  for (size_t row = run.first; row < run.end; ++row, heads += config_.kv_heads) {
-    // Four neighbouring positions have the same lines.
-    const bool follows =
-        row > run.first && caches_[row] == caches_[row - 1] && places_[row].position % 4 != 0;
-    for (size_t kv_head = 0; !follows && kv_head < config_.kv_heads; ++kv_head)
-      heads[kv_head].prefetch(places_[row].position);
+  const auto begin = [=, this, &weights, &kernel](size_t from, size_t to) {
+    const RowRun part = run.part(from, to);
+    begin_layer(part);
+    if (!is_alone) claim_quantized({&normalized[from], to - from}, config_.hidden);
+    kernel.normalize(residuals_.view(part.first, part.size()),
+                     {weights.attention_gains_.data(), config_.norm_epsilon}, config_.hidden,
+                     &normalized[from]);
+  };
+  chain.each_row(run.size(), 2 * config_.hidden, begin, reads_of(weights.attention_gains_));
+  multiply(chain, kernel,
+           std::array{Product{weights.qkv_, normalized, run.size(), qkv, weights.qkv_.outputs}});
+  if (config_.is_latent()) {
+    return chain.each_row(run.size(), weights.qkv_.outputs, [=, this, &weights](size_t from, size_t to) {
+      write_latents(weights, run.part(from, to), qkv + from * weights.qkv_.outputs);
+    });
   }
+  // A head's row is spread over as many lines as this many values.
+  const size_t values_of_a_head = 16 * config_.head_size;
+  chain.each_row(head_count, values_of_a_head, [=, this, &weights](size_t from, size_t to) {
+    if (!is_alone) find_heads(weights, {run, from, to}, heads);
+    write_heads(weights, {run, from, to}, heads, qkv);
+  });
+}
+
+// Also starts fetching the lines that their rows will be written to.
+void Batch::find_heads(const LayerWeights& weights, HeadRun run, HeadCache* heads) const {
+  // In a loop of its own, so that its cache misses overlap.
+  run.for_each([&](size_t index, size_t row, uint32_t kv_head) {
+    heads[index] = places_[row].cache->head(weights.layer(), kv_head);
+  });
+  run.for_each([&](size_t index, size_t row, uint32_t) {
+    // Four neighbouring positions have the same lines.
+    const bool follows = index > run.first && row > run.rows.first && caches_[row] == caches_[row - 1] &&
+                         places_[row].position % 4 != 0;
+    if (!follows) heads[index].prefetch(places_[row].position);
+  });
 }
 
 // Fills the rows' residuals, and their rotations if this is their first layer.
@@ -212,25 +231,24 @@ void Batch::begin_layer(RowRun run) {
   }
 }
 
-void Batch::write_heads(const LayerWeights& weights, RowRun run, const HeadCache* heads, int32_t* qkv) {
+void Batch::write_heads(const LayerWeights& weights, HeadRun run, const HeadCache* heads, int32_t* qkv) {
   const Kernels& kernel = kernels(config_.arithmetic);
   const size_t size = config_.head_size;
-  for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
-    const Place& place = places_[row];
+  const size_t queries = config_.query_heads / config_.kv_heads;
+  run.for_each([&](size_t number, size_t row, uint32_t kv_head) {
+    int32_t* const own = qkv + (row - run.rows.first) * weights.qkv_.outputs;
+    int32_t* const key = own + (config_.query_heads + kv_head) * size;
     if (config_.head_norms) {
-      kernel.normalize_heads(qkv, config_.query_heads, size,
+      kernel.normalize_heads(own + kv_head * queries * size, queries, size,
                              {weights.head_gains_.data(), config_.norm_epsilon});
-      kernel.normalize_heads(qkv + config_.query_heads * size, config_.kv_heads, size,
-                             {weights.head_gains_.data() + size, config_.norm_epsilon});
+      kernel.normalize_heads(key, 1, size, {weights.head_gains_.data() + size, config_.norm_epsilon});
     }
-    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head, ++heads) {
-      const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
-      const auto [index, offset] = export_of(place, weights.layer(), kv_head);
-      uint8_t* cache_row = &exports_[offset];
-      kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], heads->shape, cache_row);
-      export_parities_[index] = heads->write(place.position, cache_row);
-    }
-  }
+    const auto [index, offset] = export_of(places_[row], weights.layer(), kv_head);
+    uint8_t* cache_row = &exports_[offset];
+    kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], heads[number].shape,
+                          cache_row);
+    export_parities_[index] = heads[number].write(places_[row].position, cache_row);
+  });
 }
 
 LatentRow Batch::latent_row(const LayerWeights& weights, size_t row, const int32_t* latents) {
@@ -278,13 +296,25 @@ void Batch::route(Chain& chain, const LayerWeights& weights, RowRun run, RowsVie
   scratch.quantized.reshape(run.size(), matrix.inputs);
   scratch.logits.reshape(run.size(), weights.router_.outputs);
   const QuantizedRow* const quantized = scratch.quantized.data();
+  const bool is_shared = chain.pool() != nullptr;
   chain.each_row(run.size(), matrix.inputs, [=, &kernel, width = matrix.inputs](size_t from, size_t to) {
-    kernel.quantize_attended({attended[from], to - from, attended.stride}, width, &quantized[from]);
+    const RowsView some{attended[from], to - from, attended.stride};
+    if (is_shared) fetch_for_quantizing(some, width, &quantized[from]);
+    kernel.quantize_attended(some, width, &quantized[from]);
   });
   multiply_onto(chain, kernel, {matrix, quantized, run.size(), residuals_[run.first], config_.hidden});
-  chain.each_row(run.size(), 3 * config_.hidden, [=, this, &weights](size_t from, size_t to) {
-    normalize_for_experts(weights, run.part(from, to));
-  });
+  chain.each_row(
+      run.size(), 3 * config_.hidden,
+      [=, this, &weights](size_t from, size_t to) {
+        const RowRun part = run.part(from, to);
+        if (is_shared)
+          fetch_for_quantizing(residuals_.view(part.first, part.size()), config_.hidden,
+                               &dense_inputs()[part.first]);
+        if (is_shared && config_.expert_outliers > 0)
+          claim_quantized({&expert_inputs_[part.first], part.size()}, config_.hidden);
+        normalize_for_experts(weights, part);
+      },
+      reads_of(weights.expert_gains_));
   if (config_.is_dense(weights.layer())) return;
 
   const Product logits{weights.router_,   &dense_inputs()[run.first], run.size(),

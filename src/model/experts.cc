@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/wiping.h"
+#include "kernels/packed_outputs.h"
 #include "kernels/parallel_kernels.h"
 
 namespace moehub {
@@ -27,9 +28,13 @@ struct ExpertScratch {
   std::vector<uint32_t> earlier_visits;  // by visit: the one before it of the same row
   std::vector<Group> groups;
   std::vector<QuantizedRow> inputs;
-  std::vector<GatedProduct> products;
-  Rows<int32_t> gates_and_ups;
+  std::vector<ScheduledProduct> products;
+  Rows<int32_t> gated;
   Rows<int32_t> outputs;
+  // In version 4 a team packs the outputs instead.
+  Rows<uint8_t> packed_outputs;
+  std::vector<uint8_t*> packed_rows;  // by visit
+  std::vector<uint32_t> summed_rows;
   QuantizedRows activations;
 };
 
@@ -106,20 +111,41 @@ class Visits {
   }
 
   // Only if there is one expert, which all rows visit with the whole weight.
-  void share_onto_totals() { share(rows_.totals, /*adds=*/true); }
+  void share_onto_totals() { share(rows_.totals, {Delivery::kAdded}); }
 
-  // Returns a function that later steps call with a row and a total, to add that row's weighted outputs.
-  auto share_outputs() {
+  // Gives each output a place of its own, for share_outputs().
+  void place_outputs() {
     const size_t count = plan_.visits.size();
     plan_.last_visits.assign(rows_.count, kNoVisit);
     plan_.earlier_visits.resize(count);
     for (uint32_t i = 0; i < count; ++i)
       plan_.earlier_visits[i] = std::exchange(plan_.last_visits[plan_.visits[i].row], i);
-    plan_.outputs.reshape(count, like_.down.outputs);
-    share(plan_.outputs[0], /*adds=*/false);
-    return [&plan = plan_, add_weighted = kernel_.add_weighted](size_t row, int32_t* total) {
-      for (uint32_t i = plan.last_visits[row]; i != kNoVisit; i = plan.earlier_visits[i])
-        add_weighted(plan.outputs[i], plan.visits[i].weight, plan.outputs.width(), total);
+    if (!rows_.config.is_whole_row()) return plan_.outputs.reshape(count, like_.down.outputs);
+    plan_.packed_outputs.reshape(count, round_up(hidden_bytes(rows_.config), 2 * kCacheLine));
+    plan_.packed_rows.resize(count);
+    for (uint32_t i = 0; i < count; ++i) plan_.packed_rows[i] = plan_.packed_outputs[i];
+  }
+  // If the row has just one output, and that is packed, it goes straight to `place`.
+  bool redirect_only_output(size_t row, uint8_t* place) {
+    const uint32_t visit = plan_.last_visits[row];
+    if (!rows_.config.is_whole_row() || visit == kNoVisit || plan_.earlier_visits[visit] != kNoVisit)
+      return false;
+    plan_.packed_rows[visit] = place;
+    return true;
+  }
+
+  // Returns a function that later steps call with a row and a total, to add that row's weighted outputs.
+  auto share_outputs() {
+    const bool packs = rows_.config.is_whole_row();
+    packs ? share(nullptr, {Delivery::kPacked}) : share(plan_.outputs[0], {});
+    return [&plan = plan_, &kernel = kernel_, packs, width = like_.down.outputs](size_t row, int32_t* total) {
+      for (uint32_t i = plan.last_visits[row]; packs && i != kNoVisit; i = plan.earlier_visits[i])
+        fetch_lines(plan.packed_rows[i], plan.packed_outputs.width());
+      for (uint32_t i = plan.last_visits[row]; i != kNoVisit; i = plan.earlier_visits[i]) {
+        const int32_t weight = plan.visits[i].weight;
+        packs ? add_packed_output(plan.packed_rows[i], weight, width, total)
+              : kernel.add_weighted(plan.outputs[i], weight, width, total);
+      }
     };
   }
   size_t output_values_in_a_row() const { return plan_.visits.size() * like_.down.outputs / rows_.count; }
@@ -130,7 +156,7 @@ class Visits {
   bool are_small() const { return SmallExperts::suits(like_.gate_up.inputs, like_.down.inputs); }
   void group();
   void run_in_turn();
-  void share(int32_t* outputs, bool adds);
+  void share(int32_t* outputs, Delivery delivery);
 
   Chain& chain_;
   const Kernels& kernel_;
@@ -164,7 +190,9 @@ void Visits::run_in_turn() {
     activations.reshape(count, expert.down.inputs, rows_.inputs->outliers);
     kernel_.multiply({expert.gate_up, &plan_.inputs[first], count, outputs[0], outputs.width()},
                      small ? next.gate_up.data : expert.down.data);
-    kernel_.swiglu(outputs.view(0, count), expert.down.inputs, rows_.config.gating, activations.data());
+    kernel_.swiglu(outputs.view(0, count), expert.down.inputs, gates_in_a_run(expert.gate_up.outputs),
+                   rows_.config.gating, outputs[0], outputs.width());
+    kernel_.quantize_gated(outputs.view(0, count), expert.down.inputs, activations.data());
     kernel_.multiply(
         {expert.down, activations.data(), count, outputs[0], outputs.width(), OutputKind::kExpert},
         small ? next.down.data : next.gate_up.data);
@@ -175,45 +203,48 @@ void Visits::run_in_turn() {
   }
 }
 
-// Every expert's first matrix, then their SwiGLUs, then every second matrix. Each expert has gates of its
-// own, so a thread that is early goes on with those that are ready.
-void Visits::share(int32_t* outputs, bool adds) {
+// Every expert's first matrix with its SwiGLU, then the quantizing, then every second matrix. Each expert has
+// gates of its own, so a thread that is early goes on with those that are ready.
+void Visits::share(int32_t* outputs, Delivery delivery) {
   group();
   const uint32_t width = like_.down.inputs;
-  Rows<int32_t>& values = plan_.gates_and_ups;
-  values.reshape(plan_.visits.size(), like_.gate_up.outputs);
+  Rows<int32_t>& gated = plan_.gated;
+  gated.reshape(plan_.visits.size(), width);
   plan_.activations.reshape(plan_.visits.size(), width, rows_.inputs->outliers);
   Gate* const inputs_are_ready = chain_.begin_stages();
   Schedule& schedule = chain_.schedule();
   plan_.products.clear();
   for (const auto& [expert, first, count] : plan_.groups) {
-    plan_.products.push_back({{expert.gate_up, &plan_.inputs[first], count, values[first], values.width()},
+    plan_.products.push_back({{expert.gate_up, &plan_.inputs[first], count, gated[first], width},
                               inputs_are_ready,
-                              schedule.add_gate()});
+                              schedule.add_gate(),
+                              {Delivery::kGated, &rows_.config.gating}});
   }
   add_product_stage(chain_, kernel_, plan_.products);
 
-  schedule.add_stage();
   Gate* const done = schedule.add_gate();
   for (size_t i = 0; i < plan_.groups.size(); ++i) {
     const auto& [expert, first, count] = plan_.groups[i];
-    const size_t tasks = chain_.tasks_for_rows(count, 2 * width);
+    const size_t tasks = chain_.tasks_for_rows(count, width);
     const QuantizedRow* const activations = &plan_.activations[first];
     Gate* const activated = schedule.add_gate();
     schedule.add({tasks, 8 * count / tasks, plan_.products[i].opens, activated},
-                 [swiglu = kernel_.swiglu, gating = rows_.config.gating, in = values.view(first, count),
-                  width, tasks, activations](size_t task) {
+                 [quantize = kernel_.quantize_gated, in = gated.view(first, count), width, tasks,
+                  activations](size_t task) {
                    const size_t row = in.count * task / tasks;
-                   swiglu({in[row], in.count * (task + 1) / tasks - row, in.stride}, width, gating,
-                          activations + row);
+                   const RowsView some{in[row], in.count * (task + 1) / tasks - row, in.stride};
+                   fetch_for_quantizing(some, width, activations + row);
+                   quantize(some, width, activations + row);
                  });
     const size_t stride = expert.down.outputs;
-    plan_.products[i] = {
-        {expert.down, activations, count, outputs + first * stride, stride, OutputKind::kExpert},
-        activated,
-        done,
-        adds};
+    if (delivery.form == Delivery::kPacked) delivery.packed_rows = &plan_.packed_rows[first];
+    plan_.products[i] = {{expert.down, activations, count, outputs ? outputs + first * stride : nullptr,
+                          stride, OutputKind::kExpert},
+                         activated,
+                         done,
+                         delivery};
   }
+  chain_.end_stage();
   add_product_stage(chain_, kernel_, plan_.products);
   chain_.end_stages(done);
 }
@@ -225,6 +256,7 @@ void run_experts(Chain& chain, const Expert* shared, const ExpertWeights* routed
   Visits visits(chain, shared, {&routed, routed ? 1U : 0U}, rows);
   if (!visits.pay_to_share()) return visits.add_alone();
   if (!routed) return visits.share_onto_totals();
+  visits.place_outputs();
   const auto add = visits.share_outputs();
   chain.each_row(rows.count, visits.output_values_in_a_row(), [rows, add](size_t first, size_t end) {
     for (size_t row = first; row < end; ++row) add(row, rows.total_of(row));
@@ -244,12 +276,21 @@ void sum_experts(Chain& chain, ExpertShards shards, const ExpertRows& rows, cons
     for (size_t row = 0; row < rows.count; ++row) store(row, rows.total_of(row));
     return;
   }
+  visits.place_outputs();
+  std::vector<uint32_t>& summed = chain.scratch<ExpertScratch>().summed_rows;
+  summed.clear();
+  for (uint32_t row = 0; row < rows.count; ++row) {
+    const bool is_sum = starts[row + 1] - starts[row] == partial_bytes(rows.config);
+    if (is_sum || !visits.redirect_only_output(row, partials + starts[row])) summed.push_back(row);
+  }
   const auto add = visits.share_outputs();
-  chain.each_row(rows.count, visits.output_values_in_a_row(), [width, add, store](size_t first, size_t end) {
+  if (summed.empty()) return;
+  chain.each_row(summed.size(), 2 * width, [=, summed = summed.data()](size_t first, size_t end) {
     // Unlike the rows' totals, it stays in the processor's cache.
     thread_local ThreadScratch<Rows<int32_t>> total;
     total.reshape(1, width);
-    for (size_t row = first; row < end; ++row) {
+    for (const uint32_t row : std::span(summed + first, summed + end)) {
+      claim_lines(partials + starts[row], starts[row + 1] - starts[row]);
       std::fill_n(total[0], width, 0);
       add(row, total[0]);
       store(row, total[0]);

@@ -44,6 +44,20 @@ size_t packed_bytes(const LayerSpec& spec) {
          packed_bytes(spec.shared);
 }
 
+void clear_rows(Matrix& matrix) {
+  matrix.weights.clear();
+  matrix.scales.clear();
+  matrix.biases.clear();
+  matrix.factors.clear();
+}
+
+void append(const MatrixView& rows, Matrix& to) {
+  to.weights.insert(to.weights.end(), rows.weights.begin(), rows.weights.end());
+  to.scales.insert(to.scales.end(), rows.scales.begin(), rows.scales.end());
+  to.biases.insert(to.biases.end(), rows.biases.begin(), rows.biases.end());
+  to.factors.insert(to.factors.end(), rows.factors.begin(), rows.factors.end());
+}
+
 // Packs tensors one after another, in the order of their use, until one fails to load.
 class Packer {
  public:
@@ -61,7 +75,7 @@ class Packer {
     auto* const first = reinterpret_cast<int32_t*>(take(packed_bytes(spec)));
     return {{first, std::ranges::copy(vector.values, first).out}, vector.parity};
   }
-  Expert add(const ExpertSpec& spec) { return {add(spec.gate_up), add(spec.down)}; }
+  Expert add(const ExpertSpec& spec) { return {add_gate_up(spec.gate_up), add(spec.down)}; }
   // Empty if the layer has none.
   template <typename Spec>
   auto add(const std::optional<Spec>& spec) {
@@ -92,6 +106,30 @@ class Packer {
   }
 
  private:
+  // A panel at a time, so that sorting its rows needs no trip to memory.
+  PackedMatrix add_gate_up(const MatrixSpec& spec) {
+    if (outcome_) outcome_ = read_matrix(source_, spec, matrix_);
+    if (!outcome_) return {};
+    const PackedMatrix packed{next_, spec.outputs, spec.inputs, spec.form};
+    const uint32_t width = spec.outputs / 2;
+    const uint32_t run = gates_in_a_run(spec.outputs);
+    Matrix panel{.codes = matrix_.codes};
+    uint8_t parity = 0;
+    for (uint32_t first = 0; first < width; first += PackedMatrix::kPanelOutputs / 2) {
+      clear_rows(panel);
+      for (uint32_t gate = first; gate < std::min(first + PackedMatrix::kPanelOutputs / 2, width);
+           gate += run) {
+        append(matrix_.view().some_outputs(gate, run), panel);
+        append(matrix_.view().some_outputs(width + gate, run), panel);
+      }
+      parity ^= panel.parity = panel.view().present_parity();
+      PackedMatrix::pack(panel.view(), take(packed.slice(2 * first, PackedMatrix::kPanelOutputs).bytes()),
+                         spec.name);
+    }
+    if (parity != matrix_.parity) report_flipped_bit(fmt::format("the weights of {}", spec.name));
+    return packed;
+  }
+
   uint8_t* take(size_t bytes) { return std::exchange(next_, next_ + bytes); }
 
   const TensorSource& source_;

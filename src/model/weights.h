@@ -21,8 +21,8 @@
 namespace moehub {
 
 struct Expert {
-  PackedMatrix gate_up;
-  PackedMatrix down;  // directly after it in memory
+  PackedMatrix gate_up;  // in the order of gates_in_a_run()
+  PackedMatrix down;     // directly after it in memory
 
   // Another of the same shape.
   Expert at(const uint8_t* data) const { return {gate_up.at(data), down.at(data + gate_up.bytes())}; }

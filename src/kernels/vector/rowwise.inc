@@ -105,10 +105,31 @@ MOEHUB_INLINE Vec gated(Vec gate, Vec up) {
 // SwiGLU of some gates, whose ups are `width` further on.
 MOEHUB_INLINE Vec gated(const int32_t* gates, uint32_t width) { return gated(load(gates), load(gates + width)); }
 
-__attribute__((flatten)) void swiglu(RowsView gate_up, uint32_t width, const Gating& /*gating*/, const QuantizedRow* out) {
-  in_fours(gate_up.count, [&](size_t first, auto count) {
-    quantize_rows<count>(width, out + first,
-                         [&](size_t row, size_t i) { return gated(gate_up[first + row] + i, width); });
+MOEHUB_INLINE void gate_rows(RowsView gate_up, uint32_t width, uint32_t run, int32_t* out, size_t out_stride,
+                             const auto& gate) {
+  for (size_t row = 0; row < gate_up.count; ++row, out += out_stride) {
+    for (uint32_t i = 0; i < width; i += kLanes) {
+      const int32_t* const gates = gate_up[row] + i + (i & -run);
+      store(gate(load(gates), load(gates + run)), out + i);
+    }
+  }
+}
+
+void swiglu(RowsView gate_up, uint32_t width, uint32_t run, const Gating& /*gating*/, int32_t* out, size_t out_stride) {
+  gate_rows(gate_up, width, run, out, out_stride, [&](Vec gate, Vec up) __attribute__((always_inline)) { return gated(gate, up); });
+}
+
+// Version 4's.
+[[maybe_unused]] void swiglu_within_limits(RowsView gate_up, uint32_t width, uint32_t run, const Gating& gating, int32_t* out,
+                          size_t out_stride) {
+  gate_rows(gate_up, width, run, out, out_stride, [gating](Vec gate, Vec up) __attribute__((always_inline)) {
+    return gated(min(gate, splat(gating.gate_limit)), clamp(up, -gating.up_limit, gating.up_limit) + gating.up_offset);
+  });
+}
+
+__attribute__((flatten)) void quantize_gated(RowsView values, uint32_t width, const QuantizedRow* out) {
+  in_fours(values.count, [&](size_t first, auto count) {
+    quantize_rows<count>(width, out + first, [&](size_t row, size_t i) { return load(values[first + row] + i); });
   });
 }
 

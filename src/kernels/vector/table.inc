@@ -28,6 +28,7 @@ constexpr Kernels kKernels{
     .expand = expand,
     .quantize_attended = quantize_attended,
     .normalize = normalize,
+    .quantize_gated = quantize_gated,
     .swiglu = swiglu,
     .restore_scales = restore_scales,
     .stage = stage_by_blocks<Multiplier>,

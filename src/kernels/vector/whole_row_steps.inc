@@ -65,20 +65,6 @@ void normalize_heads(int32_t* values, uint32_t heads, uint32_t head_size, Norm n
     normalize_row(values, head_size, norm, values);
 }
 
-void swiglu(RowsView gate_up, uint32_t width, const Gating& gating, const QuantizedRow* out) {
-  int32_t* const room = thread_row(width);
-  const auto [gate_limit, up_limit, up_offset] = gating;
-  for (size_t row = 0; row < gate_up.count; ++row) {
-    const int32_t* const gates = gate_up[row];
-    for (size_t i = 0; i < width; i += kLanes) {
-      store(gated(min(load(gates + i), splat(gate_limit)),
-                  clamp(load(gates + width + i), -up_limit, up_limit) + up_offset),
-            room + i);
-    }
-    quantize_row(room, width, room, out[row]);
-  }
-}
-
 void make_cache_row(const int32_t* key, const int32_t* value, const Rotation& rotation, HeadShape shape,
                     uint8_t* row) {
   with_head_size(shape.size, [&](auto size) {

@@ -19,9 +19,9 @@ namespace {
 // twice or never changes the results. They are plain memory that is freed at once, for the sanitizers.
 class RandomJob {
  public:
-  RandomJob(std::mt19937& random, Schedule& schedule) {
+  // It calls `offer` after each stage.
+  RandomJob(std::mt19937& random, Schedule& schedule, const std::function<void()>& offer) {
     for (size_t stages = 1 + random() % Schedule::kMostStages; stages > 0; --stages) {
-      schedule.add_stage();
       const size_t earlier = gates_.size();
       for (size_t steps = random() % 5; steps > 0; --steps) {
         if (gates_.size() == earlier || random() % 2 == 0) gates_.push_back({schedule.add_gate()});
@@ -32,6 +32,8 @@ class RandomJob {
         outputs.values.resize(outputs.values.size() + tasks);
         schedule.add({tasks, 1 + random() % 100, inputs ? inputs->gate : nullptr, outputs.gate}, task);
       }
+      schedule.end_stage();
+      offer();
     }
   }
 
@@ -76,7 +78,9 @@ TEST(ScheduleTest, ThreadsThatStallAtRandomPointsChangeNoResult) {
     for (int job = 0; job < 40; ++job) {
       const auto results_of = [&](std::mt19937 dice, bool is_shared) {
         const ThreadPool::Loan<Schedule> schedule = pool.borrow_schedule();
-        const RandomJob work(dice, *schedule);
+        const RandomJob work(dice, *schedule, [&] {
+          if (is_shared && random() % 2 == 0) pool.offer(*schedule);
+        });
         is_shared ? pool.run(*schedule) : schedule->run_alone();
         return work.results();
       };
@@ -129,11 +133,11 @@ class Seats : public testing::Test {
 
 TEST_F(Seats, EachBeginsWithARunOfTheSameCost) {
   std::vector<size_t> begun;
-  schedule_.add_stage();
   Gate* const done = schedule_.add_gate();
   schedule_.add({.tasks = 10, .cost = 6, .opens = done}, [&](size_t task) { begun.push_back(task); });
   schedule_.add({.tasks = 30, .cost = 2, .opens = done}, [&](size_t task) { begun.push_back(10 + task); });
-  schedule_.open();
+  schedule_.end_stage();
+  schedule_.open(0);
   for (const size_t seat : {0, 1, 9, 10, 11, 19}) schedule_.help(seat, [] { return false; });
   EXPECT_EQ(begun, (std::vector<size_t>{0, 1, 9, 10, 13, 37}));
 }
@@ -145,10 +149,10 @@ TEST_F(Seats, AnyOneOfThemFinishesAloneHoweverOftenTheScheduleIsUsed) {
     const size_t stages = use == 0 || use >= 65'535 ? 2 : 0;
     schedule_.clear();
     for (size_t stage = 0; stage < stages; ++stage) {
-      schedule_.add_stage();
       schedule_.add({.tasks = 30, .opens = schedule_.add_gate()}, [&](size_t) { ++runs; });
+      schedule_.end_stage();
     }
-    schedule_.open();
+    schedule_.open(0);
     finish_on(use % (kTeam + 1));
     schedule_.close();
     ASSERT_EQ(runs, 30 * stages);
@@ -160,7 +164,6 @@ TEST_F(Seats, AnyWaiterOvertakesAndCountsWhatTheLateThreadHadDone) {
   std::latch may_go_on(1);
   std::vector<int> ends(3 * kTeam);
   std::atomic<bool> is_first_try = true;
-  schedule_.add_stage();
   schedule_.add({.tasks = ends.size(), .opens = schedule_.add_gate()}, [&](size_t task) {
     Overtakable::begin();
     if (task == 2 && is_first_try.exchange(false)) {
@@ -169,7 +172,8 @@ TEST_F(Seats, AnyWaiterOvertakesAndCountsWhatTheLateThreadHadDone) {
     }
     if (Overtakable::end()) ++ends[task];
   });
-  schedule_.open();
+  schedule_.end_stage();
+  schedule_.open(0);
   std::jthread late([&] { help(0); });
   has_stalled.wait();
   finish_on(12);
@@ -179,6 +183,18 @@ TEST_F(Seats, AnyWaiterOvertakesAndCountsWhatTheLateThreadHadDone) {
   late.join();
   EXPECT_FALSE(schedule_.is_visited());
   EXPECT_EQ(ends, std::vector(ends.size(), 1));
+}
+
+TEST(ChainTest, TheTeamBeginsAStageWhileLaterOnesAreStillToBeListed) {
+  ThreadPool pool(2);
+  Chain chain(&pool);
+  std::latch first_stage(2);
+  chain.each_task(2, [&](size_t) { first_stage.count_down(); });
+  first_stage.wait();
+  std::atomic<int> later = 0;
+  chain.each_task(3, [&](size_t) { ++later; });
+  chain.finish();
+  EXPECT_EQ(later, 3);
 }
 
 TEST(ChainTest, NeighbouringRowStepsAreFusedAndSmallOnesRunAtOnce) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <numeric>
 #include <set>
@@ -116,10 +117,13 @@ TEST(Topology, AProductsTasksAreDealtInTheOrderOfTheirWeightsNodes) {
   std::vector<int32_t> out(matrix.outputs);
   {
     ThreadPool pool(2);
+    // With all its places taken, the pool leaves the product to this thread, which runs the tasks in order.
+    std::deque<Chain> others;
+    for (size_t i = 0; i < ThreadPool::kPlaces; ++i) others.emplace_back(&pool).each_task(2, [](size_t) {});
     Chain chain(&pool);
     const QuantizedRow row;
     multiply_onto(chain, kernel, {matrix, &row, 1, out.data(), out.size()});
-    chain.schedule().run_alone();
+    chain.finish();
   }
   placement() = earlier;
   EXPECT_TRUE(std::ranges::is_sorted(nodes));

@@ -10,6 +10,7 @@
 #include "kernels/staged_rows.h"
 #include "unit/kernels/amx_traps.h"
 #include "unit/kernels/dice.h"
+#include "unit/kernels/gating.h"
 
 namespace moehub {
 namespace {
@@ -130,7 +131,7 @@ TEST_P(TwinsTest, Swiglu) {
     const SomeRows rows(dice, 2 * width, ranges_.value_limit);
     QuantizedRows out;
     out.reshape(rows.count, width);
-    kernel_.swiglu(rows.view(), width, {}, out.data());
+    swiglu_and_quantize(kernel_, rows.view(), width, {}, out.data());
     for (size_t row = 0; row < rows.count; ++row)
       expect_same(out[row], plain_.quantize(plain_.swiglu(rows[row])));
   });

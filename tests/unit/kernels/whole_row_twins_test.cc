@@ -6,6 +6,7 @@
 #include "kernels/whole_row.h"
 #include "unit/kernels/amx_traps.h"
 #include "unit/kernels/dice.h"
+#include "unit/kernels/gating.h"
 
 namespace moehub::whole_row {
 namespace {
@@ -188,7 +189,7 @@ TEST_P(WholeRowTwinsTest, Swiglu) {
     const Gating gating = dice.between(0, 1) == 0 ? Gating{} : Gating{limits[0], limits[1], limits[2]};
     QuantizedRows out;
     out.reshape(rows.count, width, draw_outliers(dice, width));
-    kernel_.swiglu(rows.view(), width, gating, out.data());
+    swiglu_and_quantize(kernel_, rows.view(), width, gating, out.data());
     for (size_t row = 0; row < rows.count; ++row) expect_quantized(out[row], swiglu(rows[row], gating));
   });
 }
