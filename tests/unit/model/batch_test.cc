@@ -115,6 +115,47 @@ class BatchTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
     }
   }
 
+  // Each choice goes to one of three servers, so a reply has both sums and single outputs.
+  void expect_reference_from_replies(const Text& text, uint32_t seed, ThreadPool* pool) const {
+    SpanCache cache = make_cache(text.tokens.size());
+    Batch batch(config(), pool);
+    const PartialSizes sizes(config(), true);
+    ExpertBatch server(config(), pool, sizes);
+    std::mt19937 random(seed);
+    model_.add_tokens(batch, cache, 0, text.tokens);
+    for (uint32_t layer = 0; layer < config().layers; ++layer) {
+      if (layer > 0 && (seed + layer) % 2 == 0) {
+        batch.finish_and_attend(model_.layers[layer]);
+      } else {
+        if (layer > 0) batch.finish_layer();
+        batch.attend_and_route(model_.layers[layer]);
+      }
+      std::array<std::vector<ExpertChoice>, 3> calls;
+      for (uint32_t row = 0; row < batch.rows(); ++row) {
+        for (const Choice& choice : batch.choices(row))
+          calls[random() % calls.size()].push_back({row, choice});
+      }
+      for (const std::vector<ExpertChoice>& visits : calls) {
+        if (visits.empty()) continue;
+        std::map<uint32_t, std::vector<Choice>> by_row;
+        for (const auto& [row, choice] : visits) by_row[row].push_back(choice);
+        server.clear();
+        for (const auto& [row, choices] : by_row) server.add_row(batch.expert_input(row), choices);
+        server.run(model_.experts[layer]);
+        const ByteView reply = server.partials(0, server.rows());
+        std::vector<Partial> partials;
+        EXPECT_FALSE(sizes.split(reply.subspan(1), visits, partials));
+        EXPECT_FALSE(sizes.split(reply, std::span(visits).first(visits.size() / 2), partials));
+        ASSERT_TRUE(sizes.split(reply, visits, partials));
+        batch.add_partials(partials);
+      }
+      batch.add_shared_expert(model_.layers[layer]);
+    }
+    batch.finish_layer();
+    for (size_t row = 0; row < batch.rows(); ++row)
+      EXPECT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[row]);
+  }
+
   SyntheticWeights source_{{}};
   WholeModel model_;
 };
@@ -211,37 +252,7 @@ TEST_P(BatchTest, RemoteExpertsCombineInAnyOrderWhileOtherBatchesRun) {
 TEST_P(BatchTest, RepliesKeepTheBitsHoweverARowsExpertsAreDealt) {
   use(ragged_config());
   const Text text(source_, 60, 7);
-  SpanCache cache = make_cache(60);
-  Batch batch(config(), nullptr);
-  const PartialSizes sizes(config(), true);
-  ExpertBatch server(config(), nullptr, sizes);
-  std::mt19937 random(1);
-  model_.add_tokens(batch, cache, 0, text.tokens);
-  for (uint32_t layer = 0; layer < config().layers; ++layer) {
-    batch.attend_and_route(model_.layers[layer]);
-    std::array<std::vector<ExpertChoice>, 3> calls;
-    for (uint32_t row = 0; row < batch.rows(); ++row) {
-      for (const Choice& choice : batch.choices(row)) calls[random() % calls.size()].push_back({row, choice});
-    }
-    for (const std::vector<ExpertChoice>& visits : calls) {
-      if (visits.empty()) continue;
-      std::map<uint32_t, std::vector<Choice>> by_row;
-      for (const auto& [row, choice] : visits) by_row[row].push_back(choice);
-      server.clear();
-      for (const auto& [row, choices] : by_row) server.add_row(batch.expert_input(row), choices);
-      server.run(model_.experts[layer]);
-      const ByteView reply = server.partials(0, server.rows());
-      std::vector<Partial> partials;
-      EXPECT_FALSE(sizes.split(reply.subspan(1), visits, partials));
-      EXPECT_FALSE(sizes.split(reply, std::span(visits).first(visits.size() / 2), partials));
-      ASSERT_TRUE(sizes.split(reply, visits, partials));
-      batch.add_partials(partials);
-    }
-    batch.add_shared_expert(model_.layers[layer]);
-    batch.finish_layer();
-  }
-  for (size_t row = 0; row < batch.rows(); ++row)
-    EXPECT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[row]);
+  expect_reference_from_replies(text, 1, nullptr);
 }
 
 TEST_P(BatchTest, ThreadsChangeNothing) {
@@ -376,6 +387,7 @@ TEST_P(BatchTest, ThreadsThatStallAtRandomPointsChangeNothing) {
         put_off_at_random(pool, 0.3, std::chrono::microseconds(100 + random() % 900), seed);
     SpanCache cache = make_cache(kLength);
     expect_reference(text, cache, 0, kLength, 1 + random() % 40, &pool);
+    expect_reference_from_replies(text, seed, &pool);
   }
 }
 
