@@ -41,12 +41,12 @@ class Load:
         return self.prompt_tokens + self.answer_tokens // 2
 
 
-def install_peer(prefix: Path) -> Path:
-    program = prefix / "bin/llama-batched-bench"
-    if not program.exists():
+def install(prefix: Path, package: str) -> Path:
+    """The folder with the programs of a package from conda-forge."""
+    if not (prefix / "bin").exists():
         create = ["micromamba", "create", "--yes", "--quiet", "--channel", "conda-forge"]
-        subprocess.run([*create, "--prefix", str(prefix), PEER_PACKAGE], check=True, stdout=sys.stderr)
-    return program
+        subprocess.run([*create, "--prefix", str(prefix), package], check=True, stdout=sys.stderr)
+    return prefix / "bin"
 
 
 def run_copies(argv: list[str], copies: int, threads: int) -> list[Any]:
@@ -127,7 +127,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    peer = install_peer(options.peer)
+    peer = install(options.peer, PEER_PACKAGE) / "llama-batched-bench"
     results = {preset: compare(preset, peer, options) for preset in options.presets}
     print(f"Total tokens/s, {options.streams} streams on {len(os.sched_getaffinity(0))} cores")
     print(f"{'':12}{'moehub':>10}{'llama.cpp':>12}{'ratio':>9}")

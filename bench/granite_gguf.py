@@ -1,8 +1,9 @@
-"""Writes a GraniteMoE checkpoint as llama.cpp's Q8_0, without its tokenizer."""
+"""Writes a GraniteMoE checkpoint as llama.cpp's Q8_0."""
 
 import json
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import gguf
 import numpy as np
@@ -49,6 +50,22 @@ def renamed(tensors: dict[str, Tensor], layers: int, head_size: int) -> Iterator
         yield from ((f"blk.{layer}.{name}", tensor) for name, tensor in parts.items())
 
 
+def add_tokenizer(writer: gguf.GGUFWriter, checkpoint: Path, config: Any) -> None:
+    tokenizer = json.loads((checkpoint / "tokenizer.json").read_text())
+    added = {token["id"]: token["content"] for token in tokenizer["added_tokens"]}
+    texts = {number: text for text, number in tokenizer["model"]["vocab"].items()} | added
+    ids = range(config["vocab_size"])
+    writer.add_tokenizer_model("gpt2")
+    writer.add_tokenizer_pre("refact")
+    writer.add_token_list([texts[number] for number in ids])
+    writer.add_token_types([gguf.TokenType.CONTROL if it in added else gguf.TokenType.NORMAL for it in ids])
+    merges = tokenizer["model"]["merges"]
+    writer.add_token_merges([it if isinstance(it, str) else " ".join(it) for it in merges])
+    writer.add_bos_token_id(config["bos_token_id"])
+    writer.add_eos_token_id(config["eos_token_id"])
+    writer.add_add_bos_token(False)
+
+
 def write_granite_gguf(checkpoint: Path, path: Path) -> None:
     config = json.loads((checkpoint / "config.json").read_text())
     head_size = config["hidden_size"] // config["num_attention_heads"]
@@ -68,7 +85,7 @@ def write_granite_gguf(checkpoint: Path, path: Path) -> None:
     writer.add_embedding_scale(config["embedding_multiplier"])
     writer.add_residual_scale(config["residual_multiplier"])
     writer.add_logit_scale(config["logits_scaling"])
-    writer.add_tokenizer_model("none")
+    add_tokenizer(writer, checkpoint, config)
     writer.add_vocab_size(config["vocab_size"])
     q8_0 = gguf.GGMLQuantizationType.Q8_0
     for name, tensor in renamed(read_bfloat16(checkpoint), config["num_hidden_layers"], head_size):
