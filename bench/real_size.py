@@ -2,8 +2,9 @@
 """Runs the real job, shrunk to this machine, and prints the share of the roofline that it reaches.
 
 `scale` is all 15 workers at a sixteenth of their size. `wire` is the same with round trips of 2.4 ms, which
-is the real job in slow motion. `slice` is two of the workers at their real width. Each worker gets cores of
-its own. They are meant for 32 cores, and `slice` needs 40 GB of memory.
+is the real job in slow motion. `slice` is two of the workers at their real width. `latent` is `scale` for a
+model like GLM-5. Each worker gets cores of its own. They are meant for 32 cores, and `slice` needs 40 GB of
+memory.
 
 Several programs take turns on the same requests. The first also makes the model and sends the load.
 """
@@ -64,6 +65,7 @@ SHAPES = {
     "scale": Shape("scale", workers=15, users=400),
     "wire": Shape("scale", workers=15, users=400, rtt_ms=2.4),
     "slice": Shape("slice", workers=2, users=54, worker_memory="20GiB"),
+    "latent": Shape("latent", workers=15, users=400),
 }
 REAL_LAYOUT = ["layout=mixed", "spans=1", "workers.max_expert_share=1/1"]
 QUICK = {"layers": 12, "warmup": 1, "seconds": 3, "check": 0}

@@ -7,6 +7,7 @@ from typing import Any
 
 # A nibble for each weight, and a factor's byte for every 32.
 FOUR_BIT_BYTES = 1 / 2 + 1 / 32
+INDEX_KEY_BYTES = 128
 
 
 @dataclass(frozen=True)
@@ -72,25 +73,57 @@ def expert_weights(config: dict[str, Any]) -> int:
     return int(3 * config["hidden_size"] * config["moe_intermediate_size"])
 
 
+@dataclass(frozen=True)
+class Attention:
+    """Of the mean layer. The last two are for one row."""
+
+    weights: float
+    multiply_adds: float
+    cached_bytes: float
+
+
+def ordinary_attention(config: dict[str, Any], context: float) -> Attention:
+    queries = config["num_attention_heads"] * config["head_dim"]
+    keys = config["num_key_value_heads"] * config["head_dim"]
+    whole = 1 / config["full_attention_interval"]
+    attended = whole * context + (1 - whole) * min(context, config["sliding_window"])
+    return Attention(2 * config["hidden_size"] * (queries + keys), 2 * queries * attended, 2 * keys * attended)
+
+
+def latent_attention(config: dict[str, Any], context: float) -> Attention:
+    """It leaves out the index's few weights."""
+    hidden, heads, turning = config["hidden_size"], config["num_attention_heads"], config["head_dim"]
+    query, latent = config["query_latent_size"], config["latent_size"]
+    key, value = config["plain_key_size"], config["value_size"]
+    of_a_head = query * (key + turning) + latent * (key + value) + value * hidden
+    attended = min(context, config.get("index_count", context))
+    with_index = len(config.get("index_layers", [])) / config["num_hidden_layers"]
+    ranked_bytes = with_index * context * INDEX_KEY_BYTES if attended < context else 0
+    return Attention(
+        weights=hidden * (query + latent + turning) + heads * of_a_head,
+        multiply_adds=attended * heads * (2 * latent + turning) + ranked_bytes * config.get("index_heads", 0),
+        cached_bytes=attended * (latent + 2 * turning) + ranked_bytes,
+    )
+
+
 def needs(config: dict[str, Any], work: Round) -> Needs:
     """`config` is the model's config.json."""
     hidden, layers, experts = config["hidden_size"], config["num_hidden_layers"], config["num_experts"]
-    queries = config["num_attention_heads"] * config["head_dim"]
-    keys = config["num_key_value_heads"] * config["head_dim"]
+    attention = (latent_attention if "latent_size" in config else ordinary_attention)(config, work.context)
+    routed_layers = layers - config.get("dense_layers", 0)
     shared_width = config.get("shared_intermediate_size", config["moe_intermediate_size"])
-    dense = hidden * (2 * queries + 2 * keys + experts + 3 * shared_width)
+    dense = layers * attention.weights + routed_layers * hidden * (experts + 3 * shared_width)
+    dense += (layers - routed_layers) * 3 * hidden * config.get("dense_intermediate_size", 0)
     head = hidden * config["vocab_size"]
-    whole = 1 / config["full_attention_interval"]
-    attended = whole * work.context + (1 - whole) * min(work.context, config["sliding_window"])
 
     rows = work.streams + work.prompt_rows
     reached = experts * (1 - (1 - config["num_experts_per_tok"] / experts) ** rows)
     expert_bytes = expert_weights(config) * (FOUR_BIT_BYTES if config.get("expert_bits") == 4 else 1)
-    cached = work.streams * 2 * keys * attended
+    cached = work.streams * layers * attention.cached_bytes
     return Needs(
-        dense_multiply_adds=layers * rows * (dense + 2 * queries * attended) + work.streams * head,
-        expert_multiply_adds=layers * rows * config["num_experts_per_tok"] * expert_weights(config),
-        bytes_read=layers * (work.runners * dense + reached * expert_bytes + cached) + head,
+        dense_multiply_adds=rows * (dense + layers * attention.multiply_adds) + work.streams * head,
+        expert_multiply_adds=routed_layers * rows * config["num_experts_per_tok"] * expert_weights(config),
+        bytes_read=work.runners * dense + routed_layers * reached * expert_bytes + cached + head,
     )
 
 

@@ -29,7 +29,7 @@ class RowFetcher {
         end_(next_ + bytes_) {}
 
   MOEHUB_INLINE void step() {
-    __builtin_prefetch(next_, 0, /*second level*/ 2);
+    __builtin_prefetch(next_);
     next_ += kCacheLine;
     if (next_ != end_) [[likely]] return;
     row_ += row_ < last_;
@@ -153,7 +153,8 @@ class LatentGroup {
       const TermLanes rotated_term(queries_.rotated, first_head_ + v * kLanes, shape_.rotated, latent::kRotatedBits);
       Vec top = splat(INT32_MIN);
       Vec high = top;
-      for (size_t t = 0; t < count; ++t) {
+      // Without the repeats, or a bit that flips between them could leave a total of 0.
+      for (size_t t = 0; t < rows_.count; ++t) {
         const Vec exponent = splat(exponents_[0][t]);
         const Vec sum = latent_term(scores_[t][v], splat(mantissas_[0][t]), exponent) +
                         rotated_term(rotated_dots[t][v], splat(mantissas_[1][t]), splat(exponents_[1][t]));

@@ -10,7 +10,7 @@ class ChunkRanker {
       pages_[page] = own.cache->index_page(own.first + std::min<size_t>(page * kBlockRows, own.count - 1));
       fetched_[page] = next.cache->index_page(next.first + std::min<size_t>(page * kBlockRows, next.count - 1)).data;
     }
-    const size_t steps = parts_ * (kChunkRows / kPositions) * kQuads;
+    const size_t steps = parts_ * (kChunkRows / kPositions) * (kQuads / kQuadsForAFetch);
     fetch_step_ = std::min((kStreamBytes + steps - 1) / steps, kCacheLine);
   }
 
@@ -41,6 +41,16 @@ class ChunkRanker {
   static constexpr size_t kVectors = kValueVectorsAtOnce;
   static constexpr size_t kPositions = kVectors * kLanes;
   static constexpr size_t kQuads = latent::kIndexSize / 4;
+  // Those of four lines.
+  static constexpr size_t kQuadsForAFetch = kCacheLine / kPositions;
+
+  // In this order one register does for the query.
+  static MOEHUB_INLINE void add_widened_quads(Vec (&dots)[kVectors], const auto& keys, const auto& query) {
+    MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) dots[v] =
+        add_pairs_in_place(dots[v], reinterpret_cast<Vec>(keys[v].even), reinterpret_cast<Vec>(query.even));
+    MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) dots[v] =
+        add_pairs_in_place(dots[v], reinterpret_cast<Vec>(keys[v].odd), reinterpret_cast<Vec>(query.odd));
+  }
 
   template <size_t Heads>
   __attribute__((noinline)) void add_terms(size_t head) {
@@ -63,17 +73,23 @@ class ChunkRanker {
       }
 #pragma GCC unroll 32
       for (size_t quad = 0; quad < kQuads; ++quad) {
-        // Four streams of lines come more quickly than one.
-        MOEHUB_UNROLL for (const uint8_t* const stream : streams) __builtin_prefetch(stream + fetch_at, 0, /*second level*/ 2);
-        fetch_at += fetch_step;
+        if (quad % kQuadsForAFetch == 0) {
+          // Four streams of lines come more quickly than one.
+          MOEHUB_UNROLL for (const uint8_t* const stream : streams) __builtin_prefetch(stream + fetch_at);
+          fetch_at += fetch_step;
+        }
         // Or GCC would load all operands first, and spill them.
         asm volatile("" : "+r"(fetch_at)::"memory");
         UnsignedQuads some[kVectors];
         MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) some[v] =
             unsigned_quads(load(keys + IndexPage::offset_of(v * kLanes) + 4 * kTile * quad));
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-          const SignedQuad query = kWidens ? widened[quad][h] : signed_quads(splat(words[h][quad * kTile]));
-          MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) dots[h][v] = add_quads_in_place(dots[h][v], some[v], query);
+          if constexpr (kWidens) {
+            add_widened_quads(dots[h], some, widened[quad][h]);
+          } else {
+            const SignedQuad query = signed_quads(splat(words[h][quad * kTile]));
+            MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) dots[h][v] = add_quads_in_place(dots[h][v], some[v], query);
+          }
         }
       }
       MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {

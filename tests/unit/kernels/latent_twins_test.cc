@@ -244,15 +244,23 @@ TEST_F(LatentTwinsTest, AFlipInWhatIsReadIsReported) {
 TEST_F(LatentTwinsTest, AFlipBetweenAnyTwoReadsIsReportedOrChangesNothing) {
   for (const uint64_t seed : {1, 4, 7, 10}) {
     Sizes sizes = small_sizes(seed);
-    sizes.index_count *= 5;
-    sizes.most_positions = 40;
+    sizes.most_positions = 64;
     SomeRows rows(seed, sizes, 1);
     in_each_isa([&] {
       const latent::Row& row = rows.last();
-      uint8_t* const byte = row.selection ? row.cache.index_page(0).key(4) : row.cache.attended(0);
+      uint8_t* const byte = row.selection ? row.cache.index_page(0).key(0) + 1024 : row.cache.attended(0);
       uint8_t* const watched = byte - reinterpret_cast<uintptr_t>(byte) % kWatchedBytes;
+      // A changed rank seldom changes a selection.
+      const auto ranks = [&] {
+        const latent::Chunk chunk{.cache = &row.cache, .count = row.position + 1};
+        std::vector<int64_t> all(kChunkRows);
+        latent::chunk_kernels().rank(*row.queries, chunk, chunk, all.data());
+        all.resize(chunk.count);
+        return all;
+      };
+      const std::vector<int64_t> expected = row.selection ? ranks() : std::vector<int64_t>();
       bool is_right = false;
-      const auto run = [&] { is_right = rows.come_out_right(); };
+      const auto run = [&] { is_right = row.selection ? ranks() == expected : rows.come_out_right(); };
       const auto reads = static_cast<uint32_t>(flip_during_reads(watched, SIZE_MAX, run));
       ASSERT_GT(reads, 0);
       for (const uint32_t read :
