@@ -17,7 +17,7 @@ Options, which were reasoned and not timed against each other:
 | Give every layer the larger row | One size | GLM-5.2 has an index in 21 of 78 layers, so 60 KB a token instead of 53 |
 | **Each layer has its own `RowShape`; a latent row lies in one piece** | No waste, and a gather reads whole lines | Exports need byte offsets, and pages have two sizes |
 
-The index keys have their own plane and their own parity, so ranking reads 130 bytes a position and checks exactly those. A block on disk has the rows as they
+The index keys have their own plane, in tiles, and their own parity, so ranking reads 130 bytes a position and checks exactly those. A block on disk has the rows as they
 cross a wire, not as they lie in memory. So tuned kernels may change the layout in memory without making kept blocks unreadable.
 
 ## The hook in a batch
@@ -32,10 +32,33 @@ That broke `moehub up` in `spans` at first: its stand-in for `max_expert_share` 
 
 ## The loops
 
-One function, `dot_rows` in `kernels/latent_chunks.cc`, makes the scores, the ranks and the weighted sums from 16-bit copies of a chunk, and the compiler vectorises it. Parity is taken from the bytes as they are copied.
-The product kernels could have made the scores, with the folded queries as a matrix, but a panel has 64 outputs and the preset has 16 heads.
+At first one function made the scores, the ranks and the weighted sums from 16-bit copies of a chunk, and the compiler vectorised it. It was never timed against a roofline, nor against what replaced it.
+These options for the vector kernels were reasoned, and only the chosen ones built:
 
-Its speed has not been measured against a roofline yet. `layer_bench --preset latent` times it.
+| Step | Option | |
+|---|---|---|
+| Scores | The product kernels, with the queries as a matrix | A panel has 64 outputs, and the preset 16 heads |
+| | Positions across the lanes, as in ordinary attention | A selection's rows would have to be transposed |
+| | **Heads across the lanes** | Rows are read where they lie, and the softmax needs no sum across lanes. 20 heads pay for 32 in AVX-512 |
+| Weighted sums | A transposed copy | It writes 256 KB a chunk |
+| | **Interleave two rows in registers** | Six operations beside 20 to 24 products. Latents lie in the cache plus 128, so widening is a mask or a shift |
+| Ranks | Heads across the lanes | Eight heads fill half, and each position needs a sum across lanes |
+| | **Positions across the lanes** | All are read in order, so index keys lie in tiles |
+| Selecting | **A sample, a filter, and a quickselect without branches** | A sample that misleads costs only a second filter |
+
+The first build reached about half of the roofline with no index, and a third with one. Then came these changes, on a host whose load moved any figure by a third:
+
+| Change | Result |
+|---|---|
+| Unroll a line at a time, since GCC moved every sum to another register in each turn; no branches in selecting | Within the noise of separate runs: 35 to 37% before and 35 to 40% after, with selection at 2,000 |
+| Fetch the next chunk into the first-level cache, not the second | 0.86 to 0.97 of the time in AVX-512, and 0.95 to 1.00 in AVX2, in turns |
+| AVX2's ranks keep a query in one register, and fetch a quarter as often | 0.89 to 0.94 at 32,000, in turns |
+| Ranks fetch nothing; one stream or two instead of four; each line twice | 1.50; 1.05, 1.04; 1.01 to 1.02. Not kept |
+
+Decoding with selection at 32,000 is the weakest case, at 29 to 44%. The roofline lets reading hide behind arithmetic, but ranking waits for memory and attention for the multiplier, one after the other.
+
+A planted fault, checking before the last read, was missed for ranks at first: a flipped key seldom changes which positions are selected. The test now compares the ranks.
+Another planted fault found a real one. The rows that pad a chunk repeat its last, and counted for the best score. A bit that flipped between two of those reads could leave a total of 0, and a division by it if the report of the flip returned.
 
 ## Accuracy
 
