@@ -87,7 +87,9 @@ def ordinary_attention(config: dict[str, Any], context: float) -> Attention:
     keys = config["num_key_value_heads"] * config["head_dim"]
     whole = 1 / config["full_attention_interval"]
     attended = whole * context + (1 - whole) * min(context, config["sliding_window"])
-    return Attention(2 * config["hidden_size"] * (queries + keys), 2 * queries * attended, 2 * keys * attended)
+    return Attention(
+        2 * config["hidden_size"] * (queries + keys), 2 * queries * attended, 2 * keys * attended
+    )
 
 
 def latent_attention(config: dict[str, Any], context: float) -> Attention:
