@@ -52,10 +52,11 @@ These are half-size runs against 0.13.1, on 16 cores of a machine whose other 16
 
 | Layout | Tokens/s | p99 gap |
 |---|---|---|
-| Default | 0.97; 1.05; 1.08; 1.00; 0.79; 1.13; 0.96; 0.93; 1.03 | 0.60; 0.67; 1.22; 1.20; 0.37; 1.30; 1.35; 0.95; 0.77 |
-| Their geometric mean | 0.99 | 0.86 |
+| Default | 0.97; 1.05; 1.08; 1.00; 0.79; 1.13; 0.96; 0.93; 1.03; 0.97; 0.91; 1.03 | 0.60; 0.67; 1.22; 1.20; 0.37; 1.30; 1.35; 0.95; 0.77; 0.90; 1.11; 0.33 |
+| Their geometric mean | 0.985 | 0.82; the median is 0.93 |
 | `per-layer` | 1.03; 0.99 | 0.88; 1.03 |
 | `mixed` with `spans=1` | 1.08 | 0.96 |
 | The same with three workers on six cores | 0.80; 1.04 | 1.05; 0.55 |
 
-**These runs cannot show whether the loss is won back.** The default layout's rate has a 95% interval of about 0.92 to 1.07. That needs the whole run on a quiet machine.
+**These runs cannot show whether the loss is won back.** The default layout's rate has a 95% interval of about 0.93 to 1.04. In its last three sets of pairs the workers spent 1.00, 1.03 and 1.07 times the processor time on a token,
+so part of the loss probably remains. To settle it needs the whole run on a quiet machine.
