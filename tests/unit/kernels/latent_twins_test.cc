@@ -55,6 +55,18 @@ class SomeRows {
     });
   }
 
+  // A wrong rank seldom changes a selection.
+  bool last_has_right_ranks() const {
+    const std::vector<int64_t>& expected = owned_.back().expected_ranks;
+    std::vector<int64_t> ranks(round_up(expected.size(), kChunkRows));
+    for (uint32_t first = 0; first < expected.size(); first += kChunkRows) {
+      const latent::Chunk chunk{&last().cache, nullptr, first,
+                                std::min<uint32_t>(expected.size() - first, kChunkRows)};
+      latent::chunk_kernels().rank(*last().queries, chunk, chunk, &ranks[first]);
+    }
+    return std::equal(expected.begin(), expected.end(), ranks.begin());
+  }
+
  private:
   struct Stream {
     Pages memory;
@@ -65,6 +77,7 @@ class SomeRows {
     latent::RowQueries queries;
     latent::Selection selection;
     latent::Selection expected_selection;
+    std::vector<int64_t> expected_ranks;
     latent::Values out;
     latent::Values expected;
   };
@@ -121,7 +134,8 @@ class SomeRows {
       for (size_t head = 0; head < queries.size(); ++head)
         row.queries.index_weights.push_back(seed_ % 3 == 0 ? sign * 1023
                                                            : static_cast<int32_t>(between(0, 2046)) - 1023);
-      latent::select(latent::rank(queries, row.queries.index_weights, history), sizes_.index_count, read);
+      row.expected_ranks = latent::rank(queries, row.queries.index_weights, history);
+      latent::select(row.expected_ranks, sizes_.index_count, read);
       row.expected_selection = read;
     }
     const auto folded =
@@ -177,7 +191,10 @@ TEST_F(LatentTwinsTest, RowsGetTheBitsOfThePlainLoops) {
         .index_count = one_of({1, 33, 257, 2048, 2048}),
         .most_positions = is_wide || has_many_heads ? uint16_t{400} : one_of({3, 40, 300, 1100})};
     SomeRows rows(seed, sizes, seed % 4 == 2 && !is_wide ? 11 : 2);
-    in_each_isa([&] { EXPECT_TRUE(rows.come_out_right(seed % 7 < 3 ? &pool : nullptr)) << "seed " << seed; });
+    in_each_isa([&] {
+      EXPECT_TRUE(rows.come_out_right(seed % 7 < 3 ? &pool : nullptr)) << "seed " << seed;
+      EXPECT_TRUE(rows.last_has_right_ranks()) << "seed " << seed;
+    });
   }
   EXPECT_EQ(reports_.take(), "");
 }
@@ -250,17 +267,10 @@ TEST_F(LatentTwinsTest, AFlipBetweenAnyTwoReadsIsReportedOrChangesNothing) {
       const latent::Row& row = rows.last();
       uint8_t* const byte = row.selection ? row.cache.index_page(0).key(0) + 1024 : row.cache.attended(0);
       uint8_t* const watched = byte - reinterpret_cast<uintptr_t>(byte) % kWatchedBytes;
-      // A changed rank seldom changes a selection.
-      const auto ranks = [&] {
-        const latent::Chunk chunk{.cache = &row.cache, .count = row.position + 1};
-        std::vector<int64_t> all(kChunkRows);
-        latent::chunk_kernels().rank(*row.queries, chunk, chunk, all.data());
-        all.resize(chunk.count);
-        return all;
-      };
-      const std::vector<int64_t> expected = row.selection ? ranks() : std::vector<int64_t>();
       bool is_right = false;
-      const auto run = [&] { is_right = row.selection ? ranks() == expected : rows.come_out_right(); };
+      const auto run = [&] {
+        is_right = row.selection ? rows.last_has_right_ranks() : rows.come_out_right();
+      };
       const auto reads = static_cast<uint32_t>(flip_during_reads(watched, SIZE_MAX, run));
       ASSERT_GT(reads, 0);
       for (const uint32_t read :
