@@ -28,10 +28,6 @@ constexpr Micros kUntilStuck = 2 * kSecond;
 // Between checks of a runner that is silent, stuck or out of reach.
 constexpr Micros kUnsoundCheck = 100 * kMillisecond;
 
-// One that falls silent again this soon after its return stays away for longer each time, up to the second.
-constexpr Micros kRelapse = 250 * kMillisecond;
-constexpr Micros kLongestProbation = 800 * kMillisecond;
-
 // Before a question about a stream's caches is first repeated.
 constexpr Micros kLocateRepeat = 10 * kMillisecond;
 // A lone prompt through large experts waits this long for every runner's pace, since links may be dialled

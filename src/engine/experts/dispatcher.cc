@@ -37,7 +37,7 @@ void Dispatcher::dispatch(LayerExchange& exchange) {
     for (const Choice& choice : exchange.batch->choices(row)) visits_.push_back({row, choice});
   }
   send(deal(exchange, visits_, now), now);
-  for (uint32_t call = 0; call < exchange.calls_open; ++call) budget_.earn();
+  budget_.earn(exchange.calls_open);
   if (!in_step_) return;
   lockstep_.poll(now);
   if (exchange.tick != kNoTick) steward_.after_dispatch(exchange.layer);
@@ -171,7 +171,7 @@ void Dispatcher::on_message(const Envelope& envelope) {
   });
   lockstep_.on_message(envelope);
   envelope.handle<ServerIsSilent>(
-      [&](const ServerIsSilent& news) { probe(news.server, context_.clock.now(), true); });
+      [&](const ServerIsSilent& news) { on_news_of_silence(news.server); });
   envelope.handle<OwnerPlan>([&](OwnerPlan& plan) { destinations_.on_plan(std::move(plan)); });
   envelope.handle<Roster>(
       [&](const Roster& roster) { on_roster(rosters_.add(from.node(), roster, context_.clock.now())); });
@@ -198,8 +198,8 @@ void Dispatcher::on_reply(Address from, Address via) {
   if (is_awaited && !is_whole) call->may_be_lost = true;
 
   Server& server = found->second;
-  server.asked_at = 0;
   const Micros silence = server.silence.heard(now, server.calls > 0);
+  if (silence > 0) server.usual_silence.add(silence);
   // The longer it was away, the longer before we lean on it again.
   const bool was_silent = std::exchange(server.silent, false);
   if (was_silent) server.shunned_until = now + std::min(2 * silence, lost_call_us_);
@@ -291,13 +291,13 @@ void Dispatcher::shun(Address address, Micros now) {
   deal_again_if(can_move, now);
 }
 
-void Dispatcher::probe(Address address, Micros now, bool others_know) {
-  const auto server = holders_.servers.find(address);
-  if (server == holders_.servers.end() || server->second.silent) return;
-  server->second.others_know = others_know;
-  if (server->second.asked_at != 0) return;
-  send_via(context_.transport, server->second.via, address, ExpertCall{});
-  server->second.asked_at = now;
+void Dispatcher::on_news_of_silence(Address address) {
+  const auto found = holders_.servers.find(address);
+  if (found == holders_.servers.end() || found->second.silent) return;
+  Server& server = found->second;
+  server.others_know = true;
+  if (!server.silence.was_asked()) send_via(context_.transport, server.via, address, ExpertCall{});
+  server.silence.note_asked(context_.clock.now());
 }
 
 void Dispatcher::give_up_on(Address address, Micros now) {
@@ -308,30 +308,26 @@ void Dispatcher::give_up_on(Address address, Micros now) {
   if (is_news) lockstep_.tell_of_silence(span, address, now);
 }
 
-// In step, a healthy server may hold a call for long, so it is asked before it is doubted.
+// In step a healthy server may hold a call for long, so it is asked. Otherwise the call is question enough.
 Micros Dispatcher::watch_servers(Micros now) {
-  if (holders_.servers.empty()) return kNever;
   Micros total_limit = 0;
-  for (const auto& [address, server] : holders_.servers) total_limit += server.silence.limit();
+  for (const auto& [address, server] : holders_.servers) total_limit += server.usual_silence.limit();
   // A server that is always slow must not pass for normal, so it is also judged by the others.
-  const Micros most_limit = 2 * total_limit / static_cast<Micros>(holders_.servers.size());
-  const auto due = [&](const Server& server) {
-    if (server.silent || (server.calls == 0 && server.asked_at == 0)) return kNever;
-    if (!in_step_)
-      return server.silence.reaches(budget_.stretch(std::min(server.silence.limit(), most_limit)));
-    return server.asked_at == 0 ? server.silence.reaches(lockstep_.patience())
-                                : server.asked_at + budget_.stretch(lockstep_.patience());
-  };
-  for (auto& [address, server] : holders_.servers) {
-    if (now < due(server)) continue;
-    if (in_step_ && server.asked_at == 0) {
-      probe(address, now, false);
-      continue;
-    }
-    give_up_on(address, now);
-  }
+  const Micros most_limit = 2 * total_limit / std::max<Micros>(holders_.servers.size(), 1);
+  const Micros patience = lockstep_.patience();
   Micros next = kNever;
-  for (const auto& [address, server] : holders_.servers) next = std::min(next, due(server));
+  for (auto& [address, server] : holders_.servers) {
+    if (server.silent || (server.calls == 0 && !server.silence.was_asked())) continue;
+    const auto ask = [&, to = address, &asked = server] {
+      asked.others_know = false;
+      send_via(context_.transport, asked.via, to, ExpertCall{});
+    };
+    const Micros due =
+        in_step_ ? server.silence.watch(patience, budget_.stretch(patience), now, ask)
+                 : server.silence.reaches(budget_.stretch(std::min(server.usual_silence.limit(), most_limit)));
+    if (now >= due) give_up_on(address, now);
+    next = std::min(next, due);
+  }
   return next;
 }
 

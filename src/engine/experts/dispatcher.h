@@ -62,7 +62,7 @@ class Dispatcher {
   void combine(Calls::iterator call, Address from, Micros now);
   Micros repeat_at(const Call& call);
   void shun(Address address, Micros now);
-  void probe(Address address, Micros now, bool others_know);
+  void on_news_of_silence(Address address);
   void give_up_on(Address address, Micros now);
   Micros watch_servers(Micros now);
 
@@ -78,7 +78,7 @@ class Dispatcher {
   Steward steward_;
   Calls calls_;
   Calls spare_calls_;
-  HedgeBudget budget_;
+  HedgeBudget budget_{4, 256};  // a quarter of the calls
   uint64_t next_call_;
   std::vector<ExpertChoice> visits_;
   ExpertCall message_;

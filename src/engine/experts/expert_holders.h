@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "engine/context.h"
-#include "engine/experts/silence.h"
+#include "engine/peers/silence.h"
+#include "engine/peers/usual_time.h"
 #include "protocol/laggards.h"
 #include "protocol/roster.h"
 
@@ -18,6 +19,7 @@ class ExpertHolders {
  public:
   struct Server {
     Silence silence;
+    UsualTime usual_silence{2 * kMillisecond, kMillisecond};
     uint32_t calls = 0;
     uint32_t speed = 100;
     bool has_bad_links = false;
@@ -25,7 +27,6 @@ class ExpertHolders {
     bool others_know = false;  // that it is in doubt
     Address via;               // the hub through which it answers, while it does not answer directly
     Micros silent_since = 0;
-    Micros asked_at = 0;       // if since it was last heard
     Micros shunned_until = 0;  // while silent or behind a hub: when to probe it next
   };
 

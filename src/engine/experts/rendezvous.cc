@@ -17,7 +17,7 @@ void Rendezvous::on_call(Tick tick) {
 
 void Rendezvous::on_promise(Address runner, Tick tick, Micros now) {
   if (tick == kNoTick) return forget(runner);
-  runners_[runner] = {tick, now};
+  (runners_[runner] = {tick}).silence.heard(now, holding_since_ != kNever);
 }
 
 Micros Rendezvous::hold(Tick tick, Micros now) {
@@ -70,14 +70,11 @@ Micros Rendezvous::wait_for_runners(Tick tick, Micros now) {
 }
 
 Micros Rendezvous::gives_up_at(Address address, Runner& runner, Micros now) {
-  if (runner.asked_at == kNever) {
-    const Micros ask_at = std::max(runner.heard_at, holding_since_) + patience_.us();
-    if (now < ask_at) return ask_at;
+  runner.silence.expect(now);
+  return runner.silence.watch(patience_.us(), patience_.us(), now, [&] {
     MOEHUB_PROBE("engine.late_runner_asked");
     transport_.send(address, question_);
-    runner.asked_at = now;
-  }
-  return runner.asked_at + patience_.us();
+  });
 }
 
 }  // namespace moehub

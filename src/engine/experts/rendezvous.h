@@ -3,6 +3,7 @@
 #include <map>
 
 #include "engine/experts/ticks.h"
+#include "engine/peers/silence.h"
 
 namespace moehub {
 
@@ -35,8 +36,7 @@ class Rendezvous {
  private:
   struct Runner {
     Tick next = kNoTick;
-    Micros heard_at = 0;
-    Micros asked_at = kNever;
+    Silence silence;
   };
 
   bool is_awaited(const Runner& runner) const;

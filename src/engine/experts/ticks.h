@@ -9,7 +9,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
-#include "engine/hub/usual_time.h"
+#include "engine/peers/usual_time.h"
 #include "model/config.h"
 #include "plan/layout.h"
 #include "protocol/experts.h"

@@ -51,12 +51,12 @@ std::vector<Address> HeadHolders::best_holders_of(PartId span) {
 std::vector<double> HeadHolders::speeds_of(std::span<const Address> holders) {
   std::vector<double> paces;
   for (const Address holder : holders) {
-    if (holders_[holder].logit_ps > 0) paces.push_back(holders_[holder].logit_ps);
+    if (const double pace = holders_[holder].logit_ps.mean(); pace > 0) paces.push_back(pace);
   }
   std::ranges::sort(paces);
   std::vector<double> speeds;
   for (const Address holder : holders) {
-    const double pace = holders_[holder].logit_ps;
+    const double pace = holders_[holder].logit_ps.mean();
     const double speed = pace > 0 ? paces[(paces.size() - 1) / 2] / pace : 1;
     const double steps = std::trunc(std::log(speed) / std::log(kSpeedStep));
     speeds.push_back(std::pow(kSpeedStep, std::clamp(steps, -kMostSpeedSteps, kMostSpeedSteps)));
@@ -78,10 +78,7 @@ Address HeadHolders::replacement(const Slice& slice, Micros now) {
 
 void HeadHolders::on_reply(Address holder, const HeadReply& reply) {
   holders_[holder].is_doubted = false;
-  if (reply.logit_ps == 0) return;
-  // Clipped, since a thread that lost its core says nothing about the next batch.
-  double& pace = holders_[holder].logit_ps;
-  pace += pace == 0 ? reply.logit_ps : (std::min<double>(reply.logit_ps, 2 * pace) - pace) / 8;
+  if (reply.logit_ps > 0) holders_[holder].logit_ps.add_at_most(2, reply.logit_ps);
 }
 
 HeadHolders::Trust HeadHolders::trust(Address holder, PartId span) {

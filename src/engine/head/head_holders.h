@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/hub/route_table.h"
+#include "engine/peers/usual_time.h"
 #include "protocol/head.h"
 
 namespace moehub {
@@ -32,7 +33,7 @@ class HeadHolders {
 
  private:
   struct Holder {
-    double logit_ps = 0;  // until measured
+    UsualTime logit_ps;
     bool is_doubted = false;
     Micros probe_at = 0;
     Micros stood_in_at = 0;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "engine/head/head_holders.h"
-#include "engine/hub/usual_time.h"
+#include "engine/peers/usual_time.h"
 #include "model/token_search.h"
 #include "model/weights.h"
 

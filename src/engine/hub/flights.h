@@ -7,7 +7,7 @@
 
 #include "engine/hub/hub_stream.h"
 #include "engine/hub/runner_watch.h"
-#include "engine/hub/usual_time.h"
+#include "engine/peers/usual_time.h"
 
 namespace moehub {
 

@@ -2,7 +2,10 @@
 
 #include <map>
 
+#include "base/probation.h"
 #include "engine/hub/route_table.h"
+#include "engine/peers/silence.h"
+#include "engine/peers/usual_time.h"
 
 namespace moehub {
 
@@ -16,8 +19,8 @@ class RunnerWatch {
   void doubt(Address runner, Micros period, Micros now);
   void on_state(Address runner, const RunnerState& state, Micros now);
   // How long any question to a runner took to be answered.
-  void note_round_trip(Micros took);
-  Micros round_trip_us() const { return round_trip_us_; }
+  void note_round_trip(Micros took) { round_trip_.add_at_most(5, took); }
+  Micros round_trip_us() const { return round_trip_.mean(); }
   void on_link_down(Address runner, Micros now);
   // When it last answered a check, or 0.
   Micros answered_at(Address runner) const;
@@ -29,9 +32,8 @@ class RunnerWatch {
   struct Watched {
     Micros checked_at = -kNever;
     Micros answered_at = 0;
-    Micros owes_since = kNever;
-    Micros silent_at = -kNever;
-    Micros probation = 0;  // after `silent_at`, before an answer makes it sound again
+    Silence silence;
+    Probation probation;  // until an answer makes it sound again
   };
 
   void check(Address runner, Watched& watched, Micros now);
@@ -40,8 +42,10 @@ class RunnerWatch {
   RouteTable& routes_;
   Micros least_silence_us_;
   std::map<Address, Watched> runners_;
-  Micros round_trip_us_ = 0;
-  Micros budget_spent_until_ = 0;
+  UsualTime round_trip_;
+  // One a second, so that a machine that often stalls for a moment does not keep streams moving.
+  HedgeBudget budget_{kSecond, 4};
+  Micros looked_at_ = 0;
   Micros next_look_ = kNever;
 };
 

@@ -8,7 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "engine/context.h"
-#include "engine/hub/usual_time.h"
+#include "engine/peers/usual_time.h"
 #include "engine/runner/step_queue.h"
 
 namespace moehub {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <list>
 
+#include "engine/peers/usual_time.h"
 #include "engine/runner/span_pass.h"
 #include "engine/tuning.h"
 
@@ -26,18 +27,16 @@ class WorkMeter {
     // A prompt's rows would be in the same time.
     if (!pass.decodes() || (pass.has_own_pieces() && !pass.slice)) return;
     const double ns = 1000.0 * pass.attention_us() / (work_of(pass) + kRowsWorthARead);
-    // Clipped, so that one freeze does not pass for slowness.
-    work_ns_ += work_ns_ == 0 ? ns : (std::min(ns, 2 * work_ns_) - work_ns_) / kSmoothing;
+    work_ns_.add_at_most(2, std::lround(std::min(ns, 1e9)));
   }
 
   void tell(RunnerPace& pace, Micros now) const {
     pace.work = std::lround(kRowsWorthARead + (now < holds_until_ ? work_ : 0));
-    pace.work_ns = std::lround(std::min(work_ns_, 1e9));
+    pace.work_ns = work_ns_.mean();
   }
 
  private:
   static constexpr double kRowsWorthARead = 8;
-  static constexpr double kSmoothing = 8;
 
   double work_of(const SpanPass& pass) const {
     double work = 0;
@@ -48,7 +47,7 @@ class WorkMeter {
 
   const ModelConfig& model_;
   double work_ = 0;
-  double work_ns_ = 0;
+  UsualTime work_ns_;
   Micros holds_until_ = 0;  // unless another pass begins
 };
 
