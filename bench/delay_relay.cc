@@ -2,6 +2,9 @@
 //
 //   listen TARGET_PORT         prints a new port, whose connections go to the target
 //   delay PORT MICROSECONDS    sets the delay, each way, of that port's connections
+//   lose PORT MILLIONTHS       holds up that share of their writes for 21 ms, as a resend does
+//   narrow PORT BYTES          stops a connection at its first larger write, as too small an MTU does; 0 for
+//   none
 
 #include <atomic>
 #include <chrono>
@@ -9,6 +12,7 @@
 #include <iostream>
 #include <map>
 #include <memory>
+#include <random>
 #include <string>
 #include <thread>
 #include <utility>
@@ -21,18 +25,26 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
-using Delay = std::atomic<std::chrono::microseconds>;
 using Socket = std::shared_ptr<tcp::socket>;
+
+struct Faults {
+  std::atomic<int64_t> delay_us;
+  std::atomic<int64_t> lost_millionths;
+  std::atomic<int64_t> most_bytes;
+};
 
 // One direction of a connection.
 class Pipe : public std::enable_shared_from_this<Pipe> {
  public:
-  Pipe(Socket from, Socket to, const Delay& delay)
-      : from_(std::move(from)), to_(std::move(to)), delay_(delay), timer_(from_->get_executor()) {}
+  Pipe(Socket from, Socket to, const Faults& faults)
+      : from_(std::move(from)), to_(std::move(to)), faults_(faults), timer_(from_->get_executor()) {}
 
   void read() {
     from_->async_read_some(asio::buffer(buffer_), [this, self = shared_from_this()](auto error, size_t size) {
-      held_.push_back({std::chrono::steady_clock::now() + delay_.load(), {buffer_.data(), size}});
+      if (const size_t most = faults_.most_bytes; most > 0 && size > most) return;
+      const bool is_lost = std::uniform_int_distribution(0, 999'999)(random_) < faults_.lost_millionths;
+      const std::chrono::microseconds delay(faults_.delay_us + (is_lost ? 21'000 : 0));
+      held_.push_back({std::chrono::steady_clock::now() + delay, {buffer_.data(), size}});
       if (held_.size() == 1) write_when_due();
       if (!error) read();
     });
@@ -64,7 +76,8 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 
   Socket from_;
   Socket to_;
-  const Delay& delay_;
+  const Faults& faults_;
+  std::minstd_rand random_{std::random_device()()};
   asio::steady_timer timer_;
   std::array<char, 64 << 10> buffer_{};
   std::deque<Chunk> held_;
@@ -91,7 +104,7 @@ struct Listener {
       if (error || far->connect(target, error)) return;
       for (const auto& [from, to] : {std::pair(near, far), std::pair(far, near)}) {
         to->set_option(tcp::no_delay(true));
-        std::make_shared<Pipe>(from, to, delay)->read();
+        std::make_shared<Pipe>(from, to, faults)->read();
       }
     });
   }
@@ -100,7 +113,7 @@ struct Listener {
   tcp::acceptor acceptor{io, loopback(0)};
   uint16_t port = acceptor.local_endpoint().port();
   tcp::endpoint target;
-  Delay delay{};
+  Faults faults{};
   std::jthread thread;
 };
 
@@ -110,8 +123,11 @@ int main() try {
   std::map<uint16_t, std::unique_ptr<Listener>> listeners;
   std::string command;
   for (uint16_t port = 0; std::cin >> command >> port;) {
-    if (int64_t delay = 0; command == "delay" && std::cin >> delay) {
-      listeners.at(port)->delay = std::chrono::microseconds(delay);
+    if (int64_t value = 0; command != "listen" && std::cin >> value) {
+      Faults& faults = listeners.at(port)->faults;
+      (command == "delay"  ? faults.delay_us
+       : command == "lose" ? faults.lost_millionths
+                           : faults.most_bytes) = value;
       continue;
     }
     auto listener = std::make_unique<Listener>(port);

@@ -69,14 +69,14 @@ def wait_until_all_are_up(url: str) -> None:
     sys.exit("The cluster did not start behind the relay.")
 
 
-def gaps_between(report: Any, start: float, end: float) -> tuple[float, float]:
-    """The p99 gap and the longest, in milliseconds, between two seconds of the measured time."""
+def gaps_between(report: Any, start: float, end: float, share: float = 0.99) -> tuple[float, float]:
+    """That quantile of the gaps and the longest, in ms, between two seconds of the measured time."""
     figures = report["raw"]["figures"]
     steps = [
         it["gaps"] for tenth, it in figures["timeline"] if start <= tenth / 10 - figures["begin"] / 1e6 < end
     ]
     counts = sum((Counter(dict(enumerate(step["buckets"]))) for step in steps), Counter[int]())
-    bucket = sorted(counts.elements())[int(0.99 * counts.total())]
+    bucket = sorted(counts.elements())[int(share * counts.total())]
     shift = max(bucket >> TIMELINE_PRECISION_BITS, 1) - 1
     return ((bucket - (shift << TIMELINE_PRECISION_BITS) + 1) << shift) / 1000, max(
         step["max"] for step in steps

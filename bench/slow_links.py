@@ -35,8 +35,12 @@ class SlowLinks:
 
     def lag(self, names: Collection[str], milliseconds: float) -> None:
         """Delays those nodes' links each way, and no others."""
+        self.harm(names, "delay", round(1000 * milliseconds))
+
+    def harm(self, names: Collection[str], command: str, value: int) -> None:
+        """Gives the relay's command for those nodes' links, and lifts it from all others."""
         for port, ends in self._ends.items():
-            self._command(f"delay {port} {0 if ends.isdisjoint(names) else round(1000 * milliseconds)}")
+            self._command(f"{command} {port} {0 if ends.isdisjoint(names) else value}")
 
     def _listen(self, link: str, ends: set[str]) -> str:
         self._command(f"listen {link.rpartition(':')[2]}")

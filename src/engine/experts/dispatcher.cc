@@ -170,8 +170,7 @@ void Dispatcher::on_message(const Envelope& envelope) {
     if (next.steward == context_.transport.self()) steward_.take_turn();
   });
   lockstep_.on_message(envelope);
-  envelope.handle<ServerIsSilent>(
-      [&](const ServerIsSilent& news) { on_news_of_silence(news.server); });
+  envelope.handle<ServerIsSilent>([&](const ServerIsSilent& news) { on_news_of_silence(news.server); });
   envelope.handle<OwnerPlan>([&](OwnerPlan& plan) { destinations_.on_plan(std::move(plan)); });
   envelope.handle<Roster>(
       [&](const Roster& roster) { on_roster(rosters_.add(from.node(), roster, context_.clock.now())); });
@@ -323,8 +322,9 @@ Micros Dispatcher::watch_servers(Micros now) {
       send_via(context_.transport, asked.via, to, ExpertCall{});
     };
     const Micros due =
-        in_step_ ? server.silence.watch(patience, budget_.stretch(patience), now, ask)
-                 : server.silence.reaches(budget_.stretch(std::min(server.usual_silence.limit(), most_limit)));
+        in_step_
+            ? server.silence.watch(patience, budget_.stretch(patience), now, ask)
+            : server.silence.reaches(budget_.stretch(std::min(server.usual_silence.limit(), most_limit)));
     if (now >= due) give_up_on(address, now);
     next = std::min(next, due);
   }

@@ -8,8 +8,7 @@ namespace {
 // In times the patience. A pass that has not called by then was given up, or is so slow that the others
 // should go on.
 constexpr Micros kWaitForNextLayer = 32;
-constexpr double kWireSmoothing = 32;
-constexpr double kWireMemoryPasses = 256;
+constexpr Micros kWireFading = 16;
 
 }  // namespace
 
@@ -32,7 +31,7 @@ bool Lockstep::goes_alone(PartId span, bool is_quicker, Micros now) {
   if (!is_quicker || spans_[span].others.needs_team(now)) return false;
   MOEHUB_PROBE("engine.experts_read_alone");
   // It fades, so that a bad moment on the network is not believed for ever.
-  wire_us_ -= wire_us_ / kWireMemoryPasses;
+  wire_.add(wire_us() - wire_us() / kWireFading);
   return true;
 }
 
@@ -93,9 +92,7 @@ void Lockstep::on_report(const LayerExchange& pass, const TickReport& report, st
   Tick& front = spans_[context_.layout.span_of(pass.layer)].front;
   front = std::max(front, report.front);
   costs_ = report.costs;
-  // Clipped, so that a stall does not pass for a slow network.
-  if (wire_us)
-    wire_us_ += (std::clamp<double>(*wire_us, 0, 4 * wire_us_ + kMillisecond) - wire_us_) / kWireSmoothing;
+  if (wire_us) wire_.add(std::max<Micros>(*wire_us, 0));
 }
 
 void Lockstep::on_promise(Address from, NextCalls next, Micros now) {

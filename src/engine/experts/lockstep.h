@@ -40,7 +40,7 @@ class Lockstep {
   // Sends what has changed.
   Micros poll(Micros now);
 
-  Micros wire_us() const { return static_cast<Micros>(wire_us_); }
+  Micros wire_us() const { return wire_.mean(); }
   // The same, or what probes of the span's team say, if that is more.
   Micros round_trip_us(PartId span) const;
   // What the probes say, if any have come back.
@@ -78,7 +78,7 @@ class Lockstep {
   std::vector<Spokesman> spokesmen_;  // by span
   ExpertCosts costs_;
   bool has_prompt_ = false;
-  double wire_us_ = 0;  // of a usual call and its reply
+  UsualTime wire_{0, 0};  // of a usual call and its reply
 };
 
 }  // namespace moehub

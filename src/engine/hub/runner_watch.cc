@@ -12,7 +12,8 @@ namespace {
 using Standing = RouteTable::Standing;
 
 // One that falls silent again soon after its return stays away for longer each time.
-constexpr Probation::Terms kTerms{.relapse = 250 * kMillisecond, .first = waits::kUnsoundCheck, .longest = 800 * kMillisecond};
+constexpr Probation::Terms kTerms{
+    .relapse = 250 * kMillisecond, .first = waits::kUnsoundCheck, .longest = 800 * kMillisecond};
 
 }  // namespace
 
@@ -42,8 +43,7 @@ void RunnerWatch::on_state(Address runner, const RunnerState& state, Micros now)
   watched.silence.heard(now, false);
   watched.answered_at = now;
   if (state.is_stuck) MOEHUB_PROBE("engine.runner_stuck");
-  const Standing unless_stuck =
-      watched.probation.is_over(now) ? Standing::kSound : Standing::kSilent;
+  const Standing unless_stuck = watched.probation.is_over(now) ? Standing::kSound : Standing::kSilent;
   routes_.set_standing(runner, state.is_stuck ? Standing::kStuck : unless_stuck);
   next_look_ = now;
 }
@@ -64,7 +64,8 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
   routes_.follow_delays(now);
   if (now < next_look_) return;
   budget_.earn(now - std::exchange(looked_at_, now));
-  const Micros common_limit = budget_.stretch(std::max({usual_silence_us, 2 * round_trip_us(), least_silence_us_}));
+  const Micros common_limit =
+      budget_.stretch(std::max({usual_silence_us, 2 * round_trip_us(), least_silence_us_}));
   Micros next = kNever;
   for (auto& [runner, watched] : runners_) {
     if (!routes_.is_in_roster(runner)) {
@@ -79,7 +80,8 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
     if (!answers || !watched.silence.was_asked()) continue;
     // Holders that all lag must not fall silent by turns, and hand each batch to and fro.
     const LinkDelays::Reading delay = context_.delays.read(runner);
-    const Micros due = watched.silence.unanswered_for(std::max({common_limit, 2 * delay.steady, 2 * delay.lately}));
+    const Micros due =
+        watched.silence.unanswered_for(std::max({common_limit, 2 * delay.steady, 2 * delay.lately}));
     next = std::min(next, due);
     if (now < due) continue;
     MOEHUB_PROBE("engine.runner_silent");

@@ -9,7 +9,8 @@ namespace moehub {
 
 // The rule for a peer that owes us something: once it has said nothing at all for a while it is asked a
 // question, which it answers at once however long its queue is, and it is given up if that gets no answer.
-// Unlike a request's age, silence does not grow with the peer's queue, so hedges do not feed on their own load.
+// Unlike a request's age, silence does not grow with the peer's queue, so hedges do not feed on their own
+// load.
 class Silence {
  public:
   void expect(Micros now) { since_ = std::min(since_, now); }
