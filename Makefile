@@ -53,7 +53,7 @@ sanitize-thread: SANITIZERS = thread
 # A sanitizer multiplies each cluster's work.
 sanitize-address sanitize-thread: CLUSTERS = $(shell echo $$((($(JOBS) + 3) / 4)))
 sanitize-address sanitize-thread: sanitize-%: test-tools
-	$(call build,build-$*,moehub,-DMOEHUB_SANITIZE=$(SANITIZERS))
+	$(call build,build-$*,moehub moehub_bad_core,-DMOEHUB_SANITIZE=$(SANITIZERS))
 	export MOEHUB=build-$*/moehub TSAN_OPTIONS=suppressions=$(CURDIR)/tests/cluster/tsan_suppressions.txt; \
 		$(call pytest_in_turns,tests/cluster)
 

@@ -44,6 +44,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} has found a flipped bit in its memory, in the last day or before it went down."}
 
+      - alert: MoehubNodeMiscomputed
+        expr: >-
+          max by (node) (moehub_node_miscomputed_timestamp_seconds > 0) > time() - 86400
+          or max by (node) (moehub_node_miscomputed_timestamp_seconds > 0) and on (node) moehub_node_state{state="down"}
+        labels: {severity: page}
+        annotations: {summary: "An audit went against {{ $labels.node }}, so some answers may be wrong. `moehub status` says which."}
+
       - alert: MoehubNodeUnhealthy
         expr: moehub_serving == 0 or up{job="moehub"} == 0
         for: 2m

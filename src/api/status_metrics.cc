@@ -72,6 +72,8 @@ constexpr Source kNodeSources[] = {
     {"/flipped_bits", "moehub_node_flipped_bits",
      "Flipped bits that have stopped the node, as it last told."},
     {"/flipped_bit_at", "moehub_node_flipped_bit_timestamp_seconds", "When the last was found, or 0."},
+    {"/miscomputed_at", "moehub_node_miscomputed_timestamp_seconds",
+     "When an audit last went against it, or 0."},
     {"/safe_to_stop", "moehub_node_safe_to_stop", "1 if the group can serve without the node."},
 };
 

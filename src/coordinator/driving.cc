@@ -267,7 +267,16 @@ void Driving::forget_overdue_tokens() {
 Micros Driving::on_token(Stream& stream, const TokenMade& made) {
   Drive& drive = stream.drive;
   // A start that has been replaced may even be that of another stream with the same key.
-  if (!drive.is_computing || made.driver != drive.started_as || made.index != drive.next_index) return 0;
+  if (!drive.is_computing || made.driver != drive.started_as) return 0;
+  if (made.finish == Finish::kDiverged) {
+    MOEHUB_PROBE("driving.saved_token_was_wrong");
+    spdlog::error("ending stream {}: a machine has miscomputed its tokens", stream.id.to_string());
+    drive.is_computing = false;
+    hosts_.note_finished(stream.id);
+    replica_.end(stream.id, Finish::kDiverged);
+    return 0;
+  }
+  if (made.index != drive.next_index) return 0;
   ++drive.next_index;
   if (made.finish != Finish::kNone) {
     drive.is_computing = false;

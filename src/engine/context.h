@@ -11,6 +11,7 @@
 
 namespace moehub {
 
+class SampleTray;
 class ThreadPool;
 class ScriptedGuesses;
 
@@ -35,7 +36,8 @@ struct EngineContext {
   EngineMachine machine;
   uint64_t seed = 0;  // differs between lanes and between boots
   uint64_t model_fingerprint = 0;
-  uint32_t hubs = 1;  // the hub lanes of all the group's coordinators
+  uint32_t hubs = 1;              // the hub lanes of all the group's coordinators
+  SampleTray* samples = nullptr;  // or its work is not audited
 };
 
 }  // namespace moehub

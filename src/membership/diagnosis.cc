@@ -7,6 +7,7 @@
 #include <fmt/ranges.h>
 
 #include "base/quantile.h"
+#include "membership/conviction_news.h"
 #include "membership/fatal_losses.h"
 
 namespace moehub {
@@ -181,7 +182,7 @@ std::vector<std::string> find_pending_changes(const GroupView& view) {
 }
 
 std::vector<std::string> find_risks(const GroupView& view) {
-  std::vector<std::string> risks;
+  std::vector<std::string> risks = tell_of_convictions(view);
   if (!view.missing_parts().empty() && view.has_workers()) risks.push_back(view.missing_coverage());
   if (!view.sees_majority()) risks.emplace_back("most coordinators are unreachable");
   std::vector<PartId> fragile;

@@ -9,6 +9,7 @@
 
 #include "model/config.h"
 #include "plan/cluster_config.h"
+#include "protocol/convictions.h"
 #include "protocol/key_facts.h"
 #include "protocol/membership.h"
 #include "protocol/roster.h"
@@ -104,6 +105,8 @@ class GroupView {
   const Member* proposer() const;
   // Empty if the group would still serve without `member` and the nodes that are `about_to_drain`.
   std::string why_needed(const Member& member, const std::vector<NodeId>& about_to_drain = {}) const;
+
+  std::vector<Conviction> convictions;
 
  private:
   Member& add(const NodeConfig& node, Micros now);

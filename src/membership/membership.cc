@@ -69,6 +69,9 @@ class Membership::Impl {
     envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
     envelope.handle<NodeReport>([&](const NodeReport& report) { on_report(from.node(), report); });
     envelope.handle<NodeFacts>([&](const NodeFacts& facts) { facts_ = facts; });
+    envelope.handle<Convictions>([&](Convictions& kept) {
+      if (from == transport_.self()) view.convictions = std::move(kept.all);
+    });
     envelope.handle<LinkVerdict>([&](const LinkVerdict& verdict) {
       if (Member* member = view.find(verdict.node)) member->refusal = verdict.refusal;
     });

@@ -8,6 +8,7 @@
 
 #include "base/byte_text.h"
 #include "membership/budget_json.h"
+#include "membership/conviction_news.h"
 #include "membership/diagnosis.h"
 #include "plan/config_keys.h"
 #include "plan/cost_model.h"
@@ -101,6 +102,7 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"disk_damaged_at", report.coordinator.damaged_wall / kSecond},
           {"flipped_bits", member.heard ? Json(last_told.flipped_bits) : Json()},
           {"flipped_bit_at", member.heard ? Json(last_told.flipped_wall / kSecond) : Json()},
+          {"miscomputed_at", miscomputed_at(member, view) / kSecond},
           {"safe_to_stop", is_safe_to_stop(member, view)}};
 }
 

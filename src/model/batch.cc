@@ -124,6 +124,17 @@ void Batch::add_partials(std::span<const Partial> partials) {
   });
 }
 
+std::span<const int32_t> Batch::received(size_t row) const {
+  if (row >= has_received_.size() || !has_received_[row]) return {};
+  return {received_[row], config_.hidden};
+}
+
+void Batch::set_received(size_t row, std::span<const int32_t> sum) {
+  received_.reshape(places_.size(), config_.hidden);
+  has_received_[row] = !sum.empty();
+  std::ranges::copy(sum, received_[row]);
+}
+
 void Batch::finish_layer() {
   Chain chain(pool_);
   compact_rows(chain);

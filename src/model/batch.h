@@ -69,6 +69,9 @@ class Batch {
   // They are an ExpertBatch's, and their rows all differ.
   void add_partials(std::span<const Partial> partials);
   void add_partial(uint32_t row, ByteView sum) { add_partials(std::array{Partial{row, sum}}); }
+  // The sum of a row's partials in this layer, or nothing if it has had none.
+  std::span<const int32_t> received(size_t row) const;
+  void set_received(size_t row, std::span<const int32_t> sum);
 
   // Has idle threads fetch the weights with which that layer begins.
   void expect(const LayerWeights& weights) const;
@@ -194,6 +197,9 @@ class ExpertBatch {
   // choices.
   void add_row(ByteView input, std::span<const Choice> choices);
   size_t rows() const { return sources_.size(); }
+  ByteView input(size_t row) const { return {sources_[row], expert_input_bytes(config_)}; }
+  // Filled up with an expert that no model has.
+  std::span<const Choice> choices(size_t row) const { return {choices_[row], choices_.width()}; }
   // Sums those of each row's choices that `shards` hold, which are of one layer and do not overlap. The
   // caller checks with holds() that none is left out.
   void run(ExpertShards shards);

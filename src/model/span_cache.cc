@@ -17,6 +17,16 @@ uint8_t write_rows(const auto& cache, uint32_t from, uint32_t to, const uint8_t*
   return parity;
 }
 
+// Moves `row` past them, and returns their parity.
+uint8_t read_rows(const auto& cache, uint32_t from, uint32_t to, uint8_t*& row) {
+  const uint8_t* const first = row;
+  uint8_t parity = 0;
+  for (uint32_t position = from; position < to; ++position, row += cache.shape.row_bytes())
+    parity ^= cache.read(position, row);
+  if (!SealedRows{{first, row}, parity}.is_intact()) cache.report_flip(from, to, "in copying them");
+  return parity;
+}
+
 void check_placed(uint8_t parity, uint8_t sealed_with, uint32_t from, uint32_t to) {
   if (parity != sealed_with)
     report_flipped_bit(
@@ -96,15 +106,19 @@ SealedRows SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_l
   out.resize(start + (to - from) * row_bytes(with_window_layers));
   uint8_t* row = out.data() + start;
   SealedRows all{ByteView(out).subspan(start)};
-  for_each_head(with_window_layers, [&](const auto& cache) {
-    const uint8_t* const first = row;
-    uint8_t parity = 0;
-    for (uint32_t position = from; position < to; ++position, row += cache.shape.row_bytes())
-      parity ^= cache.read(position, row);
-    if (!SealedRows{{first, row}, parity}.is_intact()) cache.report_flip(from, to, "in copying them");
-    all.parity ^= parity;
-  });
+  for_each_head(with_window_layers,
+                [&](const auto& cache) { all.parity ^= read_rows(cache, from, to, row); });
   return all;
+}
+
+void SpanCache::export_layer(uint32_t layer, uint32_t from, uint32_t to, Bytes& out) {
+  MOEHUB_CHECK(from <= to && to <= capacity_);
+  place_imported();
+  const size_t start = out.size();
+  out.resize(start + (to - from) * row_shape(layer).bytes());
+  uint8_t* row = out.data() + start;
+  for (uint16_t kv_head = 0; kv_head < row_shape(layer).kv_heads; ++kv_head)
+    with_cache(column(layer), kv_head, [&](const auto& cache) { read_rows(cache, from, to, row); });
 }
 
 bool SpanCache::has_sound_exponents(ByteView rows) const {

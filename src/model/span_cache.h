@@ -45,6 +45,8 @@ class SpanCache {
   // Appends positions [from, to) of the full layers, and of the window layers if asked, to `out`.
   // Needs from <= to <= capacity(). The result is a view of what it appended.
   SealedRows export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out);
+  // The same for one layer, as a cache of only that layer would export it.
+  void export_layer(uint32_t layer, uint32_t from, uint32_t to, Bytes& out);
   // False, with nothing changed, if the range is past the capacity or `rows` cannot be an export of it.
   [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, SealedRows sealed);
   // The same for one head of one layer.

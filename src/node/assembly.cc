@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/audit/auditor.h"
+
 namespace moehub {
 namespace {
 
@@ -10,7 +12,7 @@ uint64_t seed_for(const NodeSpec& spec, const Transport& transport, uint64_t pur
 }
 
 EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport, LinkDelays& delays,
-                             const EngineMachine& machine) {
+                             SampleTray& samples, const EngineMachine& machine) {
   const Settings& settings = spec.config.settings;
   const size_t coordinators = spec.config.coordinators(spec.self().group).size();
   return {spec.model,
@@ -22,7 +24,8 @@ EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& tran
           machine,
           seed_for(spec, transport, 0),
           spec.model_fingerprint,
-          static_cast<uint32_t>(std::max<size_t>(1, coordinators * settings.hub_lanes))};
+          static_cast<uint32_t>(std::max<size_t>(1, coordinators * settings.hub_lanes)),
+          &samples};
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
@@ -51,17 +54,26 @@ std::vector<NodeId> witnessed_by(const NodeSpec& spec, const ClusterConfig& late
 
 }  // namespace
 
+Tampering& tampering_of_this_program() {
+  static Tampering tampering;
+  return tampering;
+}
+
 WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
                            WitnessDisk& witness_disk, const EngineMachine& machine)
     : spec_(spec),
       loader_(loader),
       holdings_(spec.layout),
       delays_(clock, transport),
-      context_(engine_context(spec, clock, transport, delays_, machine)),
+      samples_(seed_for(spec, transport, 3), spec.tampering),
+      context_(engine_context(spec, clock, transport, delays_, samples_, machine)),
+      auditor_(make_auditor(context_, holdings_)),
       head_(make_head_server(context_, holdings_)),
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
       agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)),
+      book_(
+          spec.config, spec.convictions, [this] { agent_.drain(); }, clock, transport, spec.seed),
       witness_(spec.self().group, witnessed_by(spec, spec.config), witness_disk, clock, transport) {
   leave_the_rest_for_caches();
 }
@@ -122,7 +134,9 @@ HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, c
                      const Tokenizer* tokenizer, const EngineMachine& machine)
     : holdings_(spec.layout),
       delays_(clock, transport),
-      context_(engine_context(spec, clock, transport, delays_, machine)),
+      samples_(seed_for(spec, transport, 3), spec.tampering),
+      context_(engine_context(spec, clock, transport, delays_, samples_, machine)),
+      auditor_(make_auditor(context_, holdings_)),
       hub_(make_hub(context_, weights.head, tokenizer)) {
   if (!weights.span) return;
   const uint64_t weight_bytes = HeadWeights::bytes_for(spec.model) + bytes_of(spec.model, *weights.span);
@@ -132,14 +146,15 @@ HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, c
 }
 
 std::vector<Actor*> HubActors::actors() {
-  if (runner_) return {hub_.get(), runner_.get(), &delays_};
-  return {hub_.get(), &delays_};
+  if (runner_) return {auditor_.get(), hub_.get(), runner_.get(), &delays_};
+  return {auditor_.get(), hub_.get(), &delays_};
 }
 
 ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& transport, Store& store)
     : membership_(spec.config, spec.model, spec.layout, clock, transport, seed_for(spec, transport, 1),
                   spec.link_bytes),
       coordinator_(spec.config, spec.model, spec.model_fingerprint, clock, transport, store, membership_,
-                   seed_for(spec, transport, 2), spec.takeover, spec.newest_format) {}
+                   seed_for(spec, transport, 2), spec.takeover, spec.newest_format),
+      book_(spec.config, spec.convictions, [this] { membership_.drain(); }, clock, transport, spec.seed) {}
 
 }  // namespace moehub

@@ -12,12 +12,17 @@
 
 #include "coordinator/coordinator.h"
 #include "engine/actors.h"
+#include "engine/audit/sample_tray.h"
+#include "membership/conviction_book.h"
 #include "membership/membership.h"
 #include "membership/worker_agent.h"
 #include "streams/replication/counter_witness.h"
 #include "streams/store/store.h"
 
 namespace moehub {
+
+// Nothing in moehub sets it. The tests link a program of their own that does.
+Tampering& tampering_of_this_program();
 
 struct NodeSpec {
   ClusterConfig config;  // from as_run_by(), so with the cut of `layout`
@@ -31,6 +36,8 @@ struct NodeSpec {
   // Written to other nodes so far.
   std::function<uint64_t()> link_bytes = [] { return uint64_t{0}; };
   uint32_t newest_format = kNewestFormat;  // of the stream store; the simulator's upgrades raise it
+  ConvictionHost convictions;
+  Tampering tampering = tampering_of_this_program();
 
   const NodeConfig& self() const { return *config.find(name); }
 };
@@ -56,7 +63,7 @@ class WorkerActors final : private PartHost {
 
   // In the order in which to poll them.
   std::vector<Actor*> actors() {
-    return {&agent_, head_.get(), experts_.get(), runner_.get(), &witness_, &delays_};
+    return {&book_, &agent_, auditor_.get(), head_.get(), experts_.get(), runner_.get(), &witness_, &delays_};
   }
   void reconfigure(const ClusterConfig& config);
   WorkerAgent& agent() { return agent_; }
@@ -80,11 +87,14 @@ class WorkerActors final : private PartHost {
   PartId loading_ = 0;
   std::string fault_;
   LinkDelays delays_;
+  SampleTray samples_;
   const EngineContext context_;
+  std::unique_ptr<Actor> auditor_;
   std::unique_ptr<Actor> head_;
   std::unique_ptr<Actor> experts_;
   std::unique_ptr<Actor> runner_;
   WorkerAgent agent_;
+  ConvictionBook book_;
   CounterWitness witness_;
 };
 
@@ -109,7 +119,9 @@ class HubActors {
  private:
   Holdings holdings_;
   LinkDelays delays_;
+  SampleTray samples_;
   const EngineContext context_;
+  std::unique_ptr<Actor> auditor_;
   std::unique_ptr<Actor> hub_;
   std::unique_ptr<Actor> runner_;
 };
@@ -119,13 +131,14 @@ class ControlActors {
  public:
   ControlActors(const NodeSpec& spec, Clock& clock, Transport& transport, Store& store);
 
-  std::vector<Actor*> actors() { return {&coordinator_, &membership_}; }
+  std::vector<Actor*> actors() { return {&book_, &coordinator_, &membership_}; }
   Membership& membership() { return membership_; }
   Coordinator& coordinator() { return coordinator_; }
 
  private:
   Membership membership_;
   Coordinator coordinator_;
+  ConvictionBook book_;
 };
 
 }  // namespace moehub

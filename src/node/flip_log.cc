@@ -19,17 +19,16 @@ namespace {
 constexpr Micros kDay = 86'400 * kSecond;
 constexpr std::chrono::seconds kPatience(1);
 
-// The usual logger only queues its lines, and an exit would lose them.
-void log_at_once(const std::string& line) {
-  const std::shared_ptr<spdlog::logger> usual = spdlog::default_logger();
-  spdlog::logger(usual->name(), usual->sinks().begin(), usual->sinks().end()).error(line);
-}
-
 Result<std::string> text_of(const std::filesystem::path& path) {
   return is_absent(path) ? std::string() : read_file(path);
 }
 
 }  // namespace
+
+void log_at_once(const std::string& line) {
+  const std::shared_ptr<spdlog::logger> usual = spdlog::default_logger();
+  spdlog::logger(usual->name(), usual->sinks().begin(), usual->sinks().end()).error(line);
+}
 
 Result<std::vector<Micros>> FlipLog::read() const {
   return text_of(path_).map([](const std::string& text) {

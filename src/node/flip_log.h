@@ -31,6 +31,9 @@ class FlipLog {
   std::filesystem::path path_;
 };
 
+// The usual logger only queues its lines, and an exit would lose them.
+void log_at_once(const std::string& line);
+
 bool has_three_in_a_day(std::span<const Micros> flips);
 
 }  // namespace moehub

@@ -22,6 +22,7 @@
 #include "model/self_test.h"
 #include "model/span_cache.h"
 #include "node/config_watch.h"
+#include "node/conviction_files.h"
 #include "node/detached.h"
 #include "node/early_supply.h"
 #include "node/flip_log.h"
@@ -195,6 +196,7 @@ class Node {
         .and_then([&](DataDirLock lock) {
           lock_ = std::move(lock);
           count_flipped_bits(FlipLog(self.data_dir));
+          spec_.convictions = open_conviction_files(self.data_dir);
           return self.role == Role::kCoordinator ? read_takeover(cluster_file_, self.group) : uint64_t{0};
         })
         .and_then([&](uint64_t takeover) {

@@ -2,6 +2,7 @@
 #include <optional>
 
 #include "api/monitor.h"
+#include "base/probe.h"
 #include "base/wiping.h"
 #include "kernels/topology.h"
 #include "node/background_loader.h"
@@ -37,6 +38,8 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   add("cache_bytes", "Attention cache leased to streams", holdings.cache_leased_bytes);
   add("cache_capacity_bytes", "Memory left for attention caches", holdings.cache_capacity_bytes);
   add("checkpoint_bytes", "Attention cache kept on disk", holdings.checkpoint_bytes);
+  add("audited_samples_total", "Samples of its work that another holder has repeated",
+      probe_counter("audit.sample_repeated"));
   add("links", "Open links to other nodes", traffic.links);
   add("link_sent_bytes_total", "Bytes written to other nodes", traffic.bytes_sent);
   add("link_received_bytes_total", "Bytes read from other nodes", traffic.bytes_received);

@@ -30,14 +30,20 @@ BlockName name_of_block(const BlockName& before, std::span<const Token> tokens) 
   return name_of(Hashed::kBlock, before, tokens);
 }
 
-BlockNames::BlockNames(uint64_t model_fingerprint, const SharingScope& scope)
+std::vector<BlockName> in_era(std::vector<BlockName> names, uint64_t era) {
+  for (BlockName& name : names) name = in_era(name, era);
+  return names;
+}
+
+BlockNames::BlockNames(uint64_t model_fingerprint, const SharingScope& scope, uint64_t era)
     : last_(scope.team.empty() ? name_of(Hashed::kOwner, model_fingerprint, scope.owner, scope.cache_salt)
-                               : name_of(Hashed::kTeam, model_fingerprint, scope.team, scope.cache_salt)) {}
+                               : name_of(Hashed::kTeam, model_fingerprint, scope.team, scope.cache_salt)),
+      era_(era) {}
 
 void BlockNames::extend(std::span<const Token> tokens) {
   while ((names_.size() + 1) * kBlockRows <= tokens.size()) {
     last_ = name_of_block(last_, tokens.subspan(names_.size() * kBlockRows, kBlockRows));
-    names_.push_back(last_);
+    names_.push_back(in_era(last_, era_));
   }
 }
 

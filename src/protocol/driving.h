@@ -95,8 +95,8 @@ struct TokenMade {
   StreamId id;
   uint32_t index = 0;
   Token token = 0;
-  Finish finish = Finish::kNone;
-  uint64_t driver = 0;  // of its start
+  Finish finish = Finish::kNone;  // kDiverged comes without a token: a saved one has proved wrong
+  uint64_t driver = 0;            // of its start
 };
 
 // One batch's tokens. For each start they come in index order, without gaps.

@@ -41,6 +41,7 @@ struct Permit {
   Micros created_wall = 0;
   bool flex = false;
   GuessPrices prices;
+  uint64_t era = 0;  // as in BlockNames
 
   uint32_t length() const { return text_from + text.size(); }
 };

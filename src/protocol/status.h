@@ -46,6 +46,7 @@ struct StatusQuery {
 //             "cache_capacity_bytes": 2, "step_us": 310 (recent queue plus compute), "slow": false,
 //             "disk_damaged": false, "disk_damaged_at": 0 (the Unix time at which damage was last found),
 //             "flipped_bits": 0 | null, "flipped_bit_at": 0 | null (of the last; both as it last told them),
+//             "miscomputed_at": 0 (the Unix time at which an audit last went against it),
 //             "safe_to_stop": true, "version": "0.7.0" | null, "model_fingerprint": "16 digits" | null,
 //             "refused": "why" | null, "awaits_restart": ["retention_s"], "config_error": "why" | null}],
 //  "parts": [{"id": 0, "kind": "span" | "shard", "layers": [0, 9], "experts": [0, 127] | null,

@@ -15,6 +15,7 @@ tests:
       - {series: 'moehub_node_disk_damaged{node="c1"}', values: 0x20}
       - {series: 'moehub_node_disk_damaged_timestamp_seconds{node="c1"}', values: 0x20}
       - {series: 'moehub_node_flipped_bit_timestamp_seconds{node="w0"}', values: 0x20}
+      - {series: 'moehub_node_miscomputed_timestamp_seconds{node="w0"}', values: 0x20}
       - {series: 'moehub_api_errors_total{code="stalled"}', values: 4x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.01"}', values: 0+999x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
@@ -35,6 +36,7 @@ tests:
       - {series: 'moehub_node_disk_damaged{node="c1"}', values: 1x20}
       - {series: 'moehub_node_disk_damaged_timestamp_seconds{node="c1"}', values: 60x20}
       - {series: 'moehub_node_flipped_bit_timestamp_seconds{node="w1"}', values: 60x20}
+      - {series: 'moehub_node_miscomputed_timestamp_seconds{node="w1"}', values: 60x20}
       - {series: 'moehub_api_errors_total{code="stalled"}', values: 0+1x20}
       - {series: 'moehub_api_errors_total{code="diverged"}', values: 0x15 1x4}
       - {series: 'moehub_api_errors_total{code="overloaded"}', values: 0+60x20}
@@ -42,7 +44,7 @@ tests:
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.1"}', values: 0+1000x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 14}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 15}]}
 
   - name: flipped bits, of which the coordinator forgets those of a node that stays down
     interval: 5m

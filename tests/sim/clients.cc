@@ -51,14 +51,16 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
 }
 
 void Clients::on_sent(Address to, const Envelope& envelope) {
-  envelope.handle<OnBehalf>(
-      [&](const OnBehalf& wrapped) { on_sent(to, {envelope.from, wrapped.kind, wrapped.body}); });
+  envelope.handle<OnBehalf>([&](const OnBehalf& wrapped) {
+    on_sent(to, {envelope.from, wrapped.kind, wrapped.body});
+  });
   envelope.handle<Submit>([&](const Submit& submit) { note_attempt(to.node(), submit); });
   envelope.handle<Opened>(
       [this](const Opened& opened) { check_request(users_.at(opened.id), opened.request); });
   envelope.handle<Erase>([this](const Erase& erase) { note_erase_sent(erase); });
-  envelope.handle<ListBegan>(
-      [&](const ListBegan& began) { being_charged_[{envelope.from, began.reader}] = &users_.at(began.id); });
+  envelope.handle<ListBegan>([&](const ListBegan& began) {
+    being_charged_[{envelope.from, began.reader}] = &users_.at(began.id);
+  });
   envelope.handle<Ended>([&](const Ended& ended) {
     if (const auto charged = being_charged_.extract({to, ended.reader}))
       charged.mapped()->list_charged = true;
@@ -86,7 +88,11 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
 
 Clients::User& Clients::make_user(GroupId group) {
   const StreamId id = StreamId{dice_.bits(), dice_.bits()}.in_group(group);
-  return users_[id] = {.id = id, .sample = dice_.between(0, Workload::kFirstLongSample - 1), .owner = 2};
+  return users_[id] = {.id = id,
+                       .sample = dice_.between(0, Workload::kFirstLongSample - 1),
+                       .owner = 2,
+                       .miscomputed = cluster_.has_spoiled_rows,
+                       .may_end_from = cluster_.has_spoiled_rows ? cluster_.network.now() : kNever};
 }
 
 void Clients::add_user(bool of_leaving_owner) {

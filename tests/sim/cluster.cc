@@ -91,6 +91,9 @@ void SimCluster::start(SimNode& node) {
   process.spec = {
       node.own_file.value_or(scenario.config), scenario.layout, workload.model(), 1, node.name, dice.bits()};
   process.spec.newest_format = installed_format;
+  process.spec.tampering = node.tampering;
+  process.spec.convictions = node.convictions;
+  process.spec.convictions.save = [&node](const Convictions& kept) { node.convictions.saved = kept.all; };
   if (scenario.changing_settings && node.is_coordinator) {
     Settings& settings = process.spec.config.settings;
     for (Micros* setting : {&settings.deadline, &settings.retention})

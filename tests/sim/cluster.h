@@ -77,6 +77,8 @@ struct SimNode {
   // It has been current since its host's boot, and its disk has come to no harm since.
   bool is_proved = false;
   MemoryWitnessDisk witness_disk;
+  ConvictionHost convictions;
+  Tampering tampering;
   MemoryCheckpointDisk checkpoints;
   std::map<uint32_t, MemoryCheckpointDisk> hub_checkpoints;  // in the per-layer layout
   std::vector<std::map<std::string, Bytes>> backups;         // of `disk`, or of a worker's `checkpoints`
@@ -159,6 +161,7 @@ class SimCluster {
   std::function<void(SimNode&)> on_coordinator_crash;
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
+  bool has_spoiled_rows = false;                                            // that a new stream may meet
   bool disk_was_damaged = false;
   Micros disk_damaged_until = 0;  // kNever while one is
   Micros slow_peer_delay = 0;     // the longest so far; by that much its peers' clocks look slow to it

@@ -60,7 +60,7 @@ T& shared_zeroed() {
 
 void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& what) {
   ++progress.failures;
-  fmt::print("FAILED moehub_sim {}{}{}{}{}{}--replay {}: {}\n",
+  fmt::print("FAILED moehub_sim {}{}{}{}{}{}{}--replay {}: {}\n", options.sim.bad_core ? "--bad-core " : "",
              options.sim.changing_groups ? "--changing-groups " : "",
              options.sim.scenario.is_healthy ? "--healthy " : "",
              options.sim.scenario.has_large_experts ? "--large-experts " : "",
@@ -150,6 +150,7 @@ int run(int argc, char** argv) {
                "Also suspend machines, jump monotonic clocks and use a key twice");
   app.add_flag("--large-experts", options.sim.scenario.has_large_experts,
                "Schedule every seed as for large experts; default one in six");
+  app.add_flag("--bad-core", options.sim.bad_core, "Also give one node a core that miscomputes");
   app.add_flag("--changing-groups", options.sim.changing_groups,
                "Instead add, switch and remove groups, with a cluster file for each node");
   app.add_flag("--healthy", options.sim.scenario.is_healthy,

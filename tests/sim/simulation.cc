@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "sim/bad_core.h"
 #include "sim/changing_groups.h"
 #include "sim/faults.h"
 
@@ -32,7 +33,8 @@ class Simulation {
       : long_faults_(options.long_faults),
         cluster_(workload, seed, options.scenario, options.verbose),
         clients_(cluster_),
-        faults_(cluster_, clients_, long_faults_) {}
+        faults_(cluster_, clients_, long_faults_),
+        bad_core_(cluster_, options.bad_core) {}
 
   Verdict run() {
     cluster_.scenario.is_healthy ? run_without_faults() : run_with_faults();
@@ -62,6 +64,7 @@ class Simulation {
     if (long_faults_ && !dice_.one_in(4))
       network_.run_for(std::max<Micros>(0, faults_.busy_until() - network_.now()));
     faults_.heal();
+    bad_core_.demand_conviction([this] { run_burst(); });
     if (dice_.one_in(4)) faults_.hinder_workers();
     if (dice_.one_in(2)) faults_.hinder_groups();
     clients_.audit();
@@ -132,7 +135,8 @@ class Simulation {
           return node->process && node->disk_new;
         });
     // Only the absent disk can say which of two versions of a miscomputed stream was saved.
-    const bool needs_nobody = cluster_.has_proved_majority() && cluster_.scenario.broken_machines == 0;
+    const bool needs_nobody =
+        cluster_.has_proved_majority() && cluster_.scenario.broken_machines == 0 && !bad_core_.is_there();
     if (!all_up && !needs_nobody && (!all_intact || clients_.only_votes_are_awaited())) {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
       clients_.note_declared_loss();
@@ -268,6 +272,7 @@ class Simulation {
   SimNetwork& network_ = cluster_.network;
   Clients clients_;
   Faults faults_;
+  BadCore bad_core_;
 };
 
 }  // namespace

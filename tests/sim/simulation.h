@@ -17,6 +17,7 @@ struct Verdict {
 struct SimOptions {
   bool verbose = false;
   bool changing_groups = false;
+  bool bad_core = false;
   bool long_faults = false;  // suspensions, jumps of monotonic clocks, and a key that is used twice
   ScenarioOptions scenario;
 };

@@ -1,6 +1,7 @@
 #include "engine/experts/expert_job.h"
 
 #include "base/zones.h"
+#include "engine/audit/samples.h"
 #include "engine/experts/ticks.h"
 
 namespace moehub {
@@ -28,6 +29,7 @@ bool ExpertJob::run_slice() {
   weights_.clear();
   for (const HeldShard& shard : shards) weights_.push_back(shard.weights.get());
   batch_.run(weights_);
+  sample_experts(context_, calls.front().call.layer, batch_);
   busy_us_ = context_.clock.now() - began_;
   return true;
 }

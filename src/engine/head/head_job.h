@@ -48,7 +48,7 @@ class HeadJob final : public Job {
   // Calls task(request, index) for every index below count(request).
   void for_each(const auto& count, const auto& task);
 
-  const Clock& clock_;
+  const EngineContext& context_;
   const Kernels& kernel_;
   uint32_t width_;
   ThreadPool* pool_;

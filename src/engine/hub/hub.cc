@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "engine/actors.h"
 #include "engine/guess/acceptance.h"
@@ -13,6 +15,7 @@
 #include "engine/hub/token_maker.h"
 #include "engine/hub/trial_steps.h"
 #include "engine/waits.h"
+#include "protocol/convictions.h"
 #include "protocol/experts.h"
 
 namespace moehub {
@@ -56,12 +59,14 @@ class Hub final : public Actor {
     if (trials_.take(envelope, now_)) return;
     if (envelope.read(done_)) return on_batch_done();
     if (tokens_.take(envelope)) return;
-    survey_.on_message(envelope, now_);
+    survey_.on_message(envelope, era_.number, now_);
+    envelope.handle<Convictions>(
+        [&](const Convictions& convictions) { enter(CacheEra::after(convictions)); });
     envelope.handle<Allowance>([&](const Allowance& allowance) { sender_.allow(allowance, now_); });
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
     envelope.handle<FindRoom>([&](const FindRoom& request) {
       if (streams_.find(request.id)) return context_.transport.send(control_, RoomFound{request.id});
-      room_finder_.find(request, now_);
+      room_finder_.find(request, era_.number, now_);
     });
     envelope.handle<Reserved>([&](const Reserved& answer) { room_finder_.on_reserved(from, answer, now_); });
     envelope.handle<PrefixesHeld>([&](const PrefixesHeld& held) { room_finder_.on_held(from, held, now_); });
@@ -126,23 +131,25 @@ class Hub final : public Actor {
     AnswerText answer(tokenizer_, context_.config, generation);
     const AnswerLayout layout(generation);
     std::optional<RoomFinder::Found> room = room_finder_.take(start.id);
-    HubStream& stream = streams_.add(
-        {.id = start.id,
-         .generation_hash = name.generation_hash,
-         .stamp = {start.driver},
-         .has_reader = start.has_reader,
-         .owner = start.owner,
-         .precedence = start.precedence,
-         .track = room ? room->track : routes_.join(),
-         .progress_at = now_,
-         .sampling = generation.sampling,
-         .tokens = std::move(generation.prompt),
-         .answer = std::move(answer),
-         .layout = layout,
-         .created_wall = start.created_wall,
-         .block_names = {context_.model_fingerprint, {start.owner, start.team, start.cache_salt}},
-         .search = {.may_have_rows = !start.fresh,
-                    .longest_prefix = start.cached_tokens.value_or(UINT32_MAX)}});
+    HubStream& stream =
+        streams_.add({.id = start.id,
+                      .generation_hash = name.generation_hash ^ era_.number,
+                      .stamp = {start.driver},
+                      .has_reader = start.has_reader,
+                      .owner = start.owner,
+                      .precedence = start.precedence,
+                      .track = room ? room->track : routes_.join(),
+                      .progress_at = now_,
+                      .sampling = generation.sampling,
+                      .tokens = std::move(generation.prompt),
+                      .answer = std::move(answer),
+                      .layout = layout,
+                      .created_wall = start.created_wall,
+                      .block_names = {context_.model_fingerprint,
+                                      {start.owner, start.team, start.cache_salt},
+                                      era_.number},
+                      .search = {.may_have_rows = !start.fresh,
+                                 .longest_prefix = start.cached_tokens.value_or(UINT32_MAX)}});
     if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
     stream.room = growth;
@@ -153,12 +160,29 @@ class Hub final : public Actor {
       generation.extras->grammar = Bytes();
       stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
     }
-    for (const Token token : layout.answer_in(start.tokens)) {
+    std::vector<Token> saved = layout.answer_in(start.tokens);
+    if (era_.number != 0 && start.created_wall <= era_.began_wall + context_.settings.max_clock_skew) {
+      stream.words -= saved.size() * layout.entry_words();
+      stream.doubted = std::exchange(saved, {});
+    }
+    for (const Token token : saved) {
       stream.answer.push_for_finish(token);
       if (stream.matcher) stream.matcher->push(token);
       stream.tokens.push_back(token);
     }
     recovery_.locate(stream, now_);
+  }
+
+  // Any row that the group has may be wrong. Each stream's driver starts it again, with rows of the new era.
+  void enter(CacheEra era) {
+    if (std::exchange(era_, era).number == era.number) return;
+    std::vector<HubStream*> running;
+    streams_.for_each([&](HubStream& stream) { running.push_back(&stream); });
+    for (HubStream* stream : running) {
+      spdlog::warn("checking stream {}, which a machine may have miscomputed", stream->id.to_string());
+      context_.transport.send(control_, Superseded{stream->id, stream->stamp.driver});
+      drop(*stream);
+    }
   }
 
   void drop(HubStream& stream) {
@@ -367,6 +391,7 @@ class Hub final : public Actor {
   RoomFinder room_finder_;
   RowSurvey survey_;
   Recovery recovery_;
+  CacheEra era_;
   uint32_t routes_version_ = 0;
   Micros piece_done_at_ = 0;
   Micros renew_at_ = 0;

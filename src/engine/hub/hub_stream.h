@@ -70,6 +70,9 @@ struct HubStream {
   Route route;
   Sampling sampling;
   std::vector<Token> tokens;  // the prompt, then the answer so far
+  // The saved answer, if it is from an earlier CacheEra. It is made again and compared before the stream goes
+  // on.
+  std::vector<Token> doubted;
   AnswerText answer;
   AnswerLayout layout;
   uint32_t words = 0;  // of its record, saved or sent to be

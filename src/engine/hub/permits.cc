@@ -66,7 +66,8 @@ bool Permits::grant(HubStream& stream, uint32_t until, const GuessPrices& prices
                                  .last_block = stream.block_names.last(),
                                  .created_wall = stream.created_wall,
                                  .flex = stream.precedence.flex,
-                                 .prices = prices});
+                                 .prices = prices,
+                                 .era = stream.block_names.era()});
   return true;
 }
 

@@ -27,20 +27,21 @@ RoomFinder::RoomFinder(const EngineContext& context, RouteTable& routes, RunnerW
                        SharedPrompts& prompts)
     : context_(context), routes_(routes), watch_(watch), prompts_(prompts), random_(context.seed) {}
 
-void RoomFinder::find(const FindRoom& request, Micros now) {
+void RoomFinder::find(const FindRoom& request, uint64_t era, Micros now) {
   const auto [entry, is_new] = searches_.try_emplace(request.id);
   Search& search = entry->second;
   if (search.phase == Search::Phase::kFound) tell(search, true);
   if (!is_new) return;
   const SharingScope scope{request.owner, request.team, request.cache_salt};
   const RoomGrowth growth(request.generation, context_.config);
-  search.request = {.name = CacheName::of(request.id, request.generation),
-                    .capacity = growth.first_capacity(),
-                    .turn = request.turn,
-                    .may_displace_mirrors = request.may_displace_mirrors,
-                    .flex = request.flex,
-                    .final_capacity = growth.final_capacity(),
-                    .names = reusable_blocks(context_.model_fingerprint, scope, request.generation)};
+  search.request = {
+      .name = CacheName::of(request.id, request.generation),
+      .capacity = growth.first_capacity(),
+      .turn = request.turn,
+      .may_displace_mirrors = request.may_displace_mirrors,
+      .flex = request.flex,
+      .final_capacity = growth.final_capacity(),
+      .names = in_era(reusable_blocks(context_.model_fingerprint, scope, request.generation), era)};
   search.priority = request.priority;
   search.owner = request.owner;
   search.track = routes_.join();

@@ -25,7 +25,7 @@ class RoomFinder {
 
   RoomFinder(const EngineContext& context, RouteTable& routes, RunnerWatch& watch, SharedPrompts& prompts);
 
-  void find(const FindRoom& request, Micros now);
+  void find(const FindRoom& request, uint64_t era, Micros now);
   void on_reserved(Address from, const Reserved& answer, Micros now);
   void on_held(Address from, const PrefixesHeld& held, Micros now);
   void give_up(const StreamId& id);

@@ -1,16 +1,17 @@
 #include "engine/hub/row_survey.h"
 
 #include "engine/waits.h"
+#include "protocol/block_names.h"
 
 namespace moehub {
 
-void RowSurvey::on_message(const Envelope& envelope, Micros now) {
+void RowSurvey::on_message(const Envelope& envelope, uint64_t era, Micros now) {
   envelope.handle<AskRows>([&](AskRows& ask) {
     surveys_[ask.question] = {.wanted_blocks = static_cast<uint32_t>(ask.names.size()),
                               .doubt_at = now + waits::kLocateRepeat,
                               .give_up_at = now + patience_for_rows(ask.names.size()),
                               .unanswered = routes_.runners()};
-    const OfferRows question{ask.question, std::move(ask.names)};
+    const OfferRows question{ask.question, in_era(std::move(ask.names), era)};
     for (const Address runner : routes_.runners()) transport_.send(runner, question);
   });
   envelope.handle<RowsOffered>([&](const RowsOffered& answer) { on_offered(envelope.from, answer); });

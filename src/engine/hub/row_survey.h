@@ -14,7 +14,7 @@ class RowSurvey {
   RowSurvey(const EngineContext& context, const RouteTable& routes, RunnerWatch& watch)
       : transport_(context.transport), routes_(routes), watch_(watch) {}
 
-  void on_message(const Envelope& envelope, Micros now);
+  void on_message(const Envelope& envelope, uint64_t era, Micros now);
   // Returns when to be called again.
   Micros poll(Micros now);
 

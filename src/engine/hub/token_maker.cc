@@ -176,21 +176,18 @@ bool TokenMaker::hand_over(const Row& row, const Guess* guess, std::span<const u
     to_draw_.emplace_back(row).is_redraw = true;
     return false;
   }
-  // An earlier driver may have saved the start of it.
-  for (const uint32_t word : entry.subspan(stream->words % entry.size()))
-    made_.tokens.push_back({stream->id, stream->words++, word, Finish::kNone, stream->stamp.driver});
   if (row.position < stream->prompt_length) {
+    add_words(*stream, entry);
     scored_at_ = now;
     return false;
   }
 
   const Token token = entry.back();
-  made_.tokens.back().finish = stream->answer.push_for_finish(token);
-  ++report_.tokens;
+  const Finish finish =
+      stream->made() < stream->doubted.size() ? compare(*stream, token) : pass_on(*stream, entry);
   if (stream->decoding && row.guessed == 0) report_.sample_us += now - row.queued_at;
   if (stream->matcher) stream->matcher->push(token);
   stream->tokens.push_back(token);
-  const Finish finish = made_.tokens.back().finish;
   if (finish != Finish::kNone || !guess || !is_borne_out(*guess, row.guessed + 1, stream->tokens)) {
     stream->guess.reset();
     callbacks_.on_token(*stream, finish, now);
@@ -205,9 +202,38 @@ bool TokenMaker::hand_over(const Row& row, const Guess* guess, std::span<const u
   return true;
 }
 
+// An earlier driver may have saved the start of it.
+void TokenMaker::add_words(HubStream& stream, std::span<const uint32_t> entry) {
+  for (const uint32_t word : entry.subspan(stream.words % entry.size()))
+    made_.tokens.push_back({stream.id, stream.words++, word, Finish::kNone, stream.stamp.driver});
+}
+
+Finish TokenMaker::pass_on(HubStream& stream, std::span<const uint32_t> entry) {
+  ++report_.tokens;
+  add_words(stream, entry);
+  return made_.tokens.back().finish = stream.answer.push_for_finish(entry.back());
+}
+
+Finish TokenMaker::compare(HubStream& stream, Token token) {
+  constexpr uint32_t kTokensForAKeepAlive = 4;
+  if (token != stream.doubted[stream.made()]) {
+    // No stream has this index, so a keeper of release 0.13.1 saves nothing.
+    made_.tokens.push_back({stream.id, UINT32_MAX, 0, Finish::kDiverged, stream.stamp.driver});
+    return Finish::kDiverged;
+  }
+  MOEHUB_PROBE("audit.token_checked");
+  if (stream.made() % kTokensForAKeepAlive == 0) checked_.ids.push_back(stream.id);
+  stream.words += stream.layout.entry_words();
+  stream.answer.push_for_finish(token);
+  return Finish::kNone;
+}
+
 void TokenMaker::send_made() {
-  if (!made_.tokens.empty()) context_.transport.send(Address::of(context_.transport.self().node()), made_);
+  const Address control = Address::of(context_.transport.self().node());
+  if (!made_.tokens.empty()) context_.transport.send(control, made_);
+  if (!checked_.ids.empty()) context_.transport.send(control, checked_);
   made_.tokens.clear();
+  checked_.ids.clear();
 }
 
 }  // namespace moehub

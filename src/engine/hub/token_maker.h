@@ -63,6 +63,10 @@ class TokenMaker {
   Micros gathered_at() const;
   // True if the token bears out the guess, so that the next guessed row counts too.
   bool hand_over(const Row& row, const Guess* guess, std::span<const uint32_t> entry, Micros now);
+  void add_words(HubStream& stream, std::span<const uint32_t> entry);
+  // Each for the stream's next token.
+  Finish pass_on(HubStream& stream, std::span<const uint32_t> entry);
+  Finish compare(HubStream& stream, Token token);
   void send_made();
 
   EngineContext context_;
@@ -85,6 +89,7 @@ class TokenMaker {
   std::vector<uint32_t> words_;
   HeadReply reply_;
   TokensMade made_;
+  StreamsInLine checked_{.hub_works = true};
 };
 
 }  // namespace moehub

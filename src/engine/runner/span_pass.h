@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/zones.h"
+#include "engine/audit/samples.h"
 #include "engine/context.h"
 #include "engine/experts/dispatcher.h"
 #include "engine/holdings.h"
@@ -84,7 +85,9 @@ class SpanPass final : public Job {
     return {weights_->layers[layer_index_].layer(), rows_, exchange_.micro_batch};
   }
   void fill_batch();
+  void choose_sample();
   void end();
+  void finish_layer();
   bool nobody_reads_next_layer() const;
   void advance_with_remote_experts(Dispatcher& dispatcher);
   void begin_layer();
@@ -110,6 +113,7 @@ class SpanPass final : public Job {
   uint32_t layer_index_ = 0;
   Stage stage_ = Stage::kAttend;
   LayerExchange exchange_;
+  LayerSampling sampling_{context_};
   uint32_t rows_ = 0;
   size_t part_row_ = 0;  // in the batch
   bool has_part_ = false;

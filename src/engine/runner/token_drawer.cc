@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/zones.h"
+#include "engine/audit/samples.h"
 #include "engine/guess/acceptance.h"
 #include "engine/hub/room_growth.h"
 #include "engine/tuning.h"
@@ -129,6 +130,7 @@ bool TokenDrawer::run_slice() {
   }
   std::vector<Token> tokens(draws.size());
   sampler_.next_tokens(weights_->head, draws, tokens, takes_team ? context_.machine.pool : nullptr);
+  sample_draws(context_, draws, sampler_);
   for (size_t first_draw = 0; Finished & finished : drawing_) {
     finished.embedded.resize(finished.rows.size() * row_bytes_);
     for (uint8_t* hidden = finished.embedded.data(); Row & row : finished.rows) {
@@ -212,7 +214,7 @@ Step TokenDrawer::next_step(const Step& last, Permit& permit) const {
                   permit.flex,
                   (permit.prompt_length - 1) / kBlockRows,
                   step.position / kBlockRows,
-                  {permit.last_block}};
+                  {in_era(permit.last_block, permit.era)}};
   return step;
 }
 

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "plan/cluster_config.h"
+#include "protocol/convictions.h"
+
+namespace moehub {
+
+// What a node's process does about convictions.
+struct ConvictionHost {
+  std::vector<Conviction> saved;  // by an earlier process of this coordinator
+  std::function<void(const Convictions&)> save = [](const Convictions&) {};
+  // Of this node. It ends the process, and keeps it from starting again.
+  std::function<void(const Conviction&)> stop = [](const Conviction&) {};
+};
+
+// On every control lane, before the actors that report to others. Coordinators keep their group's
+// convictions, and tell each other and their own lanes. A node that has confessed drains, and stops once most
+// of its coordinators have saved that, since otherwise its rows could stay in use.
+class ConvictionBook final : public Actor {
+ public:
+  // `config` lists transport.self(). `boot` differs at each start.
+  ConvictionBook(const ClusterConfig& config, const ConvictionHost& host, std::function<void()> drain,
+                 const Clock& clock, Transport& transport, uint64_t boot);
+
+  void on_message(const Envelope& envelope) override;
+  Micros poll() override;
+
+ private:
+  void on_confession(const Confession& confession);
+  void keep(const Convictions& heard);
+  void tell_hubs(const auto& message);
+  bool most_have_saved() const;
+
+  const ClusterConfig& config_;
+  const ConvictionHost& host_;
+  std::function<void()> drain_;
+  const Clock& clock_;
+  Transport& transport_;
+  const Address self_;
+  const uint64_t boot_;
+  const Micros started_wall_;
+  const bool is_coordinator_;
+  Convictions kept_;
+  bool has_news_ = false;  // for its own lanes
+  Convictions own_{.wants_answer = true};
+  std::set<NodeId> have_saved_;  // all of `own_`
+  NodeId caller_ = 0;            // of the latest roll call
+};
+
+}  // namespace moehub

@@ -1,0 +1,104 @@
+"""A node that miscomputes is found and stays down, and its errors reach no later token."""
+
+import os
+import re
+from pathlib import Path
+
+import pytest
+from harness import MOEHUB, completion, moehub, wait_until
+
+BAD_CORE = Path(MOEHUB).with_name("moehub_bad_core")
+LAYER, EXPERTS, DRAW = range(3)
+ALWAYS_ALIKE = 0
+ONE_STAGE = {"layout": "mixed", "set": "spans=1", "workers": 3}
+
+
+def give_a_bad_core(cluster, node, kind, one_in):
+    cluster.wait_calm()
+    node.kill()
+    for other in cluster.serving():
+        wait_until(lambda other=other: other.states()[node.name] == "down", "the node to be missed")
+    sound_argv = node.argv
+    node.argv = [
+        "env",
+        f"MOEHUB_SPOIL_KIND={kind}",
+        f"MOEHUB_SPOIL_ONE_IN={one_in}",
+        BAD_CORE,
+        *node.argv[1:],
+    ]
+    node.restart()
+    node.argv = sound_argv
+    cluster.wait_calm()
+
+
+def prompts(max_tokens):
+    """Long enough to leave kept blocks."""
+    return [completion(seed, prompt_tokens=300, max_tokens=max_tokens) for seed in range(12)]
+
+
+def endless_streams(observer):
+    return [observer.stream(body) for body in prompts(20_000)]
+
+
+def risks(observer):
+    return "\n".join(observer.status()["at_risk"])
+
+
+def assert_right_answers(cluster, observer):
+    answers = [observer.stream(body) for body in prompts(30)]
+    expected = [answer["token_ids"] for answer in cluster.reference(prompts(30))]
+    assert [cluster.finish(answer) for answer in answers] == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "name", "kind", "one_in"),
+    [
+        ({"set": "spans=2"}, "w1", LAYER, 10),
+        ({"layout": "per-layer"}, "w1", EXPERTS, 10),
+        ({"layout": "per-layer"}, "c0", LAYER, 10),
+        (ONE_STAGE, "w1", LAYER, ALWAYS_ALIKE),
+        (ONE_STAGE, "w1", EXPERTS, 10),
+        (ONE_STAGE, "w1", DRAW, ALWAYS_ALIKE),
+    ],
+    ids=["spans", "per-layer", "coordinator", "attention", "experts", "draw"],
+)
+def test_it_is_found_and_its_streams_are_checked(start_cluster, options, name, kind, one_in):
+    cluster = start_cluster(rtt_ms=6, **options)
+    observer, node = cluster.node("c1"), cluster.node(name)
+    give_a_bad_core(cluster, node, kind, one_in)
+    node.expected_alive = False
+    streams = endless_streams(observer)
+
+    wait_until(lambda: not node.alive(), "the bad node to stop")
+    wait_until(lambda: f"{name} miscomputed" in risks(observer), "the status to name it")
+    metric = r'^moehub_node_miscomputed_timestamp_seconds{.*node="(\w+)".*} (.*)$'
+    times = re.findall(metric, observer.get("/metrics").text(), re.MULTILINE)
+    assert [blamed for blamed, time in times if float(time) > 0] == [name]
+    for stream, expected in zip(streams, cluster.reference(prompts(60)), strict=True):
+        # It may also end for a wrong token that comes after these.
+        if stream.read(60).tokens != expected["token_ids"]:
+            assert stream.read().error["code"] == "diverged"
+        observer.cancel(stream.stream_id)
+    assert_right_answers(cluster, observer)
+
+    refused = moehub(*node.argv[1:], check=False)
+    assert refused.returncode == os.EX_UNAVAILABLE and "has miscomputed" in refused.stderr
+    (node.data_dir / "miscomputed").unlink()
+    # Only the disks are left to say which blocks are spoiled.
+    for other in cluster.nodes:
+        if other is not node:
+            other.kill()
+    for other in cluster.nodes:
+        other.restart()
+    cluster.wait_calm()
+    assert_right_answers(cluster, observer)
+    assert risks(observer).count("miscomputed") == 1
+
+
+def test_two_holders_that_always_disagree_are_both_named_and_both_stay(start_cluster):
+    cluster = start_cluster(rtt_ms=6, workers=2, layout="per-layer")
+    observer, node = cluster.node("c1"), cluster.node("w1")
+    give_a_bad_core(cluster, node, EXPERTS, ALWAYS_ALIKE)
+    streams = endless_streams(observer)
+    wait_until(lambda: re.search("(w0 or w1|w1 or w0) miscomputes", risks(observer)), "the dispute")
+    assert not any(stream.read(20).error for stream in streams)
