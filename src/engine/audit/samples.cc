@@ -160,7 +160,9 @@ bool LayerSampling::begin(PartId span) {
 void LayerSampling::offer(SpanCache* cache, size_t first_row, uint32_t position, uint32_t rows) {
   const uint32_t index = dice_() % rows;
   const size_t bytes = reach_of(context_.config, layer_, position + index) * cache->row_shape(layer_).bytes();
-  if (bytes > kMostContextBytes || dice_() % (rows_offered_ += rows) >= rows) return;
+  if (bytes > kMostContextBytes) return;
+  rows_offered_ += rows;
+  if (dice_() % rows_offered_ >= rows) return;
   cache_ = cache;
   row_ = first_row + index;
   position_ = position + index;
