@@ -26,9 +26,10 @@ All are of the Fernhollow load on 16 shared Zen 5 cores, with `bench/bad_core.py
 | Every row is wrong | 0.8, 5.2 and 6.6 s |
 | One row is wrong, repeats included, with half as many samples | 1.9 and 2.4 s |
 | One row is wrong, but never in a repeat, with half as many samples | Not in 50 s, in the only run |
+| The same with today's samples, on 10 overloaded cores | 7.8 s, 37.6 s, and not in 105 s |
 
 The second line flattered the design: a repeat is a batch of one row, so the bad node mostly gave itself away as a witness. The bench now spares repeats by default.
-After the third, a node's kinds of work came to share one budget, which doubled the samples in `spans`. That case has not been run for its ten minutes.
+After the third, a node's kinds of work came to share one budget, which doubled the samples in `spans`. The last line suggests a mean of about 75 s. No run was given the whole ten minutes.
 
 Alternating runs varied by 5%, which hides the cost. In a profile of three workers, before the samples were doubled, the audits' functions took 0.4% of the processor time, without the links' share.
 
