@@ -171,7 +171,6 @@ class Share {
         served.add_row(batch.expert_input(i % rows()), {&visits[i], 1});
       served.run(experts_[layer]);
     });
-    batch.expect(layers_[(layer + 1) % config_.layers]);
     const auto arrival = std::chrono::steady_clock::now() + microseconds(options_.wire_us);
     while (std::chrono::steady_clock::now() < arrival) {
     }

@@ -1,33 +1,46 @@
 #include "kernels/attention_parts.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace moehub {
 
 std::span<const Attention> AttentionParts::cut(std::span<const Attention> attentions, size_t most_scores) {
   parts_.clear();
   to_fold_.clear();
+  constexpr size_t kMostGuessedRows = 8;
   size_t sums = 0;
-  for (size_t i = 0; i < attentions.size(); ++i) {
+  bool cuts_neighbours = false;
+  for (size_t i = 0, first = 0, end = 0; i < attentions.size(); ++i) {
     const Attention& whole = attentions[i];
-    const bool is_of_prompt = (i > 0 && whole.follows(attentions[i - 1])) ||
-                              (i + 1 < attentions.size() && attentions[i + 1].follows(whole));
+    if (i == end) first = end++;
+    while (end < attentions.size() && attentions[end].follows(attentions[end - 1])) ++end;
+    const bool is_of_prompt = end - first > (whole.sinks ? kMostGuessedRows : 1);
     const bool is_short = whole.tiles() * kTile <= std::max<size_t>(most_scores / whole.heads, kChunkRows);
     if (is_of_prompt || is_short) {
       parts_.push_back(whole);
     } else if (whole.sinks == nullptr) {
       cut_by_heads(whole, most_scores);
     } else {
+      cuts_neighbours |= end - first > 1;
       to_fold_.push_back(whole);
       sums += size_t{whole.chunks()} * whole.heads;
     }
   }
   sums_.resize(std::max(sums_.size(), sums));
+  const size_t uncut = parts_.size();
   for (Attention& whole : to_fold_) {
     sums -= size_t{whole.chunks()} * whole.heads;
     whole.unfolded = &sums_[sums];
     cut_by_chunks(whole, most_scores);
   }
+  // So that one thread reads a chunk for all of its rows. The later rows go first, since kernels would take
+  // parts that follow each other to have the same chunks.
+  const auto place = [](const Attention& part) {
+    return std::tuple(reinterpret_cast<uintptr_t>(part.cache.pages), part.cache.kv_head,
+                      part.first / kChunkRows, ~part.last);
+  };
+  if (cuts_neighbours) std::ranges::sort(std::span(parts_).subspan(uncut), {}, place);
   return parts_;
 }
 

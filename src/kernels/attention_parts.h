@@ -12,7 +12,8 @@ namespace moehub {
 class AttentionParts {
  public:
   // The same work, in parts of about `most_scores` heads times positions where that can be. A prompt's rows
-  // stay whole: they are many, and gain from going together. The result lasts until the next call.
+  // stay whole: they are many, and gain from going together. A step's few guessed rows do not. The result
+  // lasts until the next call.
   std::span<const Attention> cut(std::span<const Attention> attentions, size_t most_scores);
   // Each is for Kernels::fold_chunks, once all parts are done.
   std::span<const Attention> to_fold() const { return to_fold_; }

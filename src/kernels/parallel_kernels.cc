@@ -22,7 +22,11 @@ constexpr size_t kLeastSharedWork = size_t{1} << 21;
 constexpr size_t kMostTaskWork = size_t{1} << 23;
 // The last thread ends about half a task after the mean one.
 constexpr size_t kTasksPerThread = 12;
-constexpr size_t kLeastRowsInAGroup = 48;
+// Rows are cut into smaller groups than this only to give each thread a few tasks, and below the rows that a
+// kernel takes in one pass only to give it one.
+constexpr size_t kRowsInAGroup = 48;
+constexpr size_t kGroupsPerThread = 3;
+constexpr size_t kRowsInAPass = 12;
 
 constexpr size_t divide_up(size_t value, size_t parts) { return (value + parts - 1) / parts; }
 
@@ -247,7 +251,9 @@ void add_product_stage(Chain& chain, const Kernels& kernel, std::span<const Sche
   size_t panel_rows = 0;
   for (const Product& product : products)
     panel_rows += divide_up(product.matrix.outputs, kPanelOutputs) * product.row_count;
-  const size_t least_rows = std::clamp<size_t>(divide_up(panel_rows, chain.threads()), 1, kLeastRowsInAGroup);
+  const size_t rows_in_a_share = divide_up(panel_rows, chain.threads());
+  const size_t least_rows = std::clamp(divide_up(rows_in_a_share, kGroupsPerThread),
+                                       std::clamp<size_t>(rows_in_a_share, 1, kRowsInAPass), kRowsInAGroup);
   Schedule& schedule = chain.schedule();
   // Tasks are dealt in order, and so are a node's seats.
   for (size_t node = 0; node < placement().nodes(); ++node) {

@@ -123,11 +123,12 @@ void ThreadPool::run(Schedule& schedule) {
   schedule.close();
 }
 
-void ThreadPool::expect(std::span<const Extent> matrices) {
+void ThreadPool::expect(std::span<const PackedMatrix> matrices) {
   for (size_t i = 0; i < expected_.size(); ++i) {
-    const Extent matrix = i < matrices.size() ? matrices[i] : Extent{};
+    const PackedMatrix matrix = i < matrices.size() ? matrices[i] : PackedMatrix{};
     expected_[i].data.store(matrix.data, std::memory_order_relaxed);
-    expected_[i].bytes.store(matrix.bytes, std::memory_order_relaxed);
+    expected_[i].panels.store(matrix.outputs / PackedMatrix::kPanelOutputs, std::memory_order_relaxed);
+    expected_[i].panel_bytes.store(matrix.panel_bytes(), std::memory_order_relaxed);
   }
   expectations_.store(expectations_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
 }
@@ -141,9 +142,11 @@ void ThreadPool::fetch_expected(size_t seat) const {
       std::exchange(seen, latest) != latest) {
     fetches.restart(seat < threads_ ? kMostBytes : 0);
     for (const Expected& matrix : expected_) {
-      const size_t share = matrix.bytes.load(std::memory_order_relaxed) / threads_;
+      const size_t panels = matrix.panels.load(std::memory_order_relaxed);
+      const size_t bytes = matrix.panel_bytes.load(std::memory_order_relaxed);
+      const size_t first = panels * seat / threads_;
       if (const uint8_t* data = matrix.data.load(std::memory_order_relaxed))
-        fetches.add({data + seat * share, share});
+        fetches.add({data + first * bytes, (panels * (seat + 1) / threads_ - first) * bytes});
     }
   }
   fetches.fetch_some();

@@ -18,7 +18,6 @@ namespace moehub {
 
 class Schedule;
 class Workspace;
-struct Extent;
 
 // A team of `threads`: one thread from outside, and helpers. These poll for a while after a task, since a
 // layer brings many and waking takes longer than most of them. Any thread may call run(). Four schedules can
@@ -71,7 +70,7 @@ class ThreadPool {
   void run(size_t count, const std::function<void(size_t)>& task);
 
   // Up to three matrices that the team will multiply soon. Each idle thread fetches the start of its share.
-  void expect(std::span<const Extent> matrices);
+  void expect(std::span<const PackedMatrix> matrices);
 
   // For the outsider of a pool with own work: some tens of microseconds of tasks. False if there were none.
   bool help();
@@ -83,7 +82,8 @@ class ThreadPool {
   // A reader may find parts of two, which only wastes its fetches.
   struct Expected {
     std::atomic<const uint8_t*> data = nullptr;
-    std::atomic<size_t> bytes = 0;
+    std::atomic<uint32_t> panels = 0;
+    std::atomic<uint32_t> panel_bytes = 0;
   };
 
   size_t own_seat() const;

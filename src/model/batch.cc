@@ -112,7 +112,7 @@ ByteView Batch::expert_input(size_t row) const {
 
 void Batch::add_partials(std::span<const Partial> partials) {
   received_.reshape(places_.size(), config_.hidden);
-  share_row_step(partials.size(), config_.hidden / 2, pool_, [&](size_t first, size_t end) {
+  share_row_step(partials.size(), config_.hidden, pool_, [&](size_t first, size_t end) {
     for (const Partial& partial : partials.subspan(first, end - first))
       fetch_lines(partial.bytes.data(), partial.bytes.size());
     for (size_t i = first; i < end; ++i) {

@@ -65,11 +65,10 @@ void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t cou
 }
 
 void Batch::expect(const LayerWeights& weights) const {
-  const auto extent_of = [](const PackedMatrix& matrix) { return Extent{matrix.data, matrix.bytes()}; };
   if (!pool_) return;
   const Expert* const shared = weights.shared();
-  pool_->expect(std::array{extent_of(weights.qkv_), extent_of(weights.attention_output_),
-                           shared ? extent_of(shared->gate_up) : Extent{}});
+  pool_->expect(
+      std::array{weights.qkv_, weights.attention_output_, shared ? shared->gate_up : PackedMatrix{}});
 }
 
 void Batch::project_from(const LayerWeights& weights, size_t first) {

@@ -95,7 +95,7 @@ TEST_P(AttentionTwinsTest, WipingAThreadReachesAllOfItsStack) {
 }
 #endif
 
-TEST(AttentionPartsTest, OnlyALoneRowsLongContextIsCut) {
+TEST(AttentionPartsTest, OnlyTheLongContextOfAStepsFewRowsIsCut) {
   const int32_t sinks[8] = {};
   const auto row = [&](uint32_t last, const int32_t* own_sinks) {
     return Attention{.last = last, .heads = 8, .sinks = own_sinks};
@@ -105,7 +105,13 @@ TEST(AttentionPartsTest, OnlyALoneRowsLongContextIsCut) {
   EXPECT_EQ(parts.cut(std::array{row(4000, sinks), row(1000, sinks)}, kMostScores).size(), 4 + 1);
   EXPECT_EQ(parts.to_fold().size(), 1);
   EXPECT_EQ(parts.cut(std::array{row(4000, nullptr)}, kMostScores).size(), 2);
-  EXPECT_EQ(parts.cut(std::array{row(4000, sinks), row(4001, sinks)}, kMostScores).size(), 2);
+  const auto guessed = parts.cut(std::array{row(4000, sinks), row(4001, sinks)}, kMostScores);
+  ASSERT_EQ(guessed.size(), 2 * 4);
+  EXPECT_TRUE(std::ranges::is_sorted(guessed, {}, &Attention::first));
+  EXPECT_EQ(parts.cut(std::array{row(4000, nullptr), row(4001, nullptr)}, kMostScores).size(), 2);
+  std::vector<Attention> prompt;
+  for (uint32_t last = 4000; last < 4009; ++last) prompt.push_back(row(last, sinks));
+  EXPECT_EQ(parts.cut(prompt, kMostScores).size(), prompt.size());
   EXPECT_TRUE(parts.to_fold().empty());
 }
 

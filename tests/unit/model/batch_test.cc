@@ -305,22 +305,30 @@ TEST_P(BatchTest, ThreadsShareOneRowsLongContext) {
   shape.experts = 4;
   shape.vocabulary = 259;
   use(shape);
-  SpanCache cache = make_cache(kContext + 1);
+  SpanCache cache = make_cache(kContext + 9);
   const Text text(source_, 50, 5);
   expect_reference(text, cache, 0, 50);
   Bytes rows;
   cache.export_rows(0, 50, true, rows);
   for (uint32_t from = 50; from < kContext; from += 50)
     ASSERT_TRUE(cache.import_rows(from, from + 50, true, seal(rows)));
-  const auto checksum_on = [&](ThreadPool* pool) {
+  const auto checksum_on = [&](ThreadPool* pool, uint32_t first = kContext, uint32_t rows = 1) {
     Batch batch(config(), pool);
-    model_.add_tokens(batch, cache, kContext, std::span(text.tokens).first(1));
+    model_.add_tokens(batch, cache, first, std::span(text.tokens).first(rows));
     model_.run_layers(batch);
-    return hidden_checksum(batch.hidden(0));
+    return hidden_checksum({batch.hidden(0).data(), rows * batch.hidden(0).size()});
   };
   ThreadPool pool(3);
   const uint64_t shared = checksum_on(&pool);
   EXPECT_EQ(shared, checksum_on(nullptr));
+  // With guesses, and then with some that begin a chunk.
+  ThreadPool many(9);
+  for (const uint32_t first : {kContext, kContext / kChunkRows * kChunkRows - 1}) {
+    for (const uint32_t rows : {2, 5, 8}) {
+      const uint64_t with_guesses = checksum_on(&many, first, rows);
+      EXPECT_EQ(with_guesses, checksum_on(nullptr, first, rows)) << rows << " rows from " << first;
+    }
+  }
 }
 
 // By panels and groups of rows, and with the scratch that the pool lends.
