@@ -17,28 +17,10 @@ struct Extent {
   size_t bytes = 0;
 };
 
-inline void for_each_line(const void* from, size_t bytes, const auto& visit) {
-  const auto* const start = static_cast<const uint8_t*>(from);
-  for (const uint8_t* line = start - reinterpret_cast<uintptr_t>(start) % kCacheLine; line < start + bytes;
-       line += kCacheLine)
-    visit(line);
-}
-
 // Into the second-level cache.
 inline void fetch_lines(const void* from, size_t bytes) {
-  for_each_line(from, bytes, [](const uint8_t* line) { __builtin_prefetch(line, 0, 2); });
-}
-
-// Takes the lines from the cores that have read them, all at once. Stores would wait for a few at a time.
-inline void claim_lines(const void* from, size_t bytes) {
-  for_each_line(from, bytes, [](const uint8_t* line) {
-#ifdef __x86_64__
-    // The builtin gives this only when the whole build may assume it. Processors that lack it ignore it.
-    asm volatile("prefetchw (%0)" : : "r"(line));
-#else
-    __builtin_prefetch(line, 1);
-#endif
-  });
+  for (size_t offset = 0; offset < bytes; offset += kCacheLine)
+    __builtin_prefetch(static_cast<const uint8_t*>(from) + offset, 0, 2);
 }
 
 // What a waiting thread fetches, a little at a time, so that it soon looks for work again.

@@ -123,7 +123,6 @@ class ProductTasks {
       kernel_->stage(product_.matrix, {product_.rows + row, rows}, inputs.rows);
     scratch.outputs.reshape(rows, slice.outputs);
     const bool is_last = output + slice.outputs == product_.matrix.outputs;
-    for (size_t i = 0; i < rows; ++i) claim(row + i, output, slice.outputs);
     Overtakable::begin();
     kernel_->multiply(
         {slice, nullptr, rows, scratch.outputs[0], slice.outputs, product_.output, &inputs.rows},
@@ -133,18 +132,6 @@ class ProductTasks {
 
   int32_t* out_at(size_t row, size_t output) const {
     return product_.out + row * product_.out_stride + output;
-  }
-
-  void claim(size_t row, size_t output, size_t count) const {
-    switch (product_.delivery.form) {
-      case Delivery::kGated:
-        return claim_lines(out_at(row, output / 2), count / 2 * sizeof(int32_t));
-      case Delivery::kPacked:
-        return claim_lines(product_.delivery.packed_rows[row] + output * sizeof(int16_t),
-                           count * sizeof(int16_t));
-      default:
-        return claim_lines(out_at(row, output), count * sizeof(int32_t));
-    }
   }
 
   void deliver(RowsView values, size_t row, size_t output, size_t count) const {
@@ -313,16 +300,6 @@ void attend(Chain& chain, const Kernels& kernel, std::span<const Attention> atte
                   {.scattered = chain.schedule().keep_all<TaskExtent>(first_pages)});
   chain.each_task(parts.to_fold().size(),
                   [&kernel, wholes = parts.to_fold()](size_t index) { kernel.fold_chunks(wholes[index]); });
-}
-
-void fetch_for_quantizing(RowsView values, uint32_t width, const QuantizedRow* out) {
-  for (size_t row = 0; row < values.count; ++row) fetch_lines(values[row], width * sizeof(int32_t));
-  claim_quantized({out, values.count}, width);
-}
-
-void claim_quantized(std::span<const QuantizedRow> rows, uint32_t width) {
-  for (const QuantizedRow& row : rows)
-    claim_lines(row.values, quantized_bytes(Arithmetic::kWholeRow, width, row.outliers));
 }
 
 void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool) {

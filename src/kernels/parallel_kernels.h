@@ -45,11 +45,6 @@ void multiply_by_rows(Chain& chain, const Kernels& kernel, const Product& produc
 // `attentions` must last until the chain has finished, and until then it has room for no more.
 void attend(Chain& chain, const Kernels& kernel, std::span<const Attention> attentions);
 
-// For a task that is about to quantize rows which other cores have written, into lines that others have read.
-void fetch_for_quantizing(RowsView values, uint32_t width, const QuantizedRow* out);
-// Only the second half of that.
-void claim_quantized(std::span<const QuantizedRow> rows, uint32_t width);
-
 // These two are chains of one step. `pool` may be null.
 void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool);
 void share_row_step(size_t rows, size_t values, ThreadPool* pool, const auto& step) {

@@ -97,8 +97,6 @@ class Schedule {
   // Runs tasks until it would have to wait, or `goes_on` refuses after one. False if it found none. Any
   // thread may call this at any time, even after close().
   bool help(size_t seat, const std::function<bool()>& goes_on);
-  // Whether the seat's last help() left something to fetch.
-  bool is_fetching(size_t seat) const { return !progress_[seat].fetches.is_empty(); }
   // These three are for the thread that has opened it.
   bool is_done() const;
   // Until a gate opens, or it is time to look for stalled threads.

@@ -123,35 +123,6 @@ void ThreadPool::run(Schedule& schedule) {
   schedule.close();
 }
 
-void ThreadPool::expect(std::span<const PackedMatrix> matrices) {
-  for (size_t i = 0; i < expected_.size(); ++i) {
-    const PackedMatrix matrix = i < matrices.size() ? matrices[i] : PackedMatrix{};
-    expected_[i].data.store(matrix.data, std::memory_order_relaxed);
-    expected_[i].panels.store(matrix.outputs / PackedMatrix::kPanelOutputs, std::memory_order_relaxed);
-    expected_[i].panel_bytes.store(matrix.panel_bytes(), std::memory_order_relaxed);
-  }
-  expectations_.store(expectations_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
-}
-
-void ThreadPool::fetch_expected(size_t seat) const {
-  // Most of a second-level cache.
-  constexpr size_t kMostBytes = 768 << 10;
-  thread_local FetchQueue fetches;
-  thread_local uint32_t seen = 0;
-  if (const uint32_t latest = expectations_.load(std::memory_order_acquire);
-      std::exchange(seen, latest) != latest) {
-    fetches.restart(seat < threads_ ? kMostBytes : 0);
-    for (const Expected& matrix : expected_) {
-      const size_t panels = matrix.panels.load(std::memory_order_relaxed);
-      const size_t bytes = matrix.panel_bytes.load(std::memory_order_relaxed);
-      const size_t first = panels * seat / threads_;
-      if (const uint8_t* data = matrix.data.load(std::memory_order_relaxed))
-        fetches.add({data + first * bytes, (panels * (seat + 1) / threads_ - first) * bytes});
-    }
-  }
-  fetches.fetch_some();
-}
-
 void ThreadPool::take_part(Schedule& schedule) {
   const SystemClock clock;
   const size_t seat = own_seat();
@@ -166,9 +137,8 @@ void ThreadPool::take_part(Schedule& schedule) {
       --interruptions;
     } else if (schedule.help(seat, goes_on)) {
       polling.note_work(clock.now());
-    } else {
-      if (!schedule.is_fetching(seat)) fetch_expected(seat);
-      if (!polling.goes_on(clock.now())) schedule.sleep();
+    } else if (!polling.goes_on(clock.now())) {
+      schedule.sleep();
     }
   }
 }
@@ -177,14 +147,10 @@ void ThreadPool::take_part(Schedule& schedule) {
 bool ThreadPool::help_with_a_schedule(size_t seat, const std::function<bool()>& goes_on) {
   static const std::function<bool()> never = [] { return false; };
   bool has_passed_one = false;
-  bool is_fetching = false;
   for (const std::atomic<Schedule*>& place : open_) {
     Schedule* const schedule = place.load(std::memory_order_acquire);
-    if (!schedule) continue;
-    if (schedule->help(seat, std::exchange(has_passed_one, true) ? never : goes_on)) return true;
-    is_fetching |= schedule->is_fetching(seat);
+    if (schedule && schedule->help(seat, std::exchange(has_passed_one, true) ? never : goes_on)) return true;
   }
-  if (!is_fetching) fetch_expected(seat);
   return false;
 }
 

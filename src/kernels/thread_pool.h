@@ -7,7 +7,6 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <span>
 #include <thread>
 #include <vector>
 
@@ -69,9 +68,6 @@ class ThreadPool {
   // Calls task(0) to task(count - 1) in any order.
   void run(size_t count, const std::function<void(size_t)>& task);
 
-  // Up to three matrices that the team will multiply soon. Each idle thread fetches the start of its share.
-  void expect(std::span<const PackedMatrix> matrices);
-
   // For the outsider of a pool with own work: some tens of microseconds of tasks. False if there were none.
   bool help();
   void rouse();
@@ -79,15 +75,7 @@ class ThreadPool {
   void wipe_threads();
 
  private:
-  // A reader may find parts of two, which only wastes its fetches.
-  struct Expected {
-    std::atomic<const uint8_t*> data = nullptr;
-    std::atomic<uint32_t> panels = 0;
-    std::atomic<uint32_t> panel_bytes = 0;
-  };
-
   size_t own_seat() const;
-  void fetch_expected(size_t seat) const;
   void take_part(Schedule& schedule);
   void serve(size_t seat);
   bool help_with_a_schedule(size_t seat, const std::function<bool()>& goes_on);
@@ -106,8 +94,6 @@ class ThreadPool {
   alignas(kCacheLine) Bell news_for_stand_in_;
   std::atomic<size_t> at_own_work_ = 0;
   std::atomic<bool> outsider_has_looked_ = false;
-  alignas(kCacheLine) std::atomic<uint32_t> expectations_ = 0;
-  std::array<Expected, 3> expected_;
   alignas(kCacheLine) std::mutex spares_mutex_;
   // The last one was used last. A late thread may look at any schedule, so none is ever deleted.
   std::vector<std::unique_ptr<Schedule>> spare_schedules_;

@@ -69,7 +69,7 @@ void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const Exp
   Chain chain(pool_);
   for (size_t i = 0; i < layers.size(); ++i) {
     make_room(layers[i]);
-    run_dense_rows(chain, layers[i], rows(), i + 1 < layers.size() ? &layers[i + 1] : nullptr);
+    run_dense_rows(chain, layers[i], rows());
     const uint32_t layer = layers[i].layer();
     const ExpertWeights* routed = config_.is_dense(layer) ? nullptr : &experts[i];
     // A shared expert runs among the routed ones only if it is like them.
@@ -113,8 +113,6 @@ ByteView Batch::expert_input(size_t row) const {
 void Batch::add_partials(std::span<const Partial> partials) {
   received_.reshape(places_.size(), config_.hidden);
   share_row_step(partials.size(), config_.hidden, pool_, [&](size_t first, size_t end) {
-    for (const Partial& partial : partials.subspan(first, end - first))
-      fetch_lines(partial.bytes.data(), partial.bytes.size());
     for (size_t i = first; i < end; ++i) {
       const uint32_t row = partials[i].row;
       MOEHUB_CHECK(row < has_received_.size());
@@ -154,16 +152,13 @@ void Batch::compact_rows(Chain& chain) {
   // A wide partial is plain 32-bit sums.
   const auto add = kernels(Arithmetic::kWide).add_partial;
   const auto compact = kernels(config_.arithmetic).compact;
-  chain.each_row(rows(), config_.hidden,
-                 [this, add, compact, is_shared = chain.pool() != nullptr](size_t first, size_t end) {
-                   if (is_shared)
-                     claim_lines(residuals_[first], (end - first) * config_.hidden * sizeof(int32_t));
-                   for (size_t row = first; row < end; ++row) {
-                     if (has_received_[row] && std::exchange(has_received_[row], false))
-                       add(reinterpret_cast<const uint8_t*>(received_[row]), config_.hidden, residuals_[row]);
-                     compact(residuals_[row], config_.hidden, hidden_[row]);
-                   }
-                 });
+  chain.each_row(rows(), config_.hidden, [this, add, compact](size_t first, size_t end) {
+    for (size_t row = first; row < end; ++row) {
+      if (has_received_[row] && std::exchange(has_received_[row], false))
+        add(reinterpret_cast<const uint8_t*>(received_[row]), config_.hidden, residuals_[row]);
+      compact(residuals_[row], config_.hidden, hidden_[row]);
+    }
+  });
 }
 
 ExpertBatch::ExpertBatch(const ModelConfig& config, ThreadPool* pool, PartialSizes sizes)

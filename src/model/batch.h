@@ -73,9 +73,6 @@ class Batch {
   std::span<const int32_t> received(size_t row) const;
   void set_received(size_t row, std::span<const int32_t> sum);
 
-  // Has idle threads fetch the weights with which that layer begins.
-  void expect(const LayerWeights& weights) const;
-
   void finish_layer();
   // hidden_bytes() long. Consecutive rows are adjacent in memory.
   ByteView hidden(size_t row) const { return {hidden_[row], hidden_.width()}; }
@@ -146,8 +143,7 @@ class Batch {
   LatentRow latent_row(const LayerWeights& weights, size_t row, const int32_t* latents);
 
   // It finishes the chain, and leaves check_numbers() to its caller.
-  void run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count,
-                      const LayerWeights* next = nullptr);
+  void run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count);
   // These add steps to a chain, and their results are in its scratch. `qkv` is that of the run's first row.
   void run_dense(Chain& chain, const LayerWeights& weights, RowRun run);
   void share_rows(Chain& chain, const LayerWeights& weights, size_t count);

@@ -47,8 +47,7 @@ void Batch::attend_and_route_before(const LayerWeights& weights, size_t first) {
 // Threads take rows all the way if each can afford to read all of a layer's dense weights, since that needs
 // the fewest gates. Otherwise they split each product by outputs, and each step between two products by
 // rows.
-void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count,
-                           const LayerWeights* next) {
+void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t count) {
   constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastSharedRows = 6;
   if (count == 0) return;
@@ -57,18 +56,9 @@ void Batch::run_dense_rows(Chain& chain, const LayerWeights& weights, size_t cou
     share_rows(chain, weights, count);
   } else {
     run_dense(chain, weights, {0, count});
-    // Memory would rest while the experts are chosen.
-    if (next && chain.is_waiting()) expect(*next);
   }
   chain.finish();
   weights.check_vectors();
-}
-
-void Batch::expect(const LayerWeights& weights) const {
-  if (!pool_) return;
-  const Expert* const shared = weights.shared();
-  pool_->expect(
-      std::array{weights.qkv_, weights.attention_output_, shared ? shared->gate_up : PackedMatrix{}});
 }
 
 void Batch::project_from(const LayerWeights& weights, size_t first) {
@@ -183,7 +173,6 @@ void Batch::project(Chain& chain, const LayerWeights& weights, RowRun run, int32
   const auto begin = [=, this, &weights, &kernel](size_t from, size_t to) {
     const RowRun part = run.part(from, to);
     begin_layer(part);
-    if (!is_alone) claim_quantized({&normalized[from], to - from}, config_.hidden);
     kernel.normalize(residuals_.view(part.first, part.size()),
                      {weights.attention_gains_.data(), config_.norm_epsilon}, config_.hidden,
                      &normalized[from]);
@@ -295,25 +284,14 @@ void Batch::route(Chain& chain, const LayerWeights& weights, RowRun run, RowsVie
   scratch.quantized.reshape(run.size(), matrix.inputs);
   scratch.logits.reshape(run.size(), weights.router_.outputs);
   const QuantizedRow* const quantized = scratch.quantized.data();
-  const bool is_shared = chain.pool() != nullptr;
   chain.each_row(run.size(), matrix.inputs, [=, &kernel, width = matrix.inputs](size_t from, size_t to) {
-    const RowsView some{attended[from], to - from, attended.stride};
-    if (is_shared) fetch_for_quantizing(some, width, &quantized[from]);
-    kernel.quantize_attended(some, width, &quantized[from]);
+    kernel.quantize_attended({attended[from], to - from, attended.stride}, width, &quantized[from]);
   });
   multiply_onto(chain, kernel, {matrix, quantized, run.size(), residuals_[run.first], config_.hidden});
-  chain.each_row(
-      run.size(), 3 * config_.hidden,
-      [=, this, &weights](size_t from, size_t to) {
-        const RowRun part = run.part(from, to);
-        if (is_shared)
-          fetch_for_quantizing(residuals_.view(part.first, part.size()), config_.hidden,
-                               &dense_inputs()[part.first]);
-        if (is_shared && config_.expert_outliers > 0)
-          claim_quantized({&expert_inputs_[part.first], part.size()}, config_.hidden);
-        normalize_for_experts(weights, part);
-      },
-      reads_of(weights.expert_gains_));
+  const auto normalize = [=, this, &weights](size_t from, size_t to) {
+    normalize_for_experts(weights, run.part(from, to));
+  };
+  chain.each_row(run.size(), 3 * config_.hidden, normalize, reads_of(weights.expert_gains_));
   if (config_.is_dense(weights.layer())) return;
 
   const Product logits{weights.router_,   &dense_inputs()[run.first], run.size(),

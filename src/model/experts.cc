@@ -139,8 +139,6 @@ class Visits {
     const bool packs = rows_.config.is_whole_row();
     packs ? share(nullptr, {Delivery::kPacked}) : share(plan_.outputs[0], {});
     return [&plan = plan_, &kernel = kernel_, packs, width = like_.down.outputs](size_t row, int32_t* total) {
-      for (uint32_t i = plan.last_visits[row]; packs && i != kNoVisit; i = plan.earlier_visits[i])
-        fetch_lines(plan.packed_rows[i], plan.packed_outputs.width());
       for (uint32_t i = plan.last_visits[row]; i != kNoVisit; i = plan.earlier_visits[i]) {
         const int32_t weight = plan.visits[i].weight;
         packs ? add_packed_output(plan.packed_rows[i], weight, width, total)
@@ -233,7 +231,6 @@ void Visits::share(int32_t* outputs, Delivery delivery) {
                   activations](size_t task) {
                    const size_t row = in.count * task / tasks;
                    const RowsView some{in[row], in.count * (task + 1) / tasks - row, in.stride};
-                   fetch_for_quantizing(some, width, activations + row);
                    quantize(some, width, activations + row);
                  });
     const size_t stride = expert.down.outputs;
@@ -290,7 +287,6 @@ void sum_experts(Chain& chain, ExpertShards shards, const ExpertRows& rows, cons
     thread_local ThreadScratch<Rows<int32_t>> total;
     total.reshape(1, width);
     for (const uint32_t row : std::span(summed + first, summed + end)) {
-      claim_lines(partials + starts[row], starts[row + 1] - starts[row]);
       std::fill_n(total[0], width, 0);
       add(row, total[0]);
       store(row, total[0]);

@@ -312,15 +312,15 @@ TEST_P(BatchTest, ThreadsShareOneRowsLongContext) {
   cache.export_rows(0, 50, true, rows);
   for (uint32_t from = 50; from < kContext; from += 50)
     ASSERT_TRUE(cache.import_rows(from, from + 50, true, seal(rows)));
-  const auto checksum_on = [&](ThreadPool* pool, uint32_t first = kContext, uint32_t rows = 1) {
+  const auto checksum_on = [&](ThreadPool* pool, uint32_t first, uint32_t rows) {
     Batch batch(config(), pool);
     model_.add_tokens(batch, cache, first, std::span(text.tokens).first(rows));
     model_.run_layers(batch);
     return hidden_checksum({batch.hidden(0).data(), rows * batch.hidden(0).size()});
   };
   ThreadPool pool(3);
-  const uint64_t shared = checksum_on(&pool);
-  EXPECT_EQ(shared, checksum_on(nullptr));
+  const uint64_t shared = checksum_on(&pool, kContext, 1);
+  EXPECT_EQ(shared, checksum_on(nullptr, kContext, 1));
   // With guesses, and then with some that begin a chunk.
   ThreadPool many(9);
   for (const uint32_t first : {kContext, kContext / kChunkRows * kChunkRows - 1}) {
