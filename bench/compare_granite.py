@@ -89,6 +89,7 @@ def serve_ours(options: argparse.Namespace) -> Iterator[str]:
         f"workers.threads={options.threads}",
         f"planned_streams={options.streams}",
         f"planned_context={CONTEXT}",
+        "layout=spans",
         "speculation=off",
         "smoothing_s=0",
     ]
