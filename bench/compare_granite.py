@@ -31,7 +31,20 @@ CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
 PEER_PACKAGE = "ollama=0.24.0=cpu*"
 NAME = "granite"
 CONTEXT = 1024
-NOUNS = "river lamp king garden ship letter wolf market bridge winter island clock".split()
+NOUNS = [
+    "river",
+    "lamp",
+    "king",
+    "garden",
+    "ship",
+    "letter",
+    "wolf",
+    "market",
+    "bridge",
+    "winter",
+    "island",
+    "clock",
+]
 
 
 @dataclass(frozen=True)

@@ -38,7 +38,18 @@ Pairs of whole panels would have needed no new order of outputs. But they halve 
 
 Both ran in turn, with equal bits, on a host that was busy with other work. The new program also has newer kernels for products. **Two processes of one program differed by up to 20% on 30 threads.**
 
-FIGURES
+| Times as fast | Floor | Median | Range |
+|---|---|---|---|
+| `slice` with 6 layers and two workers of 7 threads | 1.35 | 1.36 | 1.19 to 1.42, three pairs |
+| A 4-bit layer on 30 threads | 1.3 | **1.12** | 1.09 to 1.18, three pairs |
+| The same with AVX2, on 6 threads | 1.15 | **1.03** | Six turns |
+| The cut layer on 30 threads | 1.65 | **1.18** | 1.05 in another process |
+| A layer of `scale` on two threads | | 1.15 | 16 turns |
+| Granite's token on 30 threads, at a context of 2,000 | 1.25 | 1.28; 1.45 | 1.16 to 1.53, four turns of two processes |
+| On one thread, at 600 | 1.25 | **1.20** | 1.06 to 1.61, five turns |
+| Granite's prompt of 2,000 tokens, on 30 threads | 1.2 | 1.25; 1.26 | 1.20 to 1.37 |
+
+`slice`, the cut layer and the one thread still had the two hints that were removed below. The other runs had them switched off.
 
 ## What failed
 
@@ -70,3 +81,8 @@ because the busy processes began during it. With each of six threads stopped for
 
 conda-forge's llama.cpp has only SSE, so the comparison now uses the one in its Ollama 0.24, which loaded its AVX-512 kernels. It made about 22 tokens/s for a lone stream on one, three or five threads, with or
 without flash attention. Why it gained nothing from threads on this virtual machine was not found, so only the ratio on few threads says much.
+
+## Tests
+
+`ScheduleTest.ThreadsThatStallAtRandomPointsChangeNoResult` now offers its schedule after random stages. It hung when a stage was shown before its gates were closed. `BatchTest` has a stalling team
+make replies of both kinds. ThreadSanitizer passed both, with the schedule and a layer's steps instrumented, but not the vector kernels. No test checks which schedule a helper prefers.
