@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "base/flipped_bit.h"
+#include "kernels/cloned.h"
 #include "kernels/parity.h"
 
 namespace moehub {
@@ -156,12 +157,36 @@ constexpr size_t seal_offset(MatrixForm form) {
   return PackedMatrix::header_bytes(form) - sizeof(PackedMatrix::Seal);
 }
 
+MOEHUB_CLONED uint64_t find_light_blocks(const uint8_t* weights, uint32_t inputs) {
+  constexpr size_t kQuadBytes = kQuad * PackedMatrix::kPanelOutputs;
+  uint64_t heavy = 0;
+  for (size_t first = 0; first < inputs; first += 4 * kQuad, weights += 4 * kQuadBytes) {
+    uint32_t longest = 0;
+    for (size_t at = 0; at < kQuadBytes; at += 2) {
+      uint32_t squares = 0;
+      for (size_t quad = 0; quad < 4; ++quad) {
+        uint16_t pair = 0;
+        std::memcpy(&pair, weights + quad * kQuadBytes + at, sizeof pair);
+        const auto low = static_cast<int16_t>((pair & 0xff) - kUnsignedOffset);
+        const auto high = static_cast<int16_t>((pair >> 8) - kUnsignedOffset);
+        squares += static_cast<uint16_t>(low * low + high * high);
+      }
+      longest = std::max(longest, squares);
+    }
+    heavy |= uint64_t{longest > PackedMatrix::kLightLength * PackedMatrix::kLightLength}
+             << first / kBlockSize % 64;
+  }
+  return ~heavy;
+}
+
 // Returns the parity that the panel had without its seal.
 Parity seal_panel(const PackedMatrix& panel, uint8_t* storage, std::string_view name) {
   const Parity unsealed = parity_of(storage, panel.bytes());
   PackedMatrix::Seal seal{};
   name.copy(seal.name, sizeof seal.name);
-  seal.parity = unsealed ^ parity_of(seal.name);
+  if (panel.form == MatrixForm::kEightBits)
+    seal.light_blocks = find_light_blocks(storage + PackedMatrix::header_bytes(panel.form), panel.inputs);
+  seal.parity = unsealed ^ parity_of(seal.name) ^ seal.light_blocks ^ seal.light_blocks >> 32;
   std::memcpy(storage + seal_offset(panel.form), &seal, sizeof seal);
   return unsealed;
 }

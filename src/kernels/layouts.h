@@ -101,9 +101,13 @@ struct PackedMatrix {
     uint64_t outputs_with_fractions;  // a bit each
   };
   struct alignas(kCacheLine) Seal {
-    Parity parity;  // makes that of the whole panel 0
-    char name[kCacheLine - sizeof(Parity)];
+    uint64_t light_blocks;  // with eight bits: bit i is set if all blocks i modulo 64 are light
+    Parity parity;          // makes that of the whole panel 0
+    char name[kCacheLine - sizeof light_blocks - sizeof parity];
   };
+  // A *set* is eight of 16 inputs: the first two of each four, or the last two. A block is *light* if no
+  // output's weights for a set are longer than this, as a vector. Nine of a trained model's ten are.
+  static constexpr int32_t kLightLength = 216;
 
   const uint8_t* data = nullptr;
   uint32_t outputs = 0;  // padded with zero rows to a multiple of kTile
@@ -127,6 +131,8 @@ struct PackedMatrix {
 
   size_t bytes() const { return bytes_for(outputs, inputs, form); }
   size_t panel_bytes() const { return bytes_for(kPanelOutputs, inputs, form); }
+  // The first panel's.
+  const Seal& seal() const { return reinterpret_cast<const Seal*>(data + header_bytes(form))[-1]; }
   // Another of the same shape.
   PackedMatrix at(const uint8_t* other) const { return {other, outputs, inputs, form}; }
   // Up to `count` outputs from `first`; both are multiples of kPanelOutputs.

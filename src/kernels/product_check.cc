@@ -59,13 +59,14 @@ bool multiplies_blocks_rightly(const Kernels& kernel, Arithmetic arithmetic) {
 bool multiplies_whole_rows_rightly(const Kernels& kernel, MatrixForm form) {
   Draws draws;
   const bool has_codes = form == MatrixForm::kFourBits;
-  const auto weights = draws.some<int8_t>(kOutputs * kInputs / (has_codes ? 2 : 1), -127, 127);
+  auto weights = draws.some<int8_t>(kOutputs * kInputs / (has_codes ? 2 : 1), -127, 127);
+  // The first panel takes the quicker paths: its int8 blocks are light, and its codes are like MXFP4's.
+  for (size_t i = 0; !has_codes && i < PackedMatrix::kPanelOutputs * kInputs; ++i) weights[i] /= 2;
   const auto scales = draws.some<int32_t>(kOutputs, 16 << 16, 20 << 16);
   const auto biases = draws.some<int32_t>(kOutputs, -4000, 4000);
   auto factors = draws.some<int8_t>(has_codes ? kOutputs * kInputs / kFactorBlock : 0, -8, 9);
   std::ranges::replace(factors, 9, kLargestWholeFactor + 1);
   auto codes = draws.some<int8_t>(16, -15, 15);
-  // The first panel is like MXFP4, which has a quicker path.
   codes[0] = 0;
   for (int8_t& factor : std::span(factors).first(factors.size() / kOutputs * PackedMatrix::kPanelOutputs))
     factor = factor > kLargestWholeFactor ? factor : 1 << (factor & 3);

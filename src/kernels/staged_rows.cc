@@ -16,6 +16,7 @@ void RowGroup::reshape(size_t rows, uint32_t inputs) {
   tops.resize(kMostRows);
   steps.resize(kMostRows);
   extras.clear();
+  suits_light_blocks = false;
 }
 
 void RowGroup::sort_extras_by_block(uint32_t inputs) {

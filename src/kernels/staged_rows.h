@@ -65,6 +65,7 @@ struct RowGroup {
   std::vector<Extra> extras;
   SortedExtras<Extra> extras_by_block;
   SortedExtras<PlacedOutlier> outliers;  // by run of blocks and then row, if a Multiplier wants them so
+  bool suits_light_blocks = false;       // if its sets are too short to overflow an int16 with those
   Rows<int8_t> prepared;                 // what else it keeps at each place()
 
   size_t place(size_t block, size_t row) const { return block * count + row; }

@@ -11,7 +11,7 @@ void stage_blocks(const PackedMatrix& matrix, std::span<const QuantizedRow> rows
     }
     group.tops[index] = largest >> kRanges.step_bits;
   };
-  stage_groups<Multiplier, MatrixForm::kByBlocks>(rows, matrix.inputs, kMostRowsByBlocks, staged, same,
+  stage_groups<Multiplier, MatrixForm::kByBlocks>(rows, matrix, kMostRowsByBlocks, staged, same,
                                                   stage_scales);
 }
 

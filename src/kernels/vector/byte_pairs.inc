@@ -8,7 +8,11 @@ struct HalfSum {
 // Each int16 is the dot product of its two bytes in `a`, which are unsigned, and in `b`. It saturates.
 MOEHUB_INLINE Vec multiply_bytes(Vec a, Vec b) { return vec(_mm256_maddubs_epi16(raw(a), raw(b))); }
 MOEHUB_INLINE Vec dot_bytes(Vec sum, Vec a, Vec b) { return settled(HalfSum::of(sum, multiply_bytes(a, b))); }
-MOEHUB_INLINE Vec add_widened(Vec sum, Vec pairs) { return settled(dot_pairs(sum, pairs, splat(0x10001))); }
+// As assembly, or GCC would move each sum from register to register.
+MOEHUB_INLINE Vec add_widened(Vec sum, Vec pairs) {
+  asm("vpmaddwd %2, %1, %1; vpaddd %1, %0, %0" : "+x"(sum), "+x"(pairs) : "xm"(splat(0x10001)));
+  return sum;
+}
 MOEHUB_INLINE Vec pair_sums(Vec bytes) { return multiply_bytes(splat(0x01010101), bytes); }
 
 // Inputs, split into the many that int8 weights cannot make overflow and the few that are multiplied alone.
@@ -41,7 +45,7 @@ class SplitInputs {
     has_long_sums_[at / sizeof(Vec)] = is_long;
     MOEHUB_UNROLL for (size_t i = 0; i < kCount; ++i) {
       const Vec sums = over_quads<1>(pair_sums(kept[i]));
-      const Vec all = HalfSum::of(sums, exchange<2>(sums) & -int{is_long});
+      const Vec all = HalfSum::of(sums, exchange<2>(sums) & -(lane_numbers() & 1));
       store_bytes(vec(_mm256_mullo_epi16(raw(all), _mm256_set1_epi16(-kUnsignedOffset))), starts_ + at + i * sizeof(Vec));
     }
     MOEHUB_IN_MEMORY(kept_);
@@ -89,7 +93,7 @@ class SplitInputs {
     MOEHUB_UNROLL for (size_t step = 0; step < Length; step += 16) {
       MOEHUB_UNROLL for (size_t part = 0; part < 16; part += 4 * Quads) {
         const size_t input = step + part;
-        const Vec start = splat_bytes(starts_ + at + input);
+        const Vec start = splat_bytes(starts_ + at + input + (Quads == 4 ? 4 : 0));
         Vec quads[Quads];
         MOEHUB_UNROLL for (size_t i = 0; i < Quads; ++i) quads[i] = splat_bytes(kept_ + at + input + 4 * i);
         MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
@@ -133,7 +137,7 @@ class SplitInputs {
   }
 
   alignas(Vec) int8_t kept_[Bytes];
-  int8_t starts_[Bytes];           // of each sum, where its first four inputs are
+  int8_t starts_[Bytes];           // of a short sum at its first quad, and of a long one at its second
   uint32_t left_out_[Bytes / 32];  // a bit each
   bool has_long_sums_[Bytes / 32];
 };

@@ -13,23 +13,29 @@ class PairMultiplier {
   explicit PairMultiplier(const StagedRows& /*rows*/) {}
 
   template <MatrixForm Form>
-  static void prepare(RowGroup& group, uint32_t inputs) {
+  static void prepare(RowGroup& group, const PackedMatrix& matrix) {
+    const uint32_t inputs = matrix.inputs;
     if constexpr (Form == MatrixForm::kFourBits) return CodeBlock::prepare(group, block_count(inputs));
     const size_t places = block_count(inputs) * group.count;
     group.prepared.reshape(places, sizeof(SplitBlock));
-    const int8_t* const bytes = group.bytes[0];
+    int8_t* const bytes = group.bytes[0];
+    // Other panels are mostly like the first. A lone row waits for memory anyway.
+    group.suits_light_blocks = Form == MatrixForm::kEightBits && group.count > 1 &&
+                               2 * std::popcount(~matrix.seal().light_blocks) < std::min<int>(block_count(inputs), 64);
     auto* const split = new (group.prepared[0]) SplitBlock[places];
     for (size_t block = 0, place = 0; place < places; ++block) {
       for (size_t row = 0; row < group.count; ++row, ++place) {
-        const int8_t* const own = bytes + place * kBlockSize;
-        // Version 4 mixes these rows, which leaves too few blocks that suit long sums.
+        int8_t* const own = bytes + place * kBlockSize;
+        const auto make_extra = [&](size_t input) {
+          group.add_extra(row, block * kBlockSize + input, own[input]);
+          group.scales[row].correction -= kUnsignedOffset * std::exchange(own[input], 0);
+        };
+        if (group.suits_light_blocks) shorten_sets(own, make_extra);
+        // Version 4 mixes these rows, which leaves too few blocks that suit long sums with any weights.
         split[place].put<kBlockSize, Form == MatrixForm::kByBlocks>(0, own);
         if constexpr (Form == MatrixForm::kByBlocks) continue;
         // As extras they leave the products without a branch.
-        split[place].for_each_left_out<kBlockSize>(0, [&](size_t input) {
-          group.add_extra(row, block * kBlockSize + input, own[input]);
-          group.scales[row].correction -= kUnsignedOffset * own[input];
-        });
+        split[place].for_each_left_out<kBlockSize>(0, make_extra);
       }
     }
   }
@@ -105,6 +111,27 @@ class PairMultiplier {
     return reinterpret_cast<const SplitBlock*>(group.prepared[0]);
   }
 
+  // A dot product is at most the product of two lengths. So with light weights, a short set's products add up in
+  // an int16. `remove(input)` makes a byte of the block 0.
+  static MOEHUB_INLINE void shorten_sets(const int8_t* block, const auto& remove) {
+    constexpr int32_t kMostSquares = INT16_MAX * INT16_MAX / (PackedMatrix::kLightLength * PackedMatrix::kLightLength);
+    for (size_t first = 0; first < kBlockSize;) {
+      const Vec pairs = load_pairs(block + first);
+      const uint32_t long_sets = lanes_at_least(across<Sum, 2>(dot_pairs(Vec{}, pairs, pairs)), splat(kMostSquares + 1));
+      if (long_sets == 0) [[likely]] {
+        first += 2 * kLanes;
+        continue;
+      }
+      const size_t start = first + 2 * std::countr_zero(long_sets);
+      size_t largest = start;
+      MOEHUB_UNROLL for (size_t i = 1; i < 8; ++i) {
+        const size_t input = start + i / 2 * 4 + i % 2;
+        largest = std::abs(block[input]) > std::abs(block[largest]) ? input : largest;
+      }
+      remove(largest);
+    }
+  }
+
   // Rows [first, end) in turn. Each asks for memory once in so many `Lines` that it reads.
   template <size_t Lines, bool Checks>
   __attribute__((noinline)) static void multiply_rows(const BlockRun& run, const RowGroup& group, size_t first,
@@ -124,11 +151,15 @@ class PairMultiplier {
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[v] = totals[row][v];
       const SplitBlock* split = split_blocks(group) + group.place(run.first, row);
       const uint8_t* weights = run.weights;
-      for (size_t left = run.count; left > 0; --left, split += count) {
+      for (uint64_t left = run.count, light = run.light_blocks; left > 0; --left, split += count, light >>= 1) {
         const auto weights_of = [&](size_t v) { return weights + v * sizeof(Vec); };
+        const auto add_block = [&]<size_t Quads>() __attribute__((always_inline)) {
 #pragma GCC unroll 1
-        for (size_t at = 0; at < kBlockSize; at += kInputsInAStep, weights += kInputsInAStep * kPanelOutputs)
-          split->add_kept<kInputsInAStep, 2>(at, weights_of, kQuadBytes, sums, each_line, read);
+          for (size_t at = 0; at < kBlockSize; at += kInputsInAStep, weights += kInputsInAStep * kPanelOutputs)
+            split->add_kept<kInputsInAStep, Quads>(at, weights_of, kQuadBytes, sums, each_line, read);
+        };
+        // Long sums leave no register for the parity.
+        !Checks && (light & 1) != 0 ? add_block.template operator()<4>() : add_block.template operator()<2>();
       }
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] = sums[v];
     }

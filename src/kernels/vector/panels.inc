@@ -190,6 +190,7 @@ struct BlockRun {
   PanelCheck* check;  // null unless these are the last rows
   FetchCursor& fetches;
   uint32_t fetched_bytes;  // for each block
+  uint64_t light_blocks;   // as in a Seal, from its first
 };
 
 // Multiplies the parts of inputs that are not among their rows' bytes.
@@ -236,8 +237,9 @@ MOEHUB_INLINE void add_extras(const BlockRun& run, const RowGroup& group, PanelS
 // Copies the rows' bytes, each vector as `arrange(block, offset)` gives it, and calls
 // `stage_rest(row, group, its index)`.
 template <typename Multiplier, MatrixForm Form>
-MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, uint32_t inputs, size_t most_rows,
+MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, const PackedMatrix& matrix, size_t most_rows,
                                 StagedRows& staged, const auto& arrange, const auto& stage_rest) {
+  const uint32_t inputs = matrix.inputs;
   // Other cores have written the rows, so they are slow to come.
   const size_t rows_ahead = kPrefetchBytes / 2 / inputs + 1;
   for (const QuantizedRow& early : rows.first(std::min(rows_ahead, rows.size()))) {
@@ -258,7 +260,7 @@ MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, uint32_t inp
       }
       stage_rest(*row, group, index);
     }
-    Multiplier::template prepare<Form>(group, inputs);
+    Multiplier::template prepare<Form>(group, matrix);
     group.sort_extras_by_block(inputs);
   }
 }

@@ -19,7 +19,7 @@ class QuadMultiplier {
   explicit QuadMultiplier(const StagedRows& /*rows*/) {}
 
   template <MatrixForm Form>
-  static void prepare(RowGroup& group, uint32_t inputs) {
+  static void prepare(RowGroup& group, const PackedMatrix& matrix) {
     if constexpr (Form != MatrixForm::kFourBits) return;
     const auto sort = [&]<uint32_t RunInputs>() __attribute__((always_inline)) {
       const auto bucket_of = [&](const Extra& extra) { return extra.input / RunInputs * group.count + extra.row; };
@@ -28,7 +28,7 @@ class QuadMultiplier {
         const uint32_t nibbles = block * kFourBitBlockBytes + kFactorBytes + extra.input % kBlockSize / 8 * kQuadBytes;
         return PlacedOutlier{nibbles, block * uint32_t{kPanelVectors}, extra.input & 4, extra.value >> 8 << extra.input % 4 * 8};
       };
-      group.outliers.sort(group.extras, (inputs + RunInputs - 1) / RunInputs * group.count, bucket_of, placed);
+      group.outliers.sort(group.extras, (matrix.inputs + RunInputs - 1) / RunInputs * group.count, bucket_of, placed);
     };
     blocks_at_once(Form, group.count) == kMostBlocks ? sort.template operator()<kMostBlocks * kBlockSize>()
                                                : sort.template operator()<kFewestBlocks * kBlockSize>();

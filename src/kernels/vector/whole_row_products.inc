@@ -19,7 +19,8 @@ constexpr size_t in_order_of_codes(size_t input) {
 }
 
 template <typename Multiplier, MatrixForm Form>
-void stage_in_form(std::span<const QuantizedRow> rows, uint32_t inputs, StagedRows& staged) {
+void stage_in_form(std::span<const QuantizedRow> rows, const PackedMatrix& matrix, StagedRows& staged) {
+  const uint32_t inputs = matrix.inputs;
   Vec bytes_sum{};
   const auto arrange = [&](const int8_t* block, size_t i) __attribute__((always_inline)) {
     const Vec bytes = Form == MatrixForm::kFourBits ? in_order_of_codes(block, i) : load(block + i);
@@ -43,14 +44,14 @@ void stage_in_form(std::span<const QuantizedRow> rows, uint32_t inputs, StagedRo
     const double step = mantissa * std::bit_cast<double>(std::bit_cast<int64_t>(1.0) + (int64_t{exponent} << 52));
     group.steps[index] = {step, step * magnitudes * INT8_MAX};
   };
-  stage_groups<Multiplier, Form>(rows, inputs, Multiplier::kMostRows, staged, arrange, stage_tail);
+  stage_groups<Multiplier, Form>(rows, matrix, Multiplier::kMostRows, staged, arrange, stage_tail);
 }
 
 template <typename Multiplier>
 void stage_whole_rows(const PackedMatrix& matrix, std::span<const QuantizedRow> rows, StagedRows& staged) {
   if (matrix.form == MatrixForm::kFourBits)
-    return stage_in_form<Multiplier, MatrixForm::kFourBits>(rows, matrix.inputs, staged);
-  stage_in_form<Multiplier, MatrixForm::kEightBits>(rows, matrix.inputs, staged);
+    return stage_in_form<Multiplier, MatrixForm::kFourBits>(rows, matrix, staged);
+  stage_in_form<Multiplier, MatrixForm::kEightBits>(rows, matrix, staged);
 }
 
 // Copies of the blocks of a 4-bit panel that have fractions. They are needed after the panel's check.
@@ -131,11 +132,13 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
   }
   const uint64_t outputs_with_fractions = kFourBits ? header.outputs_with_fractions : 0;
   const Vec table = kFourBits ? raised_codes(header) : Vec{};
+  const uint64_t light_blocks = group.suits_light_blocks ? PackedMatrix{.data = panel, .form = Form}.seal().light_blocks : 0;
   FractionBlocks fractions;
   const uint32_t blocks_at_once = Multiplier::blocks_at_once(Form, group.count);
   for (uint32_t first = 0; first < blocks; first += blocks_at_once) {
     const uint32_t count = std::min(blocks - first, blocks_at_once);
-    const BlockRun run{weights + first * kStoredBytes, first, count, first + count == blocks, check, fetches, fetched_bytes};
+    const BlockRun run{weights + first * kStoredBytes, first, count, first + count == blocks, check, fetches, fetched_bytes,
+                       std::rotr(light_blocks, static_cast<int>(first))};
     if constexpr (kFourBits) {
       if (outputs_with_fractions != 0) fractions.copy_from(run, blocks);
       multiplier.multiply_codes(run, table, group, sums);
