@@ -26,13 +26,14 @@ class Shape:
     workers: int
     layout: str
     rtt_ms: str
+    keys: list[str]  # of the cluster file
     floors: dict[str, float]  # of a stream's rate, by the kind of request
 
 
 SHAPES = {
-    "lone": Shape(1, 1, "spans", "0", {"all": 1.4, "edit": 2, "prose": 1.1}),
-    "far": Shape(1, 2, "mixed", "2", {"all": 1.4, "prose": 1}),
-    "crowd": Shape(40, 1, "spans", "0", {"all": 1.1, "prose": 1}),
+    "lone": Shape(1, 1, "spans", "0", [], {"all": 1.4, "edit": 2, "prose": 1.1}),
+    "far": Shape(1, 2, "mixed", "2", ["shards_per_layer=2"], {"all": 1.4, "prose": 1}),
+    "crowd": Shape(40, 1, "spans", "0", [], {"all": 1.1, "prose": 1}),
 }
 
 
@@ -86,8 +87,8 @@ def start(moehub: Path, setting: list[str], options: argparse.Namespace, stack: 
     shape = SHAPES[options.shape]
     threads = max(1, (len(os.sched_getaffinity(0)) - 1) // shape.workers)
     flags = f"--model {options.model} --coordinators 1 --workers {shape.workers} --layout {shape.layout}".split()
-    for key in [*setting, "spans=1", "min_copies=1", "planned_streams=40", "planned_context=1000", "queue_timeout_s=60",
-                f"workers.threads={threads}", "workers.max_expert_share=1/1", "workers.memory=16GiB"]:
+    for key in [*setting, *shape.keys, "spans=1", "min_copies=1", "planned_streams=40", "planned_context=1000", "queue_timeout_s=60",
+                f"workers.threads={threads}", f"workers.max_expert_share=1/{shape.workers}", "workers.memory=16GiB"]:
         flags += ["--set", key]
     return Cluster(stack.enter_context(local_cluster(moehub, *flags, rtt_ms=shape.rtt_ms)))
 

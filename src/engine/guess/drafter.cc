@@ -16,12 +16,6 @@ constexpr uint32_t kMostComparisons = 8192;
 constexpr float kChanceOfForcedToken = 0.9;
 constexpr float kBestChance = 0.98;
 
-// That the next token follows a match too. Fitted to Granite's answers: journal/speculation.md.
-float usual_chance(uint32_t matched, bool is_disputed) {
-  const float chance = std::min(0.96F, matched / (matched + 2.0F));
-  return is_disputed ? 0.6F * chance : chance;
-}
-
 // `last` if there is none. The C library's search is vectorised, and std::find is not.
 const Token* find_token(const Token* first, const Token* last, Token token) {
   static_assert(sizeof(wchar_t) == sizeof(Token));
@@ -31,6 +25,12 @@ const Token* find_token(const Token* first, const Token* last, Token token) {
 }
 
 }  // namespace
+
+// That the next token follows it too. Fitted to Granite's answers: journal/speculation.md.
+float Drafter::Match::usual_chance() const {
+  const float doubt = rivals == Rivals::kDiffer ? 9 : rivals == Rivals::kAgree ? 0.8F : is_in_prompt ? 1.5F : 3;
+  return length >= kLongestMatch && rivals != Rivals::kDiffer ? kBestChance : length / (length + doubt);
+}
 
 // It keeps no index, since attention reads a hundred times as much for each position. The latest match wins.
 Drafter::Match Drafter::longest_match(std::span<const Token> text) {
@@ -45,7 +45,8 @@ Drafter::Match Drafter::longest_match(std::span<const Token> text) {
     while (length < most && *(same - length) == *(last - length)) ++length;
     comparisons += length;
     if (length < best.length) continue;
-    best = {next, length, length == best.length && (best.is_disputed || text[best.next] != text[next])};
+    const bool differs = best.rivals == Rivals::kDiffer || text[best.next] != text[next];
+    best = {next, length, length > best.length ? Rivals::kNone : differs ? Rivals::kDiffer : Rivals::kAgree};
   }
   return best;
 }
@@ -56,17 +57,17 @@ void Drafter::learn(std::span<const Token> text) {
     const bool was_right = text[matched_at_++] == text[match.next];
     Record& record = records_[match.length > kLongestShortMatch];
     record = {kMemory * record.hits + was_right,
-              kMemory * record.expected + usual_chance(match.length, match.is_disputed)};
-    match = {match.next + 1, was_right ? match.length + 1 : 0};
+              kMemory * record.expected + match.usual_chance()};
+    match = was_right ? match.longer() : Match();
   }
   match_ = {};
 }
 
-float Drafter::chance(uint32_t matched, bool is_disputed) const {
+float Drafter::chance(const Match& match) const {
   constexpr float kHitsTakenOnTrust = 3;
-  const Record& record = records_[matched > kLongestShortMatch];
+  const Record& record = records_[match.length > kLongestShortMatch];
   const float luck = (record.hits + kHitsTakenOnTrust) / (record.expected + kHitsTakenOnTrust);
-  return std::min(kBestChance, usual_chance(matched, is_disputed) * luck);
+  return std::min(kBestChance, match.usual_chance() * luck);
 }
 
 std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& prices,
@@ -77,6 +78,7 @@ std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& pr
   learn(text);
   if (room == 0 || text.empty()) return {};
   match_ = longest_match(text);
+  match_.is_in_prompt = match_.next < basis.prompt_length;
   matched_at_ = text.size();
 
   std::vector<Token> tokens = basis.grammar ? basis.grammar->forced_tokens() : std::vector<Token>();
@@ -86,6 +88,7 @@ std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& pr
     const size_t from = match_.next + index;
     return from < text.size() ? text[from] : tokens[from - text.size()];
   };
+  Match match = match_;
   bool follows_match = match_.length > 0;
   size_t best_count = 0;
   float all_right = 1;
@@ -96,7 +99,8 @@ std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& pr
     follows_match = follows_match && tokens[index] == copied(index);
     all_right *=
         std::max(index < forced ? kChanceOfForcedToken : 0,
-                 follows_match ? chance(match_.length + index, index == 0 && match_.is_disputed) : 0);
+                 follows_match ? chance(match) : 0);
+    match = match.longer();
     expected_tokens += all_right;
     if (const float gain = expected_tokens / prices[index]; gain > best_gain) {
       best_gain = gain;

@@ -15,6 +15,7 @@ struct GuessBasis {
   std::span<const Token> text;  // the stream's, as far as it is at hand
   uint32_t room = 0;            // for guessed tokens
   Matcher* grammar = nullptr;   // after `text`, and left so
+  uint32_t prompt_length = 0;  // the part of `text` that is the prompt's
 };
 
 // Takes the place of every Drafter, so that tests decide which guesses are right.
@@ -34,11 +35,18 @@ class Drafter {
                            ScriptedGuesses* script = nullptr);
 
  private:
+  // Other matches that are as long.
+  enum class Rivals : uint8_t { kNone, kAgree, kDiffer };
   // The text's last `length` tokens also come just before `next`.
   struct Match {
     uint32_t next = 0;
     uint32_t length = 0;
-    bool is_disputed = false;  // a match as long goes on otherwise
+    Rivals rivals = Rivals::kNone;
+    bool is_in_prompt = false;
+
+    float usual_chance() const;
+    // Once the text has followed it for another token.
+    Match longer() const { return {next + 1, length + 1, rivals == Rivals::kAgree ? rivals : Rivals::kNone, is_in_prompt}; }
   };
   struct Record {
     float hits = 0;
@@ -47,7 +55,7 @@ class Drafter {
 
   static Match longest_match(std::span<const Token> text);
   void learn(std::span<const Token> text);
-  float chance(uint32_t matched, bool is_disputed) const;
+  float chance(const Match& match) const;
 
   Match match_;
   uint32_t matched_at_ = 0;        // the text's size

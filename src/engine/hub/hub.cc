@@ -255,7 +255,7 @@ class Hub final : public Actor {
     if (!are_well_formed(done_.guesses, done_.steps.size(), row_bytes_)) return;
     std::optional<Flight> flight = flights_.land(done_, now_);
     if (!flight) return;
-    sender_.note_landed(*flight, now_);
+    sender_.note_landed(*flight, done_.guesses, now_);
     if (flight->decoding && done_.times.size() == flight->route.size()) {
       report_.timed_steps += done_.steps.size();
       report_.step_us += (now_ - flight->sent_at) * done_.steps.size();

@@ -1,5 +1,7 @@
 #include "engine/hub/permits.h"
 
+#include <cmath>
+
 #include "base/probe.h"
 #include "model/token_choice.h"
 #include "protocol/backlog.h"
@@ -12,6 +14,10 @@ namespace {
 // for every so many tokens in its last permit before it gets another.
 constexpr uint32_t kTextForEachStep = 1024;
 
+// A guess of one token gives two at best.
+constexpr float kPriceThatStopsGuesses = 2;
+constexpr float kFeltPriceChange = 0.15;
+
 }  // namespace
 
 void Permits::update(HubStream& stream, bool may_go_on, const GuessPrices& hubs_prices) {
@@ -22,14 +28,17 @@ void Permits::update(HubStream& stream, bool may_go_on, const GuessPrices& hubs_
       may_go_on ? std::min(length + kMostPermittedSteps, stream.prompt_length + stream.saved + kRunAhead) : 0;
   const std::optional<uint32_t> before = stream.permitted_until;
   const bool is_running_out = before < length + kMostPermittedSteps / 2 || stream.borne_out > 0;
-  if (before && (until == *before || (until > *before && !is_running_out))) return;
+  const float price = prices.empty() ? kPriceThatStopsGuesses : prices.front();
+  const bool price_holds = std::abs(price - stream.permitted_price) < kFeltPriceChange;
+  if (before && price_holds && (until == *before || (until > *before && !is_running_out))) return;
+  stream.permitted_price = price;
   if (!before) {
     // The change ends any permit that the runner has kept from an earlier attempt.
     if (!grant(stream, until, prices)) add_change(stream);
     return;
   }
   stream.permitted_until = until;
-  if (!may_go_on) MOEHUB_PROBE("draw.permit_ended");
+  if (until < *before) MOEHUB_PROBE("draw.permit_ended");
   add_change(stream).prices = prices;
 }
 

@@ -1,7 +1,6 @@
 #include "engine/hub/step_sender.h"
 
 #include "engine/guess/acceptance.h"
-#include "engine/guess/prices.h"
 
 namespace moehub {
 namespace {
@@ -148,7 +147,7 @@ const GuessPrices& StepSender::prices_for(const HubStream& stream) const {
 std::vector<Token> StepSender::guess_for(HubStream& stream) const {
   const uint32_t until = stream.prompt_length + stream.saved + kRunAhead;
   return stream.drafter.guess(
-      {stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room), stream.matcher.get()},
+      {stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room), stream.matcher.get(), stream.prompt_length},
       prices_for(stream), context_.machine.guesses);
 }
 
@@ -161,12 +160,10 @@ void StepSender::review_prices() {
   uint64_t positions = 0;
   streams_.for_each([&](const HubStream& stream) { positions += stream.tokens.size(); });
   const Micros round_trip_us = context_.delays.usual(holders_, &LinkDelays::Reading::as_a_rule).value_or(0);
-  prices_ = guess_prices(context_.config, context_.layout, context_.settings,
-                         {.streams = std::max<uint32_t>(allowance_.group_streams, load_.decoding),
-                          .runners = static_cast<uint32_t>(routes_.runners().size()),
-                          .context = static_cast<uint32_t>(positions / streams_.size()),
-                          .step_us = flights_.step_us(),
-                          .round_trip_us = round_trip_us});
+  prices_ = pricer_.prices({.streams = std::max<uint32_t>(allowance_.group_streams, load_.decoding),
+ .runners = static_cast<uint32_t>(routes_.runners().size()),
+ .context = static_cast<uint32_t>(positions / streams_.size()),
+ .round_trip_us = round_trip_us});
 }
 
 void StepSender::send(Flight flight) {
@@ -187,9 +184,12 @@ void StepSender::send(Flight flight) {
   }
 }
 
-void StepSender::note_landed(const Flight& flight, Micros now) {
+void StepSender::note_landed(const Flight& flight, std::span<const Guess> guesses, Micros now) {
   note_back(flight, now);
   if (!flight.decoding) return;
+  uint32_t guessed_rows = 0;
+  for (const Guess& guess : guesses) guessed_rows += guess.tokens.size();
+  pricer_.note_batch(guessed_rows, now - flight.sent_at);
   landed_steps_ += flight.streams.size();
   landed_us_ += (now - flight.sent_at) * std::ssize(flight.streams);
 }

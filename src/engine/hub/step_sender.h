@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "engine/guess/prices.h"
 #include "engine/hub/departures.h"
 #include "engine/hub/detours.h"
 #include "engine/hub/flex_turns.h"
@@ -40,7 +41,7 @@ class StepSender {
   // Every waiting decoding stream, to be added again.
   std::vector<Ticket> take_decoding() { return departures_.take_all(); }
   // Each flight ends with one of these.
-  void note_landed(const Flight& flight, Micros now);
+  void note_landed(const Flight& flight, std::span<const Guess> guesses, Micros now);
   void note_back(const Flight& flight, Micros now);
   void suspect(const Route& route, Micros now) { detours_.suspect(route, now); }
   Micros poll(Micros now);
@@ -76,6 +77,7 @@ class StepSender {
   StepBatch batch_;
   uint32_t streams_in_laps_ = 0;
   std::vector<Address> holders_;
+  GuessPricer pricer_{context_.config, context_.layout, context_.settings};
   GuessPrices prices_;
 
   HubLoad load_;
