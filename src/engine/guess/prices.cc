@@ -18,6 +18,8 @@ constexpr double kPlainStepsAveraged = 16;
 constexpr double kMemory = 0.99;
 // The slope that follows from the round trips counts as one batch with this much added work, squared.
 constexpr double kWeightOfForecast = 0.5;
+// The gap that matters is that of the streams whose guesses fail.
+constexpr double kWeightOfOthers = 1.5;
 constexpr double kLeastSlope = 0.05;
 // Times what its work could explain, so that one stall does not pass for the cost of a guess.
 constexpr double kMostBelievedSlope = 2;
@@ -77,7 +79,7 @@ GuessPrices GuessPricer::prices(const GroupLoad& load) {
   slope_ = fit_slope(load.round_trip_us);
   GuessPrices prices;
   for (uint32_t count = 1; count <= kMostGuessedTokens; ++count) {
-    const double price = std::pow(1 + slope_ * added_work(count), streams_);
+    const double price = std::pow(1 + slope_ * added_work(count), 1 + kWeightOfOthers * (streams_ - 1));
     if (price >= count + 1) break;
     prices.push_back(static_cast<float>(price));
   }

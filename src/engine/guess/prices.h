@@ -25,7 +25,7 @@ class GuessPricer {
       : model_(model), layout_(layout), settings_(settings) {}
 
   // A guess slows every stream in its pass, and its price is the product of what they all lose. So it is made
-  // only if the geometric mean of the streams' rates rises.
+  // only if it raises a geometric mean of their rates, in which the others count for more.
   GuessPrices prices(const GroupLoad& load);
   void note_batch(uint32_t guessed_rows, Micros took);
 

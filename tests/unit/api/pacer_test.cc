@@ -72,6 +72,18 @@ TEST(Pacer, EvensOutGapsThatAreLongerThanTheLongestHold) {
   }
 }
 
+// Steps of 20 ms give one token. Now and then four of 45 ms give twelve each, and a fifth guesses in vain.
+TEST(Pacer, HidesAFailedGuessAfterARunOfBursts) {
+  std::vector<Micros> arrivals{kTick};
+  for (int step = 1; step < 600; ++step) {
+    const int phase = step % 40 - 35;
+    const Micros at = arrivals.back() + (phase >= 0 ? 45 : 20) * kMillisecond;
+    arrivals.insert(arrivals.end(), phase >= 0 && phase < 4 ? 12 : 1, at);
+  }
+  const auto releases = pace(arrivals, 112 * kMillisecond);
+  for (size_t i = 1; i < arrivals.size(); ++i) EXPECT_LT(releases[i] - releases[i - 1], 26 * kMillisecond) << i;
+}
+
 TEST(Pacer, HoldsNoTokenPastTheLimitAndTheFirstNotAtAll) {
   const auto arrivals = uneven_arrivals();
   for (const Micros limit : {Micros{0}, 5 * kMillisecond, 50 * kMillisecond}) {

@@ -1,5 +1,6 @@
 // Speculative decoding on a simulated network, with a drafter that is sometimes right.
 
+#include "engine/cache/cache_rows.h"
 #include "plan/planner.h"
 #include "support/value_or_call.h"
 #include "unit/engine/engine_cluster.h"
@@ -76,6 +77,32 @@ INSTANTIATE_TEST_SUITE_P(Engine, Guessing,
                                          layout_of(LayoutKind::kMixed, 2, false, false),
                                          layout_of(LayoutKind::kMixed, 1, true, true),
                                          layout_of(LayoutKind::kPerLayer, 1, false, false)));
+
+// Nothing but the tokens decides, so no mix-up of steps can keep a wrong row.
+TEST(GuessedRows, BecomeValidOnlyForTheTokensThatMadeThem) {
+  const ModelConfig model = small_model();
+  const Layout layout = layout_of(LayoutKind::kSpans, 1, false, false);
+  BlockStore store(model, layout);
+  const std::vector<Token> guessed{4, 5, 6};
+  const auto length_after = [&](const std::vector<Token>& tokens, uint32_t end, bool is_written_again = false) {
+    CacheRows rows(model, layout.spans[0], store, 0, Rank::kPrimary);
+    rows.lease().grow_to(300);
+    rows.prepare_to_write(0, 10);
+    rows.prepare_to_guess(10, guessed);
+    rows.note_written(10);
+    EXPECT_EQ(rows.room_to_guess(10), 0);
+    EXPECT_EQ(rows.room_to_guess(120), 7);
+    if (is_written_again) rows.prepare_to_write(9, 11);
+    rows.confirm(tokens, end);
+    return rows.length();
+  };
+  EXPECT_EQ(length_after({4, 5}, 12), 12);
+  EXPECT_EQ(length_after({4, 5, 6}, 13), 13);
+  EXPECT_EQ(length_after({4, 7}, 12), 10);
+  EXPECT_EQ(length_after({4, 5}, 13), 10);
+  EXPECT_EQ(length_after({4, 5, 6, 7}, 14), 10);
+  EXPECT_EQ(length_after({4, 5}, 12, true), 10);
+}
 
 TEST_P(Guessing, ChangesNoAnswerOfAnyKind) {
   Rig rig(GetParam());
