@@ -1,0 +1,69 @@
+# Guessed rows join a cache only by their tokens
+
+## The problem
+
+Every token waited for a whole trip round the cluster. A token depends only on the logits, the seed and the position, so a guess can be checked exactly.
+But a cache never shrinks and a mirror never overwrites, so one wrong row would have stayed for good.
+
+## The commit point
+
+| Option | Why not |
+|---|---|
+| Roll a cache back | Mirrors, shared blocks and the disk would all need to learn it |
+| Keep guessed rows past the length, and let the next stamp's position confirm them, as a prototype did | Hubs and runners both make stamps. Its safety would rest on every path of recovery |
+| **Keep their tokens with them, and confirm rows only for the same tokens** | |
+
+So `CacheRows` decides alone, whoever sends the step. It also refuses to guess over valid rows, which a new driver that steps back would otherwise do.
+Guesses travel in a column of their own, which a runner of 0.13.1 drops unread. So hubs need not know their runners' versions.
+
+## The drafter
+
+It scans the text with `wmemchr` and keeps no index. In 47 model-written requests, Granite's next token followed a match this often:
+
+| Matched tokens | 1 | 2 | 4 | 8 to 12 | 32 | Fitted as m / (m + d), with d |
+|---|---|---|---|---|---|---|
+| One match, in the prompt | 0.40 | 0.59 | 0.72 | 0.85 | 0.99 | 1.5 |
+| One match, in the answer | 0.24 | 0.43 | 0.62 | 0.77 | 0.96 | 3 |
+| Several that agree | 0.56 | 0.79 | 0.92 | 0.98 | | 0.8 |
+| Several that differ | 0.12 | 0.19 | 0.16 | 0.47 | | 9 |
+
+A vote among matches that differ raised the first 0.12 to 0.14, and was left out. The gain of a grammar's forced text was not measured by itself.
+
+## The price
+
+| Rule | Result on the tuning requests |
+|---|---|
+| Round trips counted from the layout are free | Where the runner happened to hold the experts, it guessed 1,079 tokens for 128 accepted, and lost 9% |
+| That is only a forecast, and the steps' times correct it | 682 for 127, and still a loss of 12% in that run of 310 tokens. It learns within seconds, which is slow for short answers |
+| Raise the geometric mean of all streams' rates | 40 streams gained 0 to 3% on mixed work, and prose among them lost 12% |
+| **The other streams count 1.5 times** | On other requests, mixed work gained 13% and prose lost nothing. The requests' prompts were shorter too |
+
+## Smoothing
+
+Arrivals of 12 lone Granite answers were recorded, stretched and replayed through each rule. These are p99 gaps in ms.
+
+| A plain step takes | No guesses | Unsmoothed | By the average gap | The last held tokens go slowly | **By the steps that give one token** |
+|---|---|---|---|---|---|
+| 8 ms | 11.2 | 28.3 | 13.9 | 12.5 | 12.5 |
+| 24 ms | 36.4 | 84.8 | 56.6 | 39.7 | 37.5 |
+| 48 ms | 81.0 | 169.6 | 131.8 | 117.0 | 89.1 |
+
+## Its gain by itself
+
+These compare `auto` with `off` in one build, in the runs of [the manual](../docs/speculation.md#measurements). Other work on the machine moved rates by a tenth or more.
+
+| | Mixed work | Edits | Prose | Accepted of guessed | p99 gap |
+|---|---|---|---|---|---|
+| One stream | 1.28; 1.17 | 3.70; 1.41 | 0.89; 1.13 | 44%; 29% | 1.37; 1.21 |
+| One in `mixed`, 2 ms apart | 1.30 | 11.8 | 1.00 | 26% | 1.34 |
+| 40 streams | 1.13 | 1.47 | 1.00 | 84% | 0.86 |
+
+An earlier build gained 1.77 on seven tuning requests with answers of 200 tokens, which had more edits.
+
+Random weights do not flatter a benchmark. On 16 cores, the Fernhollow model with 250 users guessed nothing. With seven workers, `scale` guessed nothing, and `wire` 15 tokens in 11,561, all wrong.
+With guessing on, they made 0.88 and 1.28, 1.23 and 1.05 times the rate without it. That is the machine's noise, so these runs cannot show a loss as small as 2%.
+
+## What is left
+
+A lone stream guesses too boldly. The rule counts a guess's whole gain, though a match that is not used now is still there, and longer, a step later.
+A margin on the stream's own price should cut the failed guesses that raise its p99 gap. That was not tried.
