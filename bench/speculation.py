@@ -83,12 +83,26 @@ class Cluster:
         return "{} tokens, {} guessed, {} accepted".format(*(counters.get(name, 0) for name in names))
 
 
-def start(moehub: Path, setting: list[str], options: argparse.Namespace, stack: contextlib.ExitStack) -> Cluster:
+def start(
+    moehub: Path, setting: list[str], options: argparse.Namespace, stack: contextlib.ExitStack
+) -> Cluster:
     shape = SHAPES[options.shape]
     threads = max(1, (len(os.sched_getaffinity(0)) - 1) // shape.workers)
-    flags = f"--model {options.model} --coordinators 1 --workers {shape.workers} --layout {shape.layout}".split()
-    for key in [*setting, *shape.keys, "spans=1", "min_copies=1", "planned_streams=40", "planned_context=1000", "queue_timeout_s=60",
-                f"workers.threads={threads}", f"workers.max_expert_share=1/{shape.workers}", "workers.memory=16GiB"]:
+    flags = (
+        f"--model {options.model} --coordinators 1 --workers {shape.workers} --layout {shape.layout}".split()
+    )
+    for key in [
+        *setting,
+        *shape.keys,
+        "spans=1",
+        "min_copies=1",
+        "planned_streams=40",
+        "planned_context=1000",
+        "queue_timeout_s=60",
+        f"workers.threads={threads}",
+        f"workers.max_expert_share=1/{shape.workers}",
+        "workers.memory=16GiB",
+    ]:
         flags += ["--set", key]
     return Cluster(stack.enter_context(local_cluster(moehub, *flags, rtt_ms=shape.rtt_ms)))
 
@@ -105,7 +119,9 @@ def report(clusters: dict[str, Cluster], floors: dict[str, float]) -> bool:
     gains = {kind: ours.rate(kind) / other.rate(kind) for kind in floors if kind in kinds}
     for kind, gain in gains.items():
         print(f"{kind}: {gain:.2f} times the other release's rate; the floor is {floors[kind]}")
-    return all(gain >= floors[kind] for kind, gain in gains.items()) and ours.p99_gap_ms() <= other.p99_gap_ms()
+    return (
+        all(gain >= floors[kind] for kind, gain in gains.items()) and ours.p99_gap_ms() <= other.p99_gap_ms()
+    )
 
 
 def main() -> None:

@@ -56,22 +56,26 @@ alerts:
 ```"""
 LETTER = """Dear Ms Okonkwo,
 
-Thank you for meeting us on Tuesday to discuss the renewal of the cold storage contract. As agreed, we will extend \
-the lease of bays four to nine until the end of March, at the present rate of 41 euros a pallet each month. We will \
-also replace the two compressors in bay seven before the summer, at our own cost. In return, your company will give \
-us ninety days' notice of any fall in volume of more than a fifth. Please sign the enclosed copy and return it to \
-our Rotterdam office by Friday. If anything here differs from your own notes, do call me first.
+Thank you for meeting us on Tuesday to discuss the renewal of the cold storage contract. As \
+agreed, we will extend the lease of bays four to nine until the end of March, at the present \
+rate of 41 euros a pallet each month. We will also replace the two compressors in bay seven \
+before the summer, at our own cost. In return, your company will give us ninety days' notice \
+of any fall in volume of more than a fifth. Please sign the enclosed copy and return it to \
+our Rotterdam office by Friday. If anything here differs from your own notes, do call me \
+first.
 
 Yours sincerely,
 Pieter van Aalst"""
-INCIDENT = """On 14 May the card payment service of Harrow & Finch failed for 3 hours and 12 minutes, starting at \
-09:41. About 18,400 orders were declined, worth an estimated 1.1 million pounds. The cause was an expired \
-certificate on the link to the acquiring bank. The renewal reminder had been sent to a mailbox that nobody has read \
-since the platform team was split in January. The on-call engineer, Dana Whitlock, was paged within four minutes, \
-but the alert said only that error rates were high, and the team spent two hours rolling back an unrelated release. \
-Service returned once the bank issued an emergency certificate. The review recommends three actions: renew all \
-certificates automatically, name an owner for every external link, and show the bank's error codes on the payments \
-dashboard. The first is due on 30 June and the others on 31 July. No customer data was exposed."""
+INCIDENT = """On 14 May the card payment service of Harrow & Finch failed for 3 hours and 12 minutes, \
+starting at 09:41. About 18,400 orders were declined, worth an estimated 1.1 million pounds. \
+The cause was an expired certificate on the link to the acquiring bank. The renewal reminder \
+had been sent to a mailbox that nobody has read since the platform team was split in \
+January. The on-call engineer, Dana Whitlock, was paged within four minutes, but the alert \
+said only that error rates were high, and the team spent two hours rolling back an unrelated \
+release. Service returned once the bank issued an emergency certificate. The review \
+recommends three actions: renew all certificates automatically, name an owner for every \
+external link, and show the bank's error codes on the payments dashboard. The first is due \
+on 30 June and the others on 31 July. No customer data was exposed."""
 TABLE = """| Clinic | Appointments | Missed | Average wait, days |
 |---|---|---|---|
 | Ashgrove | 4,210 | 388 | 11 |
@@ -83,7 +87,12 @@ TABLE = """| Clinic | Appointments | Missed | Average wait, days |
 
 def fields(**types: Any) -> dict[str, Any]:
     properties = {name: {"type": it} if isinstance(it, str) else it for name, it in types.items()}
-    return {"type": "object", "properties": properties, "required": list(types), "additionalProperties": False}
+    return {
+        "type": "object",
+        "properties": properties,
+        "required": list(types),
+        "additionalProperties": False,
+    }
 
 
 def list_of(items: dict[str, Any]) -> dict[str, Any]:
@@ -104,7 +113,11 @@ TOOLS = {
     "tools": [
         {"type": "function", "function": {"name": name, "description": description, "parameters": parameters}}
         for name, description, parameters in [
-            ("book_meeting_room", "Books a room", fields(building="string", starts_at="string", seats="integer")),
+            (
+                "book_meeting_room",
+                "Books a room",
+                fields(building="string", starts_at="string", seats="integer"),
+            ),
             ("send_email", "Sends an email", fields(recipient="string", subject="string", body="string")),
             ("look_up_stock_level", "Counts a product", fields(product_code="string", warehouse="string")),
         ]
@@ -124,19 +137,33 @@ REQUESTS = [
     ask("edit", f"{LOADER}\n\nGroup by the column region instead of depot. {WHOLE}"),
     ask("prose", "Why do small ferry companies find it hard to forecast demand?"),
     ask("quote", f"{INCIDENT}\n\nWhy did the repair take so long? Quote the report word for word."),
-    ask("tools", "Email ines@example.com that the audit of the Porto warehouse has moved to 9 June.", **TOOLS),
-    ask("chat", "What is a cohort analysis?", "It follows groups who began together.", "How would I do one for gyms?"),
+    ask(
+        "tools", "Email ines@example.com that the audit of the Porto warehouse has moved to 9 June.", **TOOLS
+    ),
+    ask(
+        "chat",
+        "What is a cohort analysis?",
+        "It follows groups who began together.",
+        "How would I do one for gyms?",
+    ),
     ask("extract", f"{INCIDENT}\n\nExtract the facts as JSON.", **shaped(OUTAGE)),
     ask("edit", f"{JOBS}\n\nGive every job a timeout of 60 minutes, and retry five times. {WHOLE}"),
     ask("summary", f"{INCIDENT}\n\nSummarise this for the board."),
     ask("prose", "Explain to a new manager when a median is more useful than a mean."),
     ask("quote", f"{LETTER}\n\nWhat has each side promised? Give the exact sentences."),
     ask("tools", "How many of product KT-4471 are in the Leeds warehouse, and in Cardiff?", **TOOLS),
-    ask("chat", f"{TABLE}\n\nWhich is busiest?", "Castle Street.", "Work out each clinic's share of missed visits."),
+    ask(
+        "chat",
+        f"{TABLE}\n\nWhich is busiest?",
+        "Castle Street.",
+        "Work out each clinic's share of missed visits.",
+    ),
     ask("edit", f"{LETTER}\n\nChange the rate to 44 euros and the notice to sixty days. {WHOLE}"),
     ask("extract", f"{TABLE}\n\nTurn this table into JSON.", **shaped(CLINICS)),
     ask("prose", "What could a town learn from counting the bicycles on its bridges for a year?"),
-    ask("chat", f"{LOADER}\n\nWhat does it do?", "It reports late shipments by depot.", "Write tests for it."),
+    ask(
+        "chat", f"{LOADER}\n\nWhat does it do?", "It reports late shipments by depot.", "Write tests for it."
+    ),
     ask("summary", f"{TABLE}\n\nDescribe what stands out, in a short paragraph."),
     ask("prose", "Discuss the risks of judging teachers by their pupils' test scores."),
 ]

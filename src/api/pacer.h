@@ -59,7 +59,8 @@ class Pacer {
     const Micros wait_before = std::exchange(last_wait_, wait);
     if (wait == 0 || wait_before == 0) return;
     lone_steps_ = std::min(lone_steps_ + 1, kStepsAveraged);
-    const Micros step = lone_steps_ == 1 ? std::min(wait_before, kSecond) : std::min(wait_before, 2 * lone_step_);
+    const Micros step =
+        lone_steps_ == 1 ? std::min(wait_before, kSecond) : std::min(wait_before, 2 * lone_step_);
     lone_step_ += (step - lone_step_) / lone_steps_;
   }
 

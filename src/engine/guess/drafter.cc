@@ -28,7 +28,10 @@ const Token* find_token(const Token* first, const Token* last, Token token) {
 
 // That the next token follows it too. Fitted to Granite's answers: journal/speculation.md.
 float Drafter::Match::usual_chance() const {
-  const float doubt = rivals == Rivals::kDiffer ? 9 : rivals == Rivals::kAgree ? 0.8F : is_in_prompt ? 1.5F : 3;
+  const float doubt = rivals == Rivals::kDiffer  ? 9
+                      : rivals == Rivals::kAgree ? 0.8F
+                      : is_in_prompt             ? 1.5F
+                                                 : 3;
   return length >= kLongestMatch && rivals != Rivals::kDiffer ? kBestChance : length / (length + doubt);
 }
 
@@ -56,8 +59,7 @@ void Drafter::learn(std::span<const Token> text) {
   for (Match match = match_; match.length > 0 && matched_at_ < text.size();) {
     const bool was_right = text[matched_at_++] == text[match.next];
     Record& record = records_[match.length > kLongestShortMatch];
-    record = {kMemory * record.hits + was_right,
-              kMemory * record.expected + match.usual_chance()};
+    record = {kMemory * record.hits + was_right, kMemory * record.expected + match.usual_chance()};
     match = was_right ? match.longer() : Match();
   }
   match_ = {};
@@ -97,9 +99,7 @@ std::vector<Token> Drafter::guess(const GuessBasis& basis, const GuessPrices& pr
   for (size_t index = 0; index < room && (index < forced || follows_match); ++index) {
     if (index >= forced) tokens.push_back(copied(index));
     follows_match = follows_match && tokens[index] == copied(index);
-    all_right *=
-        std::max(index < forced ? kChanceOfForcedToken : 0,
-                 follows_match ? chance(match) : 0);
+    all_right *= std::max(index < forced ? kChanceOfForcedToken : 0, follows_match ? chance(match) : 0);
     match = match.longer();
     expected_tokens += all_right;
     if (const float gain = expected_tokens / prices[index]; gain > best_gain) {

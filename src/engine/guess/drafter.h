@@ -15,7 +15,7 @@ struct GuessBasis {
   std::span<const Token> text;  // the stream's, as far as it is at hand
   uint32_t room = 0;            // for guessed tokens
   Matcher* grammar = nullptr;   // after `text`, and left so
-  uint32_t prompt_length = 0;  // the part of `text` that is the prompt's
+  uint32_t prompt_length = 0;   // the part of `text` that is the prompt's
 };
 
 // Takes the place of every Drafter, so that tests decide which guesses are right.
@@ -46,7 +46,9 @@ class Drafter {
 
     float usual_chance() const;
     // Once the text has followed it for another token.
-    Match longer() const { return {next + 1, length + 1, rivals == Rivals::kAgree ? rivals : Rivals::kNone, is_in_prompt}; }
+    Match longer() const {
+      return {next + 1, length + 1, rivals == Rivals::kAgree ? rivals : Rivals::kNone, is_in_prompt};
+    }
   };
   struct Record {
     float hits = 0;

@@ -18,8 +18,8 @@ constexpr double kPlainStepsAveraged = 16;
 constexpr double kMemory = 0.99;
 // The slope that follows from the round trips counts as one batch with this much added work, squared.
 constexpr double kWeightOfForecast = 0.5;
-// The gap that matters is that of the streams whose guesses fail.
-constexpr double kWeightOfOthers = 1.5;
+// Lost time counts for more than won tokens, since the gap that matters is that after a failed guess.
+constexpr double kWeightOfTime = 1.5;
 constexpr double kLeastSlope = 0.05;
 // Times what its work could explain, so that one stall does not pass for the cost of a guess.
 constexpr double kMostBelievedSlope = 2;
@@ -63,7 +63,8 @@ double GuessPricer::fit_slope(Micros round_trip_us) const {
   const bool stays_put = runners_draw(layout_) && layout_.shards.empty();
   const double wire_us = stays_put ? 0 : round_trips_per_token(layout_, model_) * round_trip_us;
   const double forecast = plain_step_us_ == 0 ? 1 : std::max(0.0, 1 - wire_us / plain_step_us_);
-  return std::max(kLeastSlope, (work_time_ + kWeightOfForecast * forecast) / (work_work_ + kWeightOfForecast));
+  return std::max(kLeastSlope,
+                  (work_time_ + kWeightOfForecast * forecast) / (work_work_ + kWeightOfForecast));
 }
 
 GuessPrices GuessPricer::prices(const GroupLoad& load) {
@@ -72,14 +73,15 @@ GuessPrices GuessPricer::prices(const GroupLoad& load) {
   const double streams_before = std::exchange(streams_, std::max(1.0, load.streams * team_ / runners));
   weigh_a_pass(load.context);
   // What held for a lone stream says little about a crowd.
-  const double kept = kMemory * std::pow(std::min(streams_before, streams_) / std::max(streams_before, streams_), 2);
+  const double kept =
+      kMemory * std::pow(std::min(streams_before, streams_) / std::max(streams_before, streams_), 2);
   work_work_ *= kept;
   work_time_ *= kept;
 
   slope_ = fit_slope(load.round_trip_us);
   GuessPrices prices;
   for (uint32_t count = 1; count <= kMostGuessedTokens; ++count) {
-    const double price = std::pow(1 + slope_ * added_work(count), 1 + kWeightOfOthers * (streams_ - 1));
+    const double price = std::pow(1 + slope_ * added_work(count), kWeightOfTime * streams_);
     if (price >= count + 1) break;
     prices.push_back(static_cast<float>(price));
   }

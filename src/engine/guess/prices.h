@@ -24,8 +24,7 @@ class GuessPricer {
   GuessPricer(const ModelConfig& model, const Layout& layout, const Settings& settings)
       : model_(model), layout_(layout), settings_(settings) {}
 
-  // A guess slows every stream in its pass, and its price is the product of what they all lose. So it is made
-  // only if it raises a geometric mean of their rates, in which the others count for more.
+  // A guess slows every stream in its pass, and its price grows with the product of what they all lose.
   GuessPrices prices(const GroupLoad& load);
   void note_batch(uint32_t guessed_rows, Micros took);
 
@@ -46,7 +45,7 @@ class GuessPricer {
   double row_us_ = 0;
 
   double plain_step_us_ = 0;  // without guesses
-  double slope_ = 1;  // a tenth more work makes a step so many tenths longer
+  double slope_ = 1;          // a tenth more work makes a step so many tenths longer
   // Fading sums for a least-squares fit of added time to added work.
   double work_work_ = 0;
   double work_time_ = 0;

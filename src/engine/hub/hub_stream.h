@@ -80,7 +80,7 @@ struct HubStream {
   std::unique_ptr<Matcher> matcher;  // if it has a grammar
   uint32_t last_mask_work = 0;
   Drafter drafter;
-  float permitted_price = 0;  // of one guessed token, as its runner knows it
+  float permitted_price = 0;           // of one guessed token, as its runner knows it
   std::shared_ptr<const Guess> guess;  // of its latest step, if the hub draws from that
   uint32_t borne_out = 0;              // of that step's guessed tokens, so far
 

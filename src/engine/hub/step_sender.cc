@@ -146,9 +146,9 @@ const GuessPrices& StepSender::prices_for(const HubStream& stream) const {
 
 std::vector<Token> StepSender::guess_for(HubStream& stream) const {
   const uint32_t until = stream.prompt_length + stream.saved + kRunAhead;
-  return stream.drafter.guess(
-      {stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room), stream.matcher.get(), stream.prompt_length},
-      prices_for(stream), context_.machine.guesses);
+  return stream.drafter.guess({stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room),
+                               stream.matcher.get(), stream.prompt_length},
+                              prices_for(stream), context_.machine.guesses);
 }
 
 // While the budget holds anybody back, spare time is theirs.
@@ -161,9 +161,9 @@ void StepSender::review_prices() {
   streams_.for_each([&](const HubStream& stream) { positions += stream.tokens.size(); });
   const Micros round_trip_us = context_.delays.usual(holders_, &LinkDelays::Reading::as_a_rule).value_or(0);
   prices_ = pricer_.prices({.streams = std::max<uint32_t>(allowance_.group_streams, load_.decoding),
- .runners = static_cast<uint32_t>(routes_.runners().size()),
- .context = static_cast<uint32_t>(positions / streams_.size()),
- .round_trip_us = round_trip_us});
+                            .runners = static_cast<uint32_t>(routes_.runners().size()),
+                            .context = static_cast<uint32_t>(positions / streams_.size()),
+                            .round_trip_us = round_trip_us});
 }
 
 void StepSender::send(Flight flight) {

@@ -162,9 +162,11 @@ void TokenDrawer::guess_next(Row& row) const {
   if (has_ended(permit)) return;
   const RoomGrowth room(permit.prompt_length, permit.final_length, context_.config);
   Guess& guess = row.next_guess;
-  guess.tokens =
-      permit.drafter.guess({.text = permit.text, .room = room_to_guess(permit.length(), row.until, room), .prompt_length = permit.prompt_length - std::min(permit.prompt_length, permit.text_from)},
-                           row.prices, context_.machine.guesses);
+  guess.tokens = permit.drafter.guess(
+      {.text = permit.text,
+       .room = room_to_guess(permit.length(), row.until, room),
+       .prompt_length = permit.prompt_length - std::min(permit.prompt_length, permit.text_from)},
+      row.prices, context_.machine.guesses);
   guess.hidden.resize(guess.tokens.size() * row_bytes_);
   for (size_t index = 0; index < guess.tokens.size(); ++index) {
     if (!weights_->embedding.embed(guess.tokens[index],

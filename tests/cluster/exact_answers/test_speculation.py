@@ -7,11 +7,12 @@ from harness import completion
 FEW_TOKENS = {"logit_bias": {"300": 100, "301": 98, "302": 97}, "max_tokens": 400}
 
 
-@pytest.mark.parametrize(
-    "layout, spans", [("spans", 1), ("spans", 2), ("mixed", 1), ("per-layer", 1)]
-)
+@pytest.mark.parametrize("layout, spans", [("spans", 1), ("spans", 2), ("mixed", 1), ("per-layer", 1)])
 def test_guesses_change_no_answer(start_cluster, layout, spans):
-    cluster = start_cluster(workers=4, set=[f"layout={layout}", f"spans={spans}", "kept_tokens_per_s=0", "workers.max_expert_share=1/1"])
+    cluster = start_cluster(
+        workers=4,
+        set=[f"layout={layout}", f"spans={spans}", "kept_tokens_per_s=0", "workers.max_expert_share=1/1"],
+    )
     cluster.wait_calm()
     for seed, more in enumerate([{}, {"logprobs": 2}, {"repetition_penalty": 1.01}]):
         body = completion(seed, **FEW_TOKENS, **more)

@@ -81,7 +81,8 @@ TEST(Pacer, HidesAFailedGuessAfterARunOfBursts) {
     arrivals.insert(arrivals.end(), phase >= 0 && phase < 4 ? 12 : 1, at);
   }
   const auto releases = pace(arrivals, 112 * kMillisecond);
-  for (size_t i = 1; i < arrivals.size(); ++i) EXPECT_LT(releases[i] - releases[i - 1], 26 * kMillisecond) << i;
+  for (size_t i = 1; i < arrivals.size(); ++i)
+    EXPECT_LT(releases[i] - releases[i - 1], 26 * kMillisecond) << i;
 }
 
 TEST(Pacer, HoldsNoTokenPastTheLimitAndTheFirstNotAtAll) {

@@ -1,5 +1,6 @@
 #include "engine/guess/drafter.h"
 
+#include <cmath>
 #include <numeric>
 #include <random>
 
@@ -60,9 +61,11 @@ TEST(Drafter, GivesUpOnAStreamWhoseMatchesLeadNowhere) {
 TEST(Drafter, GuessesWhatAGrammarForcesAndNothingThatItForbids) {
   const Tokenizer& tokenizer = *Tokenizer::synthetic();
   const std::string value = "the only value that there is";
-  const Demands demands{.text = Demands::Schema{"schema", jinja::from_json(R"({"const": ")" + value + "\"}")}};
+  const Demands demands{.text =
+                            Demands::Schema{"schema", jinja::from_json(R"({"const": ")" + value + "\"}")}};
   const Generation generation{
-      .extras = Extras{.grammar = *answer_grammar(demands, {}, tokenizer, {.eos_token = tokenizer.eos_token()})}};
+      .extras =
+          Extras{.grammar = *answer_grammar(demands, {}, tokenizer, {.eos_token = tokenizer.eos_token()})}};
   const std::unique_ptr<Matcher> matcher = Matcher::of(generation, &tokenizer);
   // What followed its last token before is forbidden now.
   std::vector<Token> text = tokenizer.encode("\"9999");
@@ -104,7 +107,7 @@ TEST_F(Prices, FollowTheStepsWhereTheRoundTripsMislead) {
     pricer_.note_batch(step % 2, (10 + 5 * (step % 2)) * kMillisecond);
     price_of_one(1, 2 * kMillisecond);
   }
-  EXPECT_NEAR(price_of_one(1, 2 * kMillisecond), 1.5, 0.15);
+  EXPECT_NEAR(price_of_one(1, 2 * kMillisecond), std::pow(1.5, 1.5), 0.15);
 }
 
 }  // namespace

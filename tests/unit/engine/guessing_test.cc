@@ -84,7 +84,8 @@ TEST(GuessedRows, BecomeValidOnlyForTheTokensThatMadeThem) {
   const Layout layout = layout_of(LayoutKind::kSpans, 1, false, false);
   BlockStore store(model, layout);
   const std::vector<Token> guessed{4, 5, 6};
-  const auto length_after = [&](const std::vector<Token>& tokens, uint32_t end, bool is_written_again = false) {
+  const auto length_after = [&](const std::vector<Token>& tokens, uint32_t end,
+                                bool is_written_again = false) {
     CacheRows rows(model, layout.spans[0], store, 0, Rank::kPrimary);
     rows.lease().grow_to(300);
     rows.prepare_to_write(0, 10);
