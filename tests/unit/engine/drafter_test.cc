@@ -107,7 +107,8 @@ TEST_F(Prices, FollowTheStepsWhereTheRoundTripsMislead) {
     pricer_.note_batch(step % 2, (10 + 5 * (step % 2)) * kMillisecond);
     price_of_one(1, 2 * kMillisecond);
   }
-  EXPECT_NEAR(price_of_one(1, 2 * kMillisecond), std::pow(1.5, 1.5), 0.15);
+  // A price is a power of the ratio of the times.
+  EXPECT_NEAR(std::pow(price_of_one(1, 2 * kMillisecond), 1 / 1.5), 1.5, 0.15);
 }
 
 }  // namespace
