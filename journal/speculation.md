@@ -36,7 +36,11 @@ A vote among matches that differ raised the first 0.12 to 0.14, and was left out
 | Round trips counted from the layout are free | Where the runner happened to hold the experts, it guessed 1,079 tokens for 128 accepted, and lost 9% |
 | That is only a forecast, and the steps' times correct it | 682 for 127, and still a loss of 12% in that run of 310 tokens. It learns within seconds, which is slow for short answers |
 | Raise the geometric mean of all streams' rates | 40 streams gained 0 to 3% on mixed work, and prose among them lost 12% |
-| **The other streams count 1.5 times** | On other requests, mixed work gained 13% and prose lost nothing. The requests' prompts were shorter too |
+| The other streams' time counts 1.5 times | On other requests, mixed work gained 13% and prose lost nothing. The requests' prompts were shorter too |
+| **So does the stream's own** | A lone stream kept its rate with half the guesses, and its p99 gap fell from 14.3 ms to 11.9 |
+
+The last change was prompted by the built-in requests, where lone streams had p99 gaps of 18.9, 14.0 and 115 ms against 0.13.1's 12.4, 11.8 and 97. It was chosen on the tuning requests.
+The run of 40 streams came before it, and their prices differ by under 1%.
 
 ## Smoothing
 
@@ -54,8 +58,8 @@ These compare `auto` with `off` in one build, in the runs of [the manual](../doc
 
 | | Mixed work | Edits | Prose | Accepted of guessed | p99 gap |
 |---|---|---|---|---|---|
-| One stream | 1.28; 1.17 | 3.70; 1.41 | 0.89; 1.13 | 44%; 29% | 1.37; 1.21 |
-| One in `mixed`, 2 ms apart | 1.30 | 11.8 | 1.00 | 26% | 1.34 |
+| One stream | 1.21; 1.11 | 3.22; 1.49 | 0.95; 1.12 | 59%; 41% | 1.10; 1.30 |
+| One in `mixed`, 2 ms apart | 1.32 | 7.93 | 0.96 | 25% | 1.01 |
 | 40 streams | 1.13 | 1.47 | 1.00 | 84% | 0.86 |
 
 An earlier build gained 1.77 on seven tuning requests with answers of 200 tokens, which had more edits.
@@ -65,5 +69,5 @@ With guessing on, they made 0.88 and 1.28, 1.23 and 1.05 times the rate without 
 
 ## What is left
 
-A lone stream guesses too boldly. The rule counts a guess's whole gain, though a match that is not used now is still there, and longer, a step later.
-A margin on the stream's own price should cut the failed guesses that raise its p99 gap. That was not tried.
+A lone stream's mixed work gains less than the 1.4 times that was wanted. Granite's second row reads mostly other experts, so short guesses barely pay.
+A stream with a grammar also reads the head once for each accepted token, which its price leaves out. Its masks could be found ahead, and its rows drawn together.

@@ -37,6 +37,8 @@ constexpr Source kGroupSources[] = {
     {"/counters/prompt_tokens", "moehub_group_prompt_tokens_total", "Prompt tokens computed."},
     {"/counters/reused_prompt_tokens", "moehub_group_reused_prompt_tokens_total",
      "Prompt tokens found cached."},
+    {"/counters/guessed_tokens", "moehub_group_guessed_tokens_total", "Tokens guessed ahead."},
+    {"/counters/accepted_tokens", "moehub_group_accepted_tokens_total", "Guessed tokens that were right."},
     {"/counters/replays", "moehub_group_replays_total", "Caches computed again after a loss."},
     {"/counters/hedged_steps", "moehub_group_hedged_steps_total", "Steps sent again to a mirror."},
     {"/counters/link_bytes", "moehub_group_link_bytes_total", "Bytes sent between nodes."},
