@@ -40,7 +40,7 @@ Both ran in turn, with equal bits, on a host that was busy with other work. The 
 
 | Times as fast | Floor | Median | Range |
 |---|---|---|---|
-| `slice` with 6 layers and two workers of 7 threads | 1.35 | 1.36 | 1.19 to 1.42, three pairs |
+| `slice` with 6 layers and two workers of 7 threads | 1.35 | 1.36; **1.34** | 1.12 to 1.42, twice three pairs |
 | A 4-bit layer on 30 threads | 1.3 | **1.12** | 1.09 to 1.18, three pairs |
 | The same with AVX2, on 6 threads | 1.15 | **1.03** | Six turns |
 | The cut layer on 30 threads | 1.65 | **1.18** | 1.05 in another process |
@@ -49,7 +49,7 @@ Both ran in turn, with equal bits, on a host that was busy with other work. The 
 | On one thread, at 600 | 1.25 | **1.20** | 1.06 to 1.61, five turns |
 | Granite's prompt of 2,000 tokens, on 30 threads | 1.2 | 1.25; 1.26 | 1.20 to 1.37 |
 
-`slice`, the cut layer and the one thread still had the two hints that were removed below. The other runs had them switched off.
+The first `slice`, the cut layer and the one thread still had the two hints that were removed below. The other runs had them switched off.
 
 ## What failed
 
