@@ -4,7 +4,7 @@
 
 With AVX-512, 4-bit products of 8 to 40 rows reached 48 to 57% of the multipliers' peak, and 8-bit ones about 70%. The gains of [even fetching](even-fetching.md) had not shown in `scale`'s workers of two cores.
 
-**On Zen 5, 4-bit products of 4 to 12 rows are now 1.2 to 1.4 times as fast, and those of more rows 1.2 times. 8-bit ones gained about a tenth. AVX2 gained 5 to 20% with 4 bits, and a tenth with trained 8-bit weights.**
+**On Zen 5 that round of changes had made products 5 to 20% slower than 0.13.1's. They are now 1.0 to 1.4 times as fast as before, with the parity check kept. Against 0.13.1, which has no check, 4-bit products with AVX-512 gain 1.0 to 1.3, and the others are about level.**
 
 ## Method
 
@@ -14,7 +14,7 @@ Each variant is one instruction set's kernels built as a library. One program lo
 
 ## Why the last gains did not show
 
-They were tuned on a Xeon and a Zen 3, and their largest part, fetching into the second level, is a loss on Zen 5. And the products' inner loops are a small part of a worker of two cores.
+They were tuned on a Xeon and a Zen 3. On Zen 5 they were a loss, mostly from fetching into the second level. And the products' inner loops are a small part of a worker of two cores.
 This is `perf record` of `real_size.py --shape scale --workers 3`, after only the first change below:
 
 | Share of the workers' cores | % |
@@ -52,6 +52,28 @@ With AVX2 the first level gave 1.0 to 1.15, the more the fewer the rows. The Xeo
 | Those, and a norm's root from a double: Norm with Quantize | 1.15 to 1.29 |
 | Light blocks (below), AVX2 with normal weights: 8 rows; 24; 64 | 1.07; 1.10; 1.12 over old, where it had been 1.03. An earlier run had 1.04 |
 | AVX2 widens its sums in place | 1.03 |
+
+## Against 0.13.1
+
+Its kernels ran in the same program, with their headers padded to the new size. These are speeds over theirs, before and after, from one run.
+
+| | Threads | 1 row | 4 | 12 | 18 | 40 |
+|---|---|---|---|---|---|---|
+| AVX-512, 4 bits, 2,560 inputs | 1 | 0.85; 1.26 | 0.91; 1.28 | 0.91; 1.13 | 0.93; 1.01 | 0.94; 0.94 |
+| | 6 | 0.83; 1.03 | 0.93; 1.12 | 0.93; 1.12 | 0.92; 1.05 | 0.91; 1.02 |
+| 640 inputs | 6 | 0.79; 1.07 | 0.87; 1.02 | 0.88; 1.10 | 0.91; 1.09 | 0.93; 1.00 |
+| 8 bits, 2,560 inputs | 1 | 0.85; 1.02 | 0.91; 1.02 | 0.81; 1.02 | 0.92; 1.00 | 0.93; 1.02 |
+| AVX2, 4 bits, 2,560 inputs | 1 | 0.80; 0.95 | 0.85; 0.97 | 0.91; 0.99 | 0.95; 0.99 | 1.02; 1.04 |
+
+With 8 rows of 8 bits AVX-512 had only 0.87 to 1.06. The gain with many 4-bit rows is smaller here than above. The likely cause is busy hyperthreads, beside which the count of instructions matters more than that of multiplications. Unpacking once for all rows has a fifth fewer, and may be worth having again from about 30 rows.
+
+Whole programs include the schedule's and attention's changes. On 8 threads, `layer_bench --expert-bits 4 --layers 4` gained 1.05 and 1.08 in two pairs, and with AVX2 1.19 and 1.05.
+For Granite, both programs computed at once on one core, without guessing. These are ratios of the computing threads' processor time, not of waiting:
+
+| | AVX-512 | AVX2 |
+|---|---|---|
+| One stream; the first cell is from before the last three changes | 1.03, 1.02, 1.01, 1.03 | 1.10, 1.10, 1.15 |
+| A prompt of 2,000 tokens, or with AVX2 1,000 | 1.37, 1.07, 1.39 | 1.04, 1.18, 1.02 |
 
 ## One look-up
 
