@@ -161,12 +161,13 @@ def count_messages(arguments: argparse.Namespace, folder: Path, workers: int) ->
         began, before = time.time(), messages_sent(cluster)
         sleep_until(start + arguments.seconds - 1)
         rate = (messages_sent(cluster) - before) / (start + arguments.seconds - 1 - began)
+        slow = [f"{it['node']}: {it['reason']}" for it in status(coordinator_urls(cluster)[0])["slow"]]
         bench.wait()
     report = json.loads((folder / "report.json").read_text())
     tokens = report["tokens_per_second"]
     return (
         f"{tokens:.0f} tokens/s, {rate * users / layers / tokens:.0f} messages a layer;"
-        f" {report['failed']} failed, {report['violations']} wrong"
+        f" {report['failed']} failed, {report['violations']} wrong; {slow}"
     )
 
 
