@@ -11,12 +11,13 @@ import os
 import random
 import re
 import signal
+import socket
 import subprocess
 import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -45,10 +46,13 @@ def write_model(moehub: str, folder: Path, changes: dict[str, int]) -> None:
     (folder / "config.json").write_text(json.dumps(config | SHAPES | changes))
 
 
-def describe(moehub: str, folder: Path, workers: int, users: int, changes: dict[str, int]) -> Any:
+def describe(
+    moehub: str, folder: Path, workers: int, users: int, changes: dict[str, int], ports: Sequence[int] = ()
+) -> Any:
     write_model(moehub, folder / "model", changes)
     settings = ["spans=1", "workers.max_expert_share=1/1", "smoothing_s=0", "speculation=off"]
     settings += [f"planned_streams={users}", "planned_context=800", "checkpoint_disk_mib=0"]
+    settings += [f"w{index}.api=127.0.0.1:{port}" for index, port in enumerate(ports)]
     options = ["--model", str(folder / "model"), "--workers", str(workers), "--layout", "mixed"]
     return describe_cluster(moehub, folder / "up", [*options, *(f"--set={it}" for it in settings)])
 
@@ -133,13 +137,17 @@ def measure_gaps(arguments: argparse.Namespace, folder: Path, case: str) -> str:
     )
 
 
-def messages_sent(cluster: Any) -> float:
+@contextlib.contextmanager
+def reserved_port() -> Iterator[int]:
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield holder.getsockname()[1]
+
+
+def messages_sent(ports: list[int]) -> float:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    pages = (
-        opener.open(f"{it['url']}/metrics").read().decode()
-        for it in cluster["nodes"]
-        if it["role"] == "worker"
-    )
+    pages = (opener.open(f"http://127.0.0.1:{port}/metrics").read().decode() for port in ports)
     return sum(
         float(re.findall(r"^moehub_link_messages_total (.*)", page, re.MULTILINE)[0]) for page in pages
     )
@@ -147,8 +155,9 @@ def messages_sent(cluster: Any) -> float:
 
 def count_messages(arguments: argparse.Namespace, folder: Path, workers: int) -> str:
     moehub, users, layers = str(arguments.moehub), 128, 4
-    cluster = describe(moehub, folder, workers, users, {"num_hidden_layers": layers})
     with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(reserved_port()) for _ in range(workers)]
+        cluster = describe(moehub, folder, workers, users, {"num_hidden_layers": layers}, ports)
         for node in cluster["nodes"]:
             stack.enter_context(running(node["argv"]))
         wait_until_all_are_up(coordinator_urls(cluster)[0])
@@ -158,9 +167,9 @@ def count_messages(arguments: argparse.Namespace, folder: Path, workers: int) ->
             running(load_argv(moehub, folder, cluster, users, start, arguments.seconds))
         )
         sleep_until(start - 1)
-        began, before = time.time(), messages_sent(cluster)
+        began, before = time.time(), messages_sent(ports)
         sleep_until(start + arguments.seconds - 1)
-        rate = (messages_sent(cluster) - before) / (start + arguments.seconds - 1 - began)
+        rate = (messages_sent(ports) - before) / (start + arguments.seconds - 1 - began)
         slow = [f"{it['node']}: {it['reason']}" for it in status(coordinator_urls(cluster)[0])["slow"]]
         bench.wait()
     report = json.loads((folder / "report.json").read_text())

@@ -20,16 +20,20 @@ constexpr Probation::Terms kTerms{.relapse = 10 * kSecond, .first = 8 * kSecond,
 
 void BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros now) {
   std::vector<Micros> tolls;
+  std::vector<uint32_t> stalls;
   std::vector<uint32_t> sizes;
   for (const Address worker : workers) {
     const Toll toll = delays_.toll_of(worker);
     if (toll.us() == 0) continue;
     tolls.push_back(toll.us());
+    stalls.push_back(toll.stalls_us);
     sizes.push_back(toll.write_bytes);
   }
   // So at most about a quarter are left out, which costs about a fifth of a layer.
   usual_us_ = quantile(std::move(tolls), 0.75);
-  const Micros unfelt_us = std::max(unfelt_delay(layer_us, 1), kLeastFeltToll);
+  // Stalls that all have differ more by chance than round trips do.
+  const Micros unfelt_us =
+      std::max(unfelt_delay(layer_us, 1), kLeastFeltToll) + quantile(std::move(stalls), 0.5) / 2;
   const double usual_bytes = std::max(quantile(std::move(sizes), 0.5), 1U);
   for (const Address worker : workers) {
     const Toll toll = delays_.toll_of(worker);
@@ -39,6 +43,12 @@ void BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros n
     const bool seems_bad = toll.us() > its_due + allowance;
     if (!seems_bad && !suspects_.contains(worker)) continue;
     Suspect& suspect = suspects_[worker];
+    // A worker with few writes is slow to forget losses that all had, so a toll that is fading proves
+    // nothing.
+    if (suspect.since == kNever || toll.us() < suspect.first_toll_us * 4 / 5) {
+      suspect.since = kNever;
+      suspect.first_toll_us = toll.us();
+    }
     if (seems_bad) {
       suspect.toll_us = toll.us();
       suspect.stalls = toll.stalls_us > (toll.us() - usual_us_) / 2;

@@ -27,6 +27,7 @@ class BadLinks {
  private:
   struct Suspect {
     Micros since = kNever;
+    Micros first_toll_us = 0;  // then
     // When it last seemed bad.
     Micros toll_us = 0;
     bool stalls = false;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "base/zones.h"
 #include "engine/waits.h"
+#include "protocol/ballast.h"
 
 namespace moehub {
 namespace {
@@ -171,7 +172,11 @@ void Dispatcher::on_message(const Envelope& envelope) {
   });
   lockstep_.on_message(envelope);
   envelope.handle<ServerIsSilent>([&](const ServerIsSilent& news) { on_news_of_silence(news.server); });
-  envelope.handle<OwnerPlan>([&](OwnerPlan& plan) { destinations_.on_plan(std::move(plan)); });
+  envelope.handle<OwnerPlan>([&](OwnerPlan& plan) {
+    destinations_.on_plan(std::move(plan));
+    // In a wide team some workers have nothing else to write, and would measure their links by old writes.
+    if (holders_.is_wide()) context_.transport.send(from, Ballast{});
+  });
   envelope.handle<Roster>(
       [&](const Roster& roster) { on_roster(rosters_.add(from.node(), roster, context_.clock.now())); });
 }

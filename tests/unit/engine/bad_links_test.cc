@@ -9,7 +9,6 @@ namespace moehub {
 namespace {
 
 constexpr NodeId kFirst = EngineCluster::kFirstWorker;
-constexpr uint32_t kWorkers = 7;
 constexpr LinkDelay kSound{600, 100};
 constexpr LinkDelay kLossy{600, 100, 0.01};
 constexpr LinkDelay kLong{1500, 100};
@@ -21,8 +20,8 @@ ModelConfig narrow_model() {
   return model;
 }
 
-Layout one_stage(const ModelConfig& model) {
-  Layout layout = make_layout({LayoutKind::kMixed, 1, kWorkers}, model);
+Layout one_stage(const ModelConfig& model, uint32_t workers) {
+  Layout layout = make_layout({LayoutKind::kMixed, 1, workers}, model);
   layout.in_step = true;
   return layout;
 }
@@ -32,10 +31,9 @@ uint64_t verdicts() { return probe_counts()["delays.bad_links_avoided"]; }
 // What membership does, on a coordinator's control lane.
 class Judge final : public Actor {
  public:
-  explicit Judge(EngineCluster& cluster)
+  Judge(EngineCluster& cluster, uint32_t workers)
       : cluster_(cluster), lane_(cluster.network.lane(Address::of(EngineCluster::kHub))) {
-    for (NodeId worker = kFirst; worker < kFirst + kWorkers; ++worker)
-      workers_.push_back(Address::of(worker));
+    for (NodeId worker = kFirst; worker < kFirst + workers; ++worker) workers_.push_back(Address::of(worker));
     cluster.network.on_send = [&](Address, const Envelope& envelope) { envelope.read(roster_); };
     cluster.give_every_worker(0);
     cluster.network.on_send = nullptr;
@@ -75,13 +73,13 @@ class BadLinksInStep : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
     network_.set_delay(kSound);
-    cluster_.start_many(kWorkers, 4, 2000);
+    cluster_.start_many(workers_, 4, 2000);
     network_.run_for(kSecond);
     healthy_ = tokens_in(kSecond);
   }
 
   void set_links(LinkDelay out, LinkDelay in) {
-    for (NodeId other = EngineCluster::kHub; other < kFirst + kWorkers; ++other) {
+    for (NodeId other = EngineCluster::kHub; other < kFirst + workers_; ++other) {
       network_.set_delay(victim_, other, out);
       network_.set_delay(other, victim_, in);
     }
@@ -105,11 +103,13 @@ class BadLinksInStep : public testing::TestWithParam<uint64_t> {
     return network_.run_until([&] { return *runs; }, limit);
   }
 
+  // The last seeds have a team with a spokesman.
+  uint32_t workers_ = GetParam() <= 4 ? 7 : 21;
   ModelConfig model_ = narrow_model();
-  EngineCluster cluster_{one_stage(model_), kWorkers, 2, GetParam(), model_};
+  EngineCluster cluster_{one_stage(model_, workers_), workers_, 2, GetParam(), model_};
   SimNetwork& network_ = cluster_.network;
-  Judge judge_{cluster_};
-  NodeId victim_ = kFirst + GetParam() % kWorkers;
+  Judge judge_{cluster_, workers_};
+  NodeId victim_ = kFirst + GetParam() % workers_;
   double healthy_ = 0;
 };
 
@@ -131,7 +131,7 @@ TEST_P(BadLinksInStep, ThatLoseOnlyOneWayAreTriedEverMoreRarely) {
 TEST_P(BadLinksInStep, StandInForAFrozenHolder) {
   set_links(kLong, kLong);
   network_.run_for(2 * kSecond);
-  network_.pause(kFirst + (victim_ - kFirst + (GetParam() % 2 == 0 ? 1 : kWorkers - 1)) % kWorkers);
+  network_.pause(kFirst + (victim_ - kFirst + (GetParam() % 2 == 0 ? 1 : workers_ - 1)) % workers_);
   cluster_.control().longest_pause = 0;
   EXPECT_GT(tokens_in(kSecond), healthy_ / 4);
   EXPECT_LT(cluster_.control().longest_pause, 250 * kMillisecond);
@@ -150,7 +150,7 @@ TEST_P(BadLinksInStep, AreNotFoundWhereAllAreAlikeOrOneStopsForAMoment) {
   EXPECT_EQ(verdicts(), before);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, BadLinksInStep, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, BadLinksInStep, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace moehub

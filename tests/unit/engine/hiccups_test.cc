@@ -27,7 +27,8 @@ std::vector<Micros> gaps_in(SimNetwork& network, Micros duration) {
   network.on_send = [&](Address, const Envelope& envelope) {
     envelope.handle<TokensMade>([&](const TokensMade& made) {
       for (const TokenMade& token : made.tokens) {
-        if (const Micros before = std::exchange(last[token.id], network.now())) gaps.push_back(network.now() - before);
+        if (const Micros before = std::exchange(last[token.id], network.now()))
+          gaps.push_back(network.now() - before);
       }
     });
   };
