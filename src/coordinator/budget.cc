@@ -203,13 +203,22 @@ float next_period_us(const Policy& policy, const Budget& budget, const HubLoad& 
   return period < std::min(budget.usual_step_us, kTargetOfBeat * beat) ? 0 : period;
 }
 
+// Long prompts would keep their places for long, and short ones out. So a few do not count.
+uint32_t uncounted_prompts(const HubLoad& load) {
+  return std::min<uint32_t>(load.prompts[kLongPrompts].streams, kLeastNewcomers);
+}
+
+// At any pace. Those prompts will decode too, so a small plan has room for fewer.
+uint32_t owed_streams(const Settings& settings, const HubLoad& load) {
+  return settings.planned_streams + std::min(uncounted_prompts(load), settings.planned_streams / 8);
+}
+
 uint32_t next_streams(const Policy& policy, const Budget& budget, const HubLoad& load) {
   if (load.step_us == 0) return 0;
   const float at_pace = (load.decoding + load.flex_decoding) * kAdmissionOfTarget *
                         target_us(policy, budget, load) / std::max(budget.usual_step_us, budget.period_us);
   const float newcomers = kLeastNewcomers + std::min(budget.prompts_done, 32 + load.decoding / 32.0F);
-  // Long prompts would keep the newcomers' places for long, and short ones out. So a few do not count.
-  const float uncounted = std::min<float>(load.prompts[kLongPrompts].streams, kLeastNewcomers);
+  const float uncounted = uncounted_prompts(load);
   return whole(std::min(at_pace, load.decoding + newcomers) + (at_pace > load.decoding ? uncounted : 0));
 }
 
@@ -229,8 +238,8 @@ uint32_t part_of(uint32_t total, std::span<const Taker> takers, size_t self, con
   return 0;
 }
 
-uint32_t streams_of(const Settings& settings, uint32_t budget, std::span<const MemberLoad> members,
-                    size_t self, const TierLoad& group) {
+uint32_t streams_of(uint32_t owed, uint32_t budget, std::span<const MemberLoad> members, size_t self,
+                    const TierLoad& group) {
   const TierLoad& own = members[self].people;
   const uint32_t fair = part_of(budget, members, self,
                                 [](const MemberLoad& one) { return one.people.running + one.people.queued; });
@@ -239,7 +248,7 @@ uint32_t streams_of(const Settings& settings, uint32_t budget, std::span<const M
   // A nearly idle member does not wait for a full one's long answers to end.
   const uint32_t streams = std::min(fair, std::max(own.running + free, budget / 32 + 1));
   // Nor does a planned stream wait for the peers to hear of it.
-  const uint32_t unplanned = settings.planned_streams - std::min(settings.planned_streams, group.running);
+  const uint32_t unplanned = owed - std::min(owed, group.running);
   return unplanned > 0 && group.queued == own.queued
              ? std::max(streams, own.running + std::min(unplanned, 4U))
              : streams;
@@ -329,7 +338,8 @@ Budget next_budget(const Policy& policy, Budget budget, std::span<const MemberLo
 
 SchedulingState state_of(const Policy& policy, const Budget& budget, std::span<const MemberLoad> members) {
   const Settings& settings = policy.settings;
-  SchedulingState state{sum_of(members), budget, std::max(budget.streams, settings.planned_streams),
+  const MemberLoad group = sum_of(members);
+  SchedulingState state{group, budget, std::max(budget.streams, owed_streams(settings, group.hubs)),
                         whole(budget.flex_streams)};
   if (flex_fills_the_plan(settings, state.group.hubs)) {
     const uint32_t people = std::min(settings.planned_streams, people_at_work(state.group.hubs));
@@ -350,7 +360,8 @@ BudgetShare share_of(const Policy& policy, const Budget& budget, std::span<const
     flex_rows = std::max<float>(flex_rows, policy.prompts.window_rows * members.size() * hubs.size());
 
   const auto answers = [](const HubLoad& load) { return load.flex_decoding + load.flex_paused; };
-  const uint32_t streams = streams_of(settings, state.most_streams, members, self, group.people);
+  const uint32_t streams =
+      streams_of(owed_streams(settings, group.hubs), state.most_streams, members, self, group.people);
   const auto wanted = [](const MemberLoad& one) { return one.flex.running + one.flex.queued; };
   // Spare places may be fewer than the members, and without a queue none could show that it wants one.
   const uint32_t flex_streams =

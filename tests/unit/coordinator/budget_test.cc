@@ -250,6 +250,19 @@ TEST(Budget, ACrowdsLongPromptsDoNotPileUpPastThePlan) {
   EXPECT_LT(budget.streams, 550);
 }
 
+TEST(Budget, AFewLongPromptsTakeNoPlannedPlaceWhereThePaceIsOutOfReach) {
+  Settings settings;
+  settings.planned_streams = 28;
+  const auto admitted_beside = [&](uint32_t long_prompts) {
+    MemberLoad member{{.decoding = 27, .step_us = 100'000}, {.running = 27 + long_prompts, .queued = 1}};
+    member.hubs.prompts[kLongPrompts].streams = long_prompts;
+    const Budget budget = next_budget({settings}, {}, {&member, 1});
+    return share_of({settings}, budget, {&member, 1}, 0, {}).streams - long_prompts;
+  };
+  for (const uint32_t long_prompts : {0, 1, 3}) EXPECT_EQ(admitted_beside(long_prompts), 28) << long_prompts;
+  EXPECT_EQ(admitted_beside(4), 27);
+}
+
 // Steps miss the target and some prompt is always on its way, so only a rest can show the bare step.
 struct Rests {
   Rests(uint32_t short_prompts, PromptKind other_kind) {
