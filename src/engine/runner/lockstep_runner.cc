@@ -10,6 +10,11 @@ namespace {
 // Each reads the dense weights again.
 constexpr size_t kMostPassesInARound = 5;
 
+bool is_late_in_a_prompt(const SpanPass& pass) {
+  if (pass.slice) return pass.slice->cache()->rows().length() > kLongContext;
+  return pass.has_own_pieces() && pass.steps.back().position > kLongContext;
+}
+
 class LockstepRunner final : public SpanRunner {
  public:
   LockstepRunner(const EngineContext& context, Holdings& holdings)
@@ -147,10 +152,11 @@ class LockstepRunner final : public SpanRunner {
 
   void note_finished(SpanPass& pass, Micros now) override {
     if (tuning_.has_crews) work_.note_finished(pass, now);
-    // Slow to rise, since a thread that lost its core says nothing about the rows.
+    // Slow to rise, since a thread that lost its core says nothing about the rows. Nor does a long prompt.
+    const double most_rise = is_late_in_a_prompt(pass) ? 1 : 1.01;
     if (const double us = pass.before_calls_us() / (pass.rows() + kDenseRowsWorthARead) / pass.layers_done();
         us > 0)
-      attention_row_us_ = std::min(us, 1.01 * attention_row_us_.value_or(us));
+      attention_row_us_ = std::min(us, most_rise * attention_row_us_.value_or(us));
     gathering_.note_finished(pass.steps, (now - pass.began()) / pass.layers_done(), now);
     dispatcher_.lockstep().end(pass.exchange(), pass.span);
     if (pass.slice) sharing_.finish_slice(pass.steps, pass.has_part(), now);

@@ -28,10 +28,10 @@ constexpr double kDenseOverAttention = 2;
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
 // Over an early row's. Late in a long prompt, attention is most of it.
-double row_cost(const RoundFacts& facts) {
+double row_cost(const RoundFacts& facts, double part_attended = 1) {
   // A runner's other work for a row, with its shared expert, over its projections.
   constexpr double kOtherWork = 2.5;
-  return std::max(1.0, 0.75 + attention_at(facts.model, facts.piece.position) / kOtherWork);
+  return std::max(1.0, 0.75 + part_attended * attention_at(facts.model, facts.piece.position) / kOtherWork);
 }
 
 bool is_long(const WaitingPiece& piece) { return piece.rows_after > kShortPromptRows; }
@@ -73,9 +73,36 @@ uint32_t rows_beside_the_wire(const RoundFacts& facts) {
                   kMostPiecesInARound * prompt_rows_in_a_pass(facts.model) / prompts);
 }
 
+// A server's time for its part of a batch.
+double experts_us(const RoundFacts& facts, double rows) {
+  return facts.costs.experts.ns(experts_reached(facts.model, rows), rows * facts.model.experts_per_token) /
+         facts.servers / 1000;
+}
+
+// A long prompt is in so many rounds that they set the p99 gap. This many of its rows take the usual share of
+// a layer's time.
+double rows_in_the_usual_share(const RoundFacts& facts, uint32_t crew) {
+  const ModelConfig& model = facts.model;
+  const double streams = facts.team.streams;
+  const double dense_row_us = kDenseOverAttention * *facts.costs.attention_row_us;
+  const double bare_layer_us = facts.costs.idle_round_trip_us + experts_us(facts, streams) +
+                               dense_row_us * (streams / facts.runners + kDenseRowsWorthARead);
+  // Of the last layer, a crew makes only the keys and values.
+  const bool skips_a_full_layer = crew > 1 && model.attends_to_all(model.layers - 1);
+  const double part_attended = 1 - 1.0 * skips_a_full_layer * model.full_attention_period / model.layers;
+  const double experts_row_us =
+      (experts_us(facts, streams + kRowsAlone) - experts_us(facts, streams)) / kRowsAlone;
+  // Other prompts are on other runners, but share the experts.
+  const double row_us =
+      dense_row_us * row_cost(facts, part_attended) / crew + experts_row_us * facts.team.prompts;
+  return bare_layer_us * kUsualPromptShare / (100 - kUsualPromptShare) / row_us;
+}
+
 uint32_t slice_rows(const RoundFacts& facts, uint32_t crew) {
   const double usual = crew == 1 ? kRowsAlone : crew * kRowsOfAPart * kStretch;
-  const double rows = std::min(usual / row_cost(facts), rows_of_a_crew(facts));
+  const bool goes_by_time = is_long(facts.piece) && facts.costs.attention_row_us > 0;
+  const double affordable = goes_by_time ? rows_in_the_usual_share(facts, crew) : usual / row_cost(facts);
+  const double rows = std::min({usual, affordable, rows_of_a_crew(facts)});
   // Where few runners have many streams each, more prompts come to each too.
   const uint32_t slice = slice_of(facts, std::max(rows, facts.streams / row_cost(facts)),
                                   std::max(kLeastRows, crew * kLeastRows / 2));
@@ -104,12 +131,6 @@ bool is_quicker_alone(const RoundFacts& facts, uint32_t rows) {
   const double saved_ns =
       facts.costs.experts.ns(reads_saved_by_sharing(facts.model, rows, facts.servers), rows_passed_on);
   return saved_ns / 1000 < exchange_us(facts.costs.round_trip_us, 0, facts.servers);
-}
-
-// A server's time for its part of a batch.
-double experts_us(const RoundFacts& facts, double rows) {
-  return facts.costs.experts.ns(experts_reached(facts.model, rows), rows * facts.model.experts_per_token) /
-         facts.servers / 1000;
 }
 
 // A single batch leaves the workers idle for a round trip, less their shared experts. Two fill that time, but

@@ -27,8 +27,9 @@ ModelConfig small_model(uint32_t layers = 8) {
 class CrewCluster : public EngineCluster {
  public:
   explicit CrewCluster(uint64_t seed = 1, uint32_t answer = 30, const ModelConfig& model = small_model(),
-                       Micros delay = 150)
+                       Micros delay = 150, Micros attention_takes = 0)
       : EngineCluster(one_stage(model), kWorkers, 2, seed, model) {
+    if (attention_takes > 0) let_draws_take(attention_takes, /*are_timed=*/true);
     give_every_worker(0);
     network.set_delay({delay, 100});
     network.on_send = [this](Address to, const Envelope& envelope) {
@@ -42,6 +43,12 @@ class CrewCluster : public EngineCluster {
 
   bool run_to_plan(size_t count) {
     return network.run_until([&] { return plans.size() >= count; }, 60 * kSecond);
+  }
+  Micros time_to_first_token(uint32_t prompt_length) {
+    const Micros began = network.now();
+    const StreamId id = start(random_generation(prompt_length, 1));
+    EXPECT_TRUE(network.run_until([&] { return !control().made[id].empty(); }, 60 * kSecond));
+    return network.now() - began;
   }
   // Only two workers have the prefix.
   Generation prompt_with_kept_prefix(uint32_t length, uint32_t prefix_length) {
@@ -184,6 +191,25 @@ TEST(Crews, ARunnerWithALongContextIsRelievedOfOtherStreams) {
   EXPECT_EQ(std::ranges::count(runner_of | std::views::values, runner_of[id]), 1);
   cluster.expect_reference_answers();
   EXPECT_EQ(cluster.control().report.replays, 0);
+}
+
+TEST(Crews, ShortPromptsAndStreamsKeepTheirPaceWhileALongPromptIsRead) {
+  CrewCluster cluster(1, 120, small_model(), 150, 200);
+  ASSERT_TRUE(cluster.run_to_token(4));
+  const Micros began = cluster.network.now();
+  ASSERT_TRUE(cluster.run_to_token(14));
+  const Micros round = (cluster.network.now() - began) / 10;
+  const Micros first_token = cluster.time_to_first_token(50);
+  cluster.control().longest_pause = 0;
+  const StreamId id = cluster.start(cluster.random_generation(4000, 2));
+  for (uint32_t sent = 0; sent < 4 * kWorkers; ++sent)
+    EXPECT_LT(cluster.time_to_first_token(50), 3 * first_token) << sent;
+  ASSERT_TRUE(cluster.control().made[id].empty()) << "all of them have passed it";
+  EXPECT_GT(std::ranges::count_if(cluster.plans, [&](auto& it) { return it.second.name.stream == id; }),
+            2 * kWorkers);
+  ASSERT_TRUE(cluster.run_to_token(120));
+  EXPECT_LT(cluster.control().longest_pause, 5 * round);
+  cluster.expect_reference_answers();
 }
 
 TEST(Crews, RandomFaultsChangeNoTokenAndLeaveNoLease) {

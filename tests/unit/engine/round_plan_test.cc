@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "model/presets.h"
+#include "plan/stage_costs.h"
 
 namespace moehub {
 namespace {
@@ -61,6 +62,30 @@ TEST_F(RoundPlans, CrewsGrowWithTheContextAndPromptsShareARound) {
   facts_.piece.position = 128'000;
   EXPECT_EQ(plan(kLargestCrew).crew, kLargestCrew);
   EXPECT_EQ(plan(15).slice_rows, 128);
+}
+
+// Times are those of a layer, with attention at the multiply-adds' rate of the projections.
+TEST_F(RoundPlans, ALongPromptTakesAboutItsShareOfARoundAtAnyPositionAndBesideAnyTeam) {
+  facts_.costs = {300, 10, {10'000, 14'000}};
+  facts_.piece.rows_after = 10'000;
+  const auto layer_us = [&](double prompt_rows, uint32_t crew) {
+    const double rows = facts_.team.streams + prompt_rows;
+    const double experts_ns =
+        facts_.costs.experts.ns(experts_reached(model_, rows), rows * model_.experts_per_token);
+    const double dense_rows = 1.0 * facts_.team.streams / facts_.runners + 16 + prompt_rows / crew;
+    const double attention = attention_at(model_, facts_.piece.position) * prompt_rows / crew;
+    return 300 + experts_ns / 1000 / facts_.servers + 10 * (2 * dense_rows + 0.7 * attention);
+  };
+  for (const uint32_t streams : {30, 100, 400}) {
+    for (const uint32_t position : {0, 8'000, 32'000, 128'000}) {
+      facts_.team.streams = facts_.planned_streams = streams;
+      facts_.piece.position = position;
+      const RoundPlan made = plan(facts_.runners);
+      const double stretch = layer_us(made.slice_rows, made.crew) / layer_us(0, 1);
+      EXPECT_GT(stretch, 1.25) << streams << " streams, position " << position;
+      EXPECT_LT(stretch, 1.65) << streams << " streams, position " << position;
+    }
+  }
 }
 
 TEST_F(RoundPlans, OverASlowWireOnlyLongOrLonePromptsGetCrews) {
