@@ -28,10 +28,14 @@ constexpr double kDenseOverAttention = 2;
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
 // Over an early row's. Late in a long prompt, attention is most of it.
-double row_cost(const RoundFacts& facts, double part_attended = 1) {
+double row_cost(const RoundFacts& facts, bool is_shared = false) {
   // A runner's other work for a row, with its shared expert, over its projections.
   constexpr double kOtherWork = 2.5;
-  return std::max(1.0, 0.75 + part_attended * attention_at(facts.model, facts.piece.position) / kOtherWork);
+  // Of the last layer, a crew makes only the keys and values.
+  const ModelConfig& model = facts.model;
+  const bool skips_a_full_layer = is_shared && model.attends_to_all(model.layers - 1);
+  const double part_attended = 1 - 1.0 * skips_a_full_layer * model.full_attention_period / model.layers;
+  return std::max(1.0, 0.75 + part_attended * attention_at(model, facts.piece.position) / kOtherWork);
 }
 
 bool is_long(const WaitingPiece& piece) { return piece.rows_after > kShortPromptRows; }
@@ -79,29 +83,28 @@ double experts_us(const RoundFacts& facts, double rows) {
          facts.servers / 1000;
 }
 
-// A long prompt is in so many rounds that they set the p99 gap. This many of its rows take the usual share of
-// a layer's time.
+// A long prompt is in so many rounds that they set the p99 gap.
+bool goes_by_time(const RoundFacts& facts) {
+  return is_long(facts.piece) && facts.team.streams > 0 && facts.costs.attention_row_us > 0;
+}
+
+// Of a layer's time.
 double rows_in_the_usual_share(const RoundFacts& facts, uint32_t crew) {
-  const ModelConfig& model = facts.model;
   const double streams = facts.team.streams;
   const double dense_row_us = kDenseOverAttention * *facts.costs.attention_row_us;
-  const double bare_layer_us = facts.costs.idle_round_trip_us + experts_us(facts, streams) +
+  const double bare_layer_us = facts.costs.round_trip_us + experts_us(facts, streams) +
                                dense_row_us * (streams / facts.runners + kDenseRowsWorthARead);
-  // Of the last layer, a crew makes only the keys and values.
-  const bool skips_a_full_layer = crew > 1 && model.attends_to_all(model.layers - 1);
-  const double part_attended = 1 - 1.0 * skips_a_full_layer * model.full_attention_period / model.layers;
   const double experts_row_us =
       (experts_us(facts, streams + kRowsAlone) - experts_us(facts, streams)) / kRowsAlone;
   // Other prompts are on other runners, but share the experts.
   const double row_us =
-      dense_row_us * row_cost(facts, part_attended) / crew + experts_row_us * facts.team.prompts;
+      dense_row_us * row_cost(facts, crew > 1) / crew + experts_row_us * facts.team.prompts;
   return bare_layer_us * kUsualPromptShare / (100 - kUsualPromptShare) / row_us;
 }
 
 uint32_t slice_rows(const RoundFacts& facts, uint32_t crew) {
   const double usual = crew == 1 ? kRowsAlone : crew * kRowsOfAPart * kStretch;
-  const bool goes_by_time = is_long(facts.piece) && facts.costs.attention_row_us > 0;
-  const double affordable = goes_by_time ? rows_in_the_usual_share(facts, crew) : usual / row_cost(facts);
+  const double affordable = goes_by_time(facts) ? rows_in_the_usual_share(facts, crew) : usual / row_cost(facts);
   const double rows = std::min({usual, affordable, rows_of_a_crew(facts)});
   // Where few runners have many streams each, more prompts come to each too.
   const uint32_t slice = slice_of(facts, std::max(rows, facts.streams / row_cost(facts)),
@@ -112,9 +115,14 @@ uint32_t slice_rows(const RoundFacts& facts, uint32_t crew) {
 uint32_t wanted_crew(const RoundFacts& facts) {
   // A crew takes from only one piece in a round.
   if (std::min(rows_beside_the_wire(facts), facts.piece.ready_rows) > facts.piece.rows) return 1;
-  const uint32_t rows = std::min(slice_of(facts, rows_of_a_crew(facts), kLeastRows), facts.piece.rows);
-  const uint32_t parts = std::ceil(rows / std::max(kRowsOfAPart / row_cost(facts), kLeastRows / 2));
-  const uint32_t crew = std::clamp(parts, 1U, kLargestCrew);
+  // A crew's messages grow with the square of its size, so a thin slice gets a small one.
+  const bool by_time = goes_by_time(facts);
+  const double most_rows =
+      by_time ? std::min(rows_of_a_crew(facts), rows_in_the_usual_share(facts, kLargestCrew))
+              : rows_of_a_crew(facts);
+  const uint32_t rows = std::min(slice_of(facts, most_rows, kLeastRows), facts.piece.rows);
+  const uint32_t parts = std::ceil(rows / std::max(kRowsOfAPart / row_cost(facts, by_time), kLeastRows / 2));
+  const uint32_t crew = std::clamp(parts, by_time ? 2U : 1U, kLargestCrew);
   if (!facts.costs.attention_row_us) return crew;
   // Each layer has to wait for the keys and values. A short prompt beside streams would otherwise go in
   // thinner slices, and the others would wait only for those rows' attention.
