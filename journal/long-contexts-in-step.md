@@ -55,5 +55,5 @@ and the second run's worst rounds were there.
 
 ## Not built: a decoding row's attention shared by KV heads
 
-The 3.8 did not come back on a quiet host. It showed twice, with 3.9 and 4.0: once with the nodes' folders on a busy disk, and once while a trace was being written on the coordinators' core.
+The 3.8 did not come back on a quiet host. About 4 showed twice: with the nodes' folders on a busy disk, and while a trace was being written on the coordinators' core. Neither cause was proved.
 One row at 32,000 positions is lost in the noise, and at 128,000 it adds 3 to 5 ms to a round. This model also has only one KV head.

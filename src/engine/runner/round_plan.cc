@@ -97,14 +97,14 @@ double rows_in_the_usual_share(const RoundFacts& facts, uint32_t crew) {
   const double experts_row_us =
       (experts_us(facts, streams + kRowsAlone) - experts_us(facts, streams)) / kRowsAlone;
   // Other prompts are on other runners, but share the experts.
-  const double row_us =
-      dense_row_us * row_cost(facts, crew > 1) / crew + experts_row_us * facts.team.prompts;
+  const double row_us = dense_row_us * row_cost(facts, crew > 1) / crew + experts_row_us * facts.team.prompts;
   return bare_layer_us * kUsualPromptShare / (100 - kUsualPromptShare) / row_us;
 }
 
 uint32_t slice_rows(const RoundFacts& facts, uint32_t crew) {
   const double usual = crew == 1 ? kRowsAlone : crew * kRowsOfAPart * kStretch;
-  const double affordable = goes_by_time(facts) ? rows_in_the_usual_share(facts, crew) : usual / row_cost(facts);
+  const double affordable =
+      goes_by_time(facts) ? rows_in_the_usual_share(facts, crew) : usual / row_cost(facts);
   const double rows = std::min({usual, affordable, rows_of_a_crew(facts)});
   // Where few runners have many streams each, more prompts come to each too.
   const uint32_t slice = slice_of(facts, std::max(rows, facts.streams / row_cost(facts)),
@@ -117,9 +117,9 @@ uint32_t wanted_crew(const RoundFacts& facts) {
   if (std::min(rows_beside_the_wire(facts), facts.piece.ready_rows) > facts.piece.rows) return 1;
   // A crew's messages grow with the square of its size, so a thin slice gets a small one.
   const bool by_time = goes_by_time(facts);
-  const double most_rows =
-      by_time ? std::min(rows_of_a_crew(facts), rows_in_the_usual_share(facts, kLargestCrew))
-              : rows_of_a_crew(facts);
+  const double most_rows = by_time
+                               ? std::min(rows_of_a_crew(facts), rows_in_the_usual_share(facts, kLargestCrew))
+                               : rows_of_a_crew(facts);
   const uint32_t rows = std::min(slice_of(facts, most_rows, kLeastRows), facts.piece.rows);
   const uint32_t parts = std::ceil(rows / std::max(kRowsOfAPart / row_cost(facts, by_time), kLeastRows / 2));
   const uint32_t crew = std::clamp(parts, by_time ? 2U : 1U, kLargestCrew);
