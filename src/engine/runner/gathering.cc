@@ -90,11 +90,11 @@ bool Gathering::awaits_hubs() const {
 
 Micros Gathering::begin_at(size_t passes) {
   if (queue_.drawing() > 0) return kNever;
-  // Streams that leave a silent runner come one by one, and there are only so many passes for them.
-  if (passes > 0 && !expects_streams())
-    return line_.empty()
-               ? 0
-               : line_.front().open->arrived + std::min(passes < 3 ? layer_us_ / 4 : kNever, least_wait_);
+  // Streams that leave a silent runner come one by one, and the passes must last while they can catch up.
+  if (passes > 0 && !expects_streams()) {
+    const Micros wait = passes < 3 ? layer_us_ / 4 : 2 * layer_us_;
+    return line_.empty() ? 0 : line_.front().open->arrived + std::min(wait, least_wait_);
+  }
   if (!awaits_hubs()) return move_awaited_until_;
   if (spans_ == 1) {
     has_awaited_hubs_ = true;

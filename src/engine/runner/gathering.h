@@ -62,7 +62,7 @@ class Gathering {
   Micros overdue_if_before_ = 0;  // the middle of the last pass
   Micros begun_at_ = 0;
   uint64_t gone_on_when_begun_ = 0;
-  Micros layer_us_ = kNever;
+  Micros layer_us_ = 4 * least_wait_;  // of the last pass
 };
 
 }  // namespace moehub

@@ -7,8 +7,8 @@
 namespace moehub {
 namespace {
 
-// Each reads the dense weights again.
-constexpr size_t kMostPassesInARound = 5;
+// Each reads the dense weights again, but a stream that gets none loses a round.
+constexpr size_t kMostPassesInARound = 8;
 
 bool is_late_in_a_prompt(const SpanPass& pass) {
   if (pass.slice) return pass.slice->cache()->rows().length() > kLongContext;

@@ -18,7 +18,7 @@ constexpr double kStretch = 2;
 // All streams also wait for these rows' experts, so a crew takes no more of a short prompt.
 constexpr double kRowsOfACrew = 144;
 // Prompts that come together share this many rows for each stream, so that the gaps stay even.
-constexpr double kPromptRowsForAStream = 0.7;
+constexpr double kPromptRowsForAStream = 1;
 // But none gets fewer than this: slower prompts would meet still more others.
 constexpr double kRowsInACrowd = 44;
 constexpr double kLeastRows = 8;

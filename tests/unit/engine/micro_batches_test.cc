@@ -139,6 +139,40 @@ TEST(MicroBatches, StreamsThatMoveAwayDoNotLengthenTheWaitForTheNext) {
   cluster.expect_reference_answers();
 }
 
+TEST(MicroBatches, ARunnerDoesNotWaitForAFewStreamsThatMoveAway) {
+  struct Draw {
+    Micros at = 0;
+    size_t gone_on = 0;
+    size_t left = 0;
+  };
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TimedCluster cluster(kLongWire, seed, 24);
+    cluster.publish_roster(EngineCluster::kFirstWorker + seed);
+    cluster.start_many(8 * kWorkers, 2, 30);
+    ASSERT_TRUE(cluster.run_to_token(8));
+    std::map<Address, Draw> draws;
+    size_t moves = 0;
+    cluster.network.on_send = [&](Address, const Envelope& envelope) {
+      Draw& draw = draws[envelope.from];
+      envelope.handle<BatchDone>([&](const BatchDone& done) {
+        draw.at = cluster.network.now();
+        for (const DrawnToken& token : done.drawn) ++(token.goes_on ? draw.gone_on : draw.left);
+      });
+      if (envelope.kind != ExpertCall::kKind) return;
+      if (const Draw last = std::exchange(draw, {}); last.left > 0 && last.left < last.gone_on) {
+        ++moves;
+        EXPECT_LT(cluster.network.now() - last.at, 2 * kLongWire) << "no trip to a hub; seed " << seed;
+      }
+    };
+    // The others each give the absent one some streams.
+    cluster.publish_roster();
+    ASSERT_TRUE(cluster.run_to_token(20));
+    cluster.network.on_send = nullptr;
+    EXPECT_GT(moves, 0) << seed;
+    cluster.expect_reference_answers();
+  }
+}
+
 TEST(MicroBatches, RandomFaultsAndWiresChangeNoTokenInAnyNumberOfStages) {
   const std::array<Cut, 3> cuts{
       {{LayoutKind::kMixed, 1, 3}, {LayoutKind::kMixed, 2, 3}, {LayoutKind::kMixed, 4, 2}}};

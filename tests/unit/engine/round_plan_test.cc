@@ -54,7 +54,7 @@ TEST_F(RoundPlans, CrewsGrowWithTheContextAndPromptsShareARound) {
   EXPECT_EQ(plan(4).slice_rows, 128);
   facts_.piece.rows_after = 10'000;
   EXPECT_EQ(plan(kLargestCrew).slice_rows, 256);
-  facts_.team.prompts = 4;
+  facts_.team.prompts = 5;
   EXPECT_EQ(plan(kLargestCrew).crew, 4);
   EXPECT_EQ(plan(3).slice_rows, 64);
   facts_.team = {20, 4};
