@@ -27,7 +27,7 @@ Gathering::Gathering(const EngineContext& context, const StepQueue& queue)
 // instead, and each would lengthen the wait for the next.
 void Gathering::time_the_hubs(std::span<const QueuedStep> steps, Micros now) {
   const auto was_missed = [&](const QueuedStep& it) {
-    return std::ranges::count(missed_, it.cache.get()) > 0;
+    return std::ranges::count(missed_, it.cache->name()) > 0;
   };
   if (std::ranges::any_of(steps, was_missed)) {
     come_round_.add(last_wait_);

@@ -55,7 +55,7 @@ class Gathering {
   UsualTime come_round_;           // to the hubs and back
   bool has_awaited_hubs_ = false;  // since the last pass began
   Micros last_wait_ = 0;
-  std::vector<const StreamCache*> missed_;  // by that wait; they may have been freed
+  std::vector<CacheName> missed_;  // by that wait
   Micros finished_at_ = 0;
   Micros awaited_until_ = 0;
   Micros move_awaited_until_ = 0;

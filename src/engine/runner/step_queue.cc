@@ -68,11 +68,11 @@ void StepQueue::poll(Micros now) {
   std::erase_if(away_, [](const Away& away) { return !away.is_awaited(); });
 }
 
-std::vector<const StreamCache*> StepQueue::expected_from_hubs(Micros since) const {
-  std::vector<const StreamCache*> caches;
+std::vector<CacheName> StepQueue::expected_from_hubs(Micros since) const {
+  std::vector<CacheName> caches;
   for (const Away& away : away_) {
     if (away.left_at >= since && away.is_awaited() && !drawer_.needs_no_hub(*away.cache))
-      caches.push_back(away.cache.get());
+      caches.push_back(away.cache->name());
   }
   return caches;
 }

@@ -63,7 +63,7 @@ class StepQueue {
   uint32_t drawing() const { return drawer_.streams(); }
   // If the runner gathers: the streams that have left the first span since then, and whose next step is to
   // come from their hub.
-  std::vector<const StreamCache*> expected_from_hubs(Micros since) const;
+  std::vector<CacheName> expected_from_hubs(Micros since) const;
   // Steps so far that have followed a draw without their hub.
   uint64_t steps_gone_on() const { return steps_gone_on_; }
   uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
