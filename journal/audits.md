@@ -33,6 +33,14 @@ After the third, a node's kinds of work came to share one budget, which doubled 
 
 Alternating runs varied by 5%, which hides the cost. In a profile of three workers, before the samples were doubled, the audits' functions took 0.4% of the processor time, without the links' share.
 
+## On real processes
+
+A model that had not written it ran eight sound clusters: Granite, `tiny`, `scale` and `latent`, with two threads, three instruction sets, guesses, penalties, schemas, deletions and a restart.
+None of about 9,000 samples was disputed. [A worker that changed its group](bugs/moved-worker-is-convicted.md) was convicted, though.
+
+With two bad workers, three of 22 streams ended with `diverged` although their delivered tokens were right. The likely cause is that the second spoiled the check.
+Checking twice would not settle that, since the bad machine's rows stay in the stream's cache until it is convicted too.
+
 ## Seen to fail
 
 Each of these changes broke a simulator rule within eleven seeds: leaving the era out of blocks' names, not comparing saved tokens, ignoring a mismatch, and leaving the experts' sum out of a repeat.

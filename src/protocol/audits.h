@@ -20,7 +20,7 @@ constexpr size_t kSampleKinds = 4;
 // its own caches hold and whoever made the inputs.
 struct WorkSample {
   static constexpr MessageKind kKind = 0x01e0;
-  uint32_t protocol = kProtocolVersion;  // another release may digest a result differently
+  uint64_t setup = 0;  // a digest of the release, the model and the layout, on which the result depends too
   SampleKind kind = SampleKind::kLayer;
   std::vector<PartId> parts;  // that have the weights
   uint32_t layer = 0;

@@ -31,6 +31,15 @@ constexpr size_t kMostRepeatsWaiting = 8;
 constexpr size_t kAnswersRemembered = 1024;
 constexpr Micros kRosterLife = 2 * kSecond;
 
+// Links check these only within a group, and a holder on an old roster may since have joined another.
+uint64_t setup_of(const EngineContext& context) {
+  Bytes bytes;
+  wire::encode(kProtocolVersion, bytes);
+  wire::encode(context.model_fingerprint, bytes);
+  wire::encode(context.layout, bytes);
+  return digest_of(bytes);
+}
+
 // For another holder, or for this one's own case.
 struct Repeat final : Job {
   explicit Repeat(const EngineContext& own) : context(own) { is_urgent = false; }
@@ -107,7 +116,7 @@ class Auditor final : public Actor {
     WorkSample sample;
     if (!envelope.read(sample)) return;
     const WorkRepeated unanswered{digest_of(envelope.body)};
-    if (repeats_.size() >= kMostRepeatsWaiting ||
+    if (sample.setup != setup_ || repeats_.size() >= kMostRepeatsWaiting ||
         !std::ranges::all_of(sample.parts, [this](PartId part) { return holdings_.holds(part); }))
       return context_.transport.send(envelope.from, unanswered);
     Repeat& job = repeats_.emplace_back(context_);
@@ -152,12 +161,13 @@ class Auditor final : public Actor {
     context_.samples->set_due(kind, taken_at + wait);
   }
 
-  void open_case(const TakenSample& taken, Micros now) {
+  void open_case(TakenSample& taken, Micros now) {
     if (coordinator_ != 0 && now >= roster_due_at_) {
       roster_due_at_ = now + kRosterLife;
       context_.transport.send(Address::of(coordinator_, kFirstHubLane), AskHolders{});
     }
-    const WorkSample& sample = taken.sample;
+    WorkSample& sample = taken.sample;
+    sample.setup = setup_;
     wait_after(sample.kind, now);
     const auto own = std::ranges::find(roster_.holders, self_.node(), &Holder::node);
     if (own == roster_.holders.end() || cases_.size() >= kMostCases) return;
@@ -237,6 +247,7 @@ class Auditor final : public Actor {
   EngineContext context_;
   Holdings& holdings_;
   const Address self_;
+  const uint64_t setup_ = setup_of(context_);
   std::minstd_rand random_;
   Roster roster_;
   NodeId coordinator_ = 0;  // that last called a worker's roll

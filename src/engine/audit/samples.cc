@@ -258,7 +258,7 @@ void sample_logits(const EngineContext& context, PartId span, IdRange ids, const
 uint64_t digest_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 std::optional<uint64_t> repeat(const EngineContext& context, const WorkSample& sample, Weights weights) {
-  if (sample.protocol != kProtocolVersion || weights.empty()) return std::nullopt;
+  if (weights.empty()) return std::nullopt;
   switch (sample.kind) {
     case SampleKind::kLayer:
       return repeat_layer(context, sample, *weights[0]);

@@ -55,13 +55,14 @@ struct Machine {
     ASSERT_TRUE(sampling.begin(0));
     sampling.offer(&cache, 0, position, rows);
     for (uint32_t layer = 0; layer < kLayers; ++layer) {
-      sampling.before(batch, layer);
       if (layout.shards.empty()) {
+        sampling.before(batch, layer);
         batch.run_layers({&span.layers[layer], 1}, {&span.experts[layer], 1});
       } else {
         batch.attend_and_route(span.layers[layer]);
         batch.add_shared_expert(span.layers[layer]);
         if (!context.config.is_dense(layer)) call_experts(batch, layer);
+        sampling.before(batch, layer);
         batch.finish_layer();
       }
       sampling.after(batch, layer, 1);
@@ -143,12 +144,44 @@ TEST(Audit, TwoResultsOrTwoOtherMachinesProveANodeWrong) {
   EXPECT_FALSE(prove_wrong({{{1, 1, 7}, {2, 2, 8}, {1, 1, 7}, {2, 2, 8}}}, 1));
 }
 
-TEST(Audit, AnAccusedNodeCountsOnlyResultsThatItGave) {
-  Machine machine(models()[0], spans());
+// As the machine's auditor sends it to node 2.
+TakenSample sample_sent_by(Machine& machine, Actor& auditor) {
   SpanCache cache(machine.source.config(), 0, kLayers, 128);
   machine.run(cache, 0, 9);
-  const TakenSample taken = machine.tray.take_all().at(0);
+  TakenSample taken = machine.tray.take_all().back();
+  machine.tray.add(taken);
+  machine.network.on_send = [&](Address, const Envelope& envelope) { envelope.read(taken.sample); };
+  const Bytes roster = encoded_message(HoldersListed{{{{1, 1, {0}}, {2, 2, {0}}}}});
+  auditor.on_message({Address::of(9), HoldersListed::kKind, roster});
+  auditor.poll();
+  machine.network.on_send = {};
+  return taken;
+}
+
+TEST(Audit, AHolderOfAnotherModelOrLayoutDoesNotTestify) {
+  Machine asker(models()[0], spans());
+  const TakenSample taken = sample_sent_by(asker, *make_auditor(asker.context, asker.holdings));
+  const auto testimony = [&](const Layout& layout, uint64_t fingerprint) {
+    Machine machine(models()[0], layout);
+    machine.context.model_fingerprint = fingerprint;
+    const std::unique_ptr<Actor> auditor = make_auditor(machine.context, machine.holdings);
+    machine.lane.add(*auditor);
+    WorkRepeated answer;
+    machine.network.on_send = [&](Address, const Envelope& envelope) { envelope.read(answer); };
+    machine.network.lane(Address::of(2)).send(machine.lane.self(), taken.sample);
+    machine.network.run_for(kSecond);
+    EXPECT_EQ(answer.sample, digest_of(encoded_message(taken.sample)));
+    return answer.result;
+  };
+  EXPECT_EQ(testimony(spans(), 0), taken.result);
+  EXPECT_EQ(testimony(spans(), 1), std::nullopt);
+  EXPECT_EQ(testimony(mixed(), 0), std::nullopt);
+}
+
+TEST(Audit, AnAccusedNodeCountsOnlyResultsThatItGave) {
+  Machine machine(models()[0], spans());
   const std::unique_ptr<Actor> auditor = make_auditor(machine.context, machine.holdings);
+  const TakenSample taken = sample_sent_by(machine, *auditor);
   machine.lane.add(*auditor);
   SimLane& accuser = machine.network.lane(Address::of(2));
   const auto accuse = [&](std::vector<Testimony> testimonies) {
