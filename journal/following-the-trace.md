@@ -31,7 +31,7 @@ its sending. With jobs in their order, the first micro-batch is held back until 
 It now waits for hubs only if most of its streams have gone there. The trace had slowed the hubs and so overstated this. Without one, the mean round was 96.3 ms against 97.0, and the longest 109 against 130.
 
 **A late stream's pass begins after a quarter of a layer,** and not after 5 ms or more, which at the real size is most of the time that it has to catch up. That split a dead runner's streams into more passes,
-and a runner allowed only five. Two kills then paused streams for 2.8 rounds. Further passes now wait two layers, and there may be eight. Four kills gave 1.4 to 2.1 rounds, and 0.13.1's two gave 1.5 and 2.2.
+and a runner allowed only five. Two kills then paused streams for 2.8 rounds. Further passes now wait two layers, and there may be eight. Four kills gave 1.4 to 2.1 rounds, and 0.13.1's two gave 1.5 and 2.2. A fifth run had a quarter of the rate throughout, probably from other work on the machine, and a pause of 4.3 rounds.
 I inferred the cause from runners that had five passes in later runs, and did not catch it in the act.
 
 **Prompts share a row for each stream,** instead of 0.7. With less, slower prompts met more others, and `scale`'s first token took five rounds against 0.13.1's three. In two runs on a busy Zen 3 it took 3.0 and 3.2, against 4.0.
@@ -58,6 +58,19 @@ A wipe kept a lane for up to 7 ms, and the team paid that 15 times in 10 s.
 - **Late streams can catch up while nobody waits** ([patch](following-the-trace.unawaited.patch)), since a few rows take less time for a layer than the team does. They did so within three layers.
   But only one round in four has such a stream, and rounds took 96.5 ms against 96.3.
 - **Never moving a stream** gained nothing either.
+
+## The result
+
+These ran on all 32 Zen 5 cores, for 6 s each and with no answer checked, and include faster kernels and threads. They are too few to settle a floor.
+
+| New; 0.13.1 | Tokens/s | p99 gap, ms | Median first token, ms |
+|---|---|---|---|
+| `wire`, before the changes to passes and prompts | 1,769; 1,186 | 247; 375 | 1,130; 1,044 |
+| `scale`, the same program | 2,302; 2,043 | 184; 223 | 860; 598 |
+| `scale`, with them | 2,560; 1,910 | 176; 238 | 618; 868 |
+| | 2,430; 2,108 | 203; 221 | 557; 582 |
+
+Four pairs on a Zen 3 whose host took much of its time gave rates of 0.82 to 1.55 times, which says nothing.
 
 ## What is left
 
