@@ -48,6 +48,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Planning the round](planning-the-round.md) | Choose the layout of large experts by its p99 gap |
 | [One schedule](one-schedule.md) | Run a layer as stages that any thread can finish. It supersedes the rounds of "One team for a layer" |
 | [Even fetching](even-fetching.md) | Fetch weights a line at a time, check a product's own loads, and use AMX by default |
+| [Unpacking in registers](unpacking-in-registers.md) | Unpack 4-bit weights by one look-up, and fetch to suit the processor |
+| [Fused deliveries](fused-deliveries.md) | Do SwiGLU and packing inside the products, and start a schedule while it is listed |
+| [Fetching for the small model](fetching-for-the-small-model.md) | Fetch small experts a line at a time |
+| [Speculation](speculation.md) | Guess from a stream's own text, and keep guessed rows past the cache's length |
+| [Bad peers in step](bad-peers-in-step.md) | Measure what each worker's links cost a layer, and keep a wide team's messages linear |
+| [Long contexts in step](long-contexts-in-step.md) | Size a long prompt's slices by time, and give it no planned place |
 | [A quick reference](quick-reference.md) | Check an answer by using it as a guess |
 
 ## Safety
@@ -79,6 +85,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The parity of weights](parity-of-weights.md) | Have each product read its weights again, and test their parity |
 | [The parity of cache rows](parity-of-rows.md) | Give each row a parity, and check it wherever the row is used |
 | [Stopping for a flipped bit](stopping-for-a-flipped-bit.md) | Exit at once, and stay down after three flips in a day |
+| [Audits](audits.md) | Have holders repeat samples of each other's work, and let a third settle a mismatch |
 | [A large store](large-store.md) | Pack the index of finished streams, and compare sums in buckets by time |
 
 ## Models
@@ -119,6 +126,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
 | [Deciding calls](deciding-calls.md) | Decide a call only when it is known |
 | [XML calls](xml-calls.md) | Read Qwen3-Coder's calls, and offer the model no hosted tool |
+| [Codex's tools](codex-tools.md) | Show namespaces and custom tools to the model as functions |
+| [Deploying](deploying.md) | Install, change and upgrade with one command that can be run again |
+| [Many groups](many-groups.md) | Leave gossip and `DELETE` as they are, since neither grows faster than the cluster at any node |
 | [One budget](one-budget.md) | Steer flex work, prompts, a clock and admission by the group's step time. It supersedes the cap of "Admission" |
 | [The budget on many machines](budget-on-many-machines.md) | No group collapses past capacity, but the p99 gap has no slack |
 | [Several models](several-models.md) | Give each group one model, and let it save streams of any |

@@ -19,6 +19,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
+| 3 | Open | [Jitter on all links alike can make a laggard of a sound holder](jitter-makes-a-laggard.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [On a busy host, a node's links can break a few seconds after its start](links-break-soon-after-a-start-on-a-busy-host.md) |
 | 3 | Open | [An empty node that is first to hear of a new `model` path puts the old model there](new-model-path-gets-the-present-model.md) |
