@@ -48,6 +48,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Planning the round](planning-the-round.md) | Choose the layout of large experts by its p99 gap |
 | [One schedule](one-schedule.md) | Run a layer as stages that any thread can finish. It supersedes the rounds of "One team for a layer" |
 | [Even fetching](even-fetching.md) | Fetch weights a line at a time, check a product's own loads, and use AMX by default |
+| [Following the trace](following-the-trace.md) | Let nothing interrupt routed experts, and begin a round without the streams that are moving |
 | [Unpacking in registers](unpacking-in-registers.md) | Unpack 4-bit weights by one look-up, and fetch to suit the processor |
 | [Fused deliveries](fused-deliveries.md) | Do SwiGLU and packing inside the products, and start a schedule while it is listed |
 | [Fetching for the small model](fetching-for-the-small-model.md) | Fetch small experts a line at a time |

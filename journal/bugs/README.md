@@ -387,6 +387,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Cancelling many long-prompt streams broke the links between coordinators](mass-ending-overflows-peer-links.md) |
 | 2 | Fixed | [In a template, `x.items is defined` and `dict is defined` were false](methods-were-not-defined-in-templates.md) |
 | 2 | Fixed | [In `mixed`, a cut between workers stalled every stream](mixed-layout-stalls-on-cut-between-workers.md) |
+| 2 | Fixed | [A sound worker that moves to another model's group is convicted](moved-worker-is-convicted.md) |
 | 2 | Fixed | [A name that 0.7.0 revoked could be given to another user, who then read the former one's streams](name-revoked-by-an-older-version-is-reused.md) |
 | 2 | Fixed | [A new group that had served users stopped serving them when another group died](new-group-serves-and-then-stops-when-another-dies.md) |
 | 2 | Fixed | [With `n`, a new prompt was often reported as cached](new-prompt-with-n-is-reported-as-cached.md) |
@@ -762,6 +763,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [An urgent prompt starved behind a less urgent one with the same start](urgent-prompt-waits-for-a-later-prioritys-shared-start.md) |
 | 3 | Fixed | [A URL with a `pattern` and a `maxLength` is too large](url-with-pattern-and-length-is-now-too-large.md) |
 | 3 | Fixed | [Usage counts could be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
+| 3 | Fixed | [A runner's wait between rounds depends on where caches were allocated](wait-between-rounds-depends-on-addresses.md) |
 | 3 | Fixed | [A stream that waited in line was told `: computing` all through an outage](wait-for-room-hides-an-outage.md) |
 | 3 | Fixed | [A flex list that waited in line stayed with the old model](waiting-flex-list-stays-with-the-old-model.md) |
 | 3 | Fixed | [A request's separate waits could add up to silence](waits-add-up-to-silence.md) |
