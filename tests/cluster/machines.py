@@ -4,6 +4,8 @@ They reach only each other. A machine's first process waits for a pipe from the 
 it, so nothing outlives the test, even if that is killed. Their disks are overlays in memory.
 """
 
+import contextlib
+import fcntl
 import os
 import subprocess
 from pathlib import Path
@@ -106,6 +108,13 @@ class Machine:
     def path(self, path):
         """One of its files, as the test can open it."""
         return Path(f"/proc/{self.pid}/root") / str(path).lstrip("/")
+
+    @contextlib.contextmanager
+    def stalling(self, node):
+        """Meanwhile a stop or restart of that node waits."""
+        with self.path(f"/run/units/lock.moehub@{node}").open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
 
     def stop_sshd(self):
         self.run("sh", "-c", "kill $(cat /run/sshd.pid)")

@@ -5,6 +5,7 @@ It runs each unit's own ExecStart as its User, and stops it with its signals. A 
 control groups of the machine that runs the tests.
 """
 
+import fcntl
 import os
 import pwd
 import signal
@@ -76,6 +77,9 @@ def main():
     words = [word for word in sys.argv[1:] if not word.startswith("--")]
     verb, unit = words[0], words[-1].removesuffix(".service")
     mark = Path(STATE, f"{unit}.enabled")
+    # Like systemd, it runs one job of a unit at a time.
+    if verb in ("disable", "restart", "kill", "stop"):
+        fcntl.flock(os.open(f"{STATE}/lock.{unit}", os.O_CREAT), fcntl.LOCK_EX)
     if sys.argv[0].endswith("journalctl"):
         print(*read(f"{STATE}/{unit}.log").splitlines()[-10:], sep="\n")
     elif verb == "list-units":

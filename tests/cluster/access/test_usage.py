@@ -57,7 +57,7 @@ def test_each_request_counts_once_however_it_is_read(keyed):
 
 def test_a_stream_cancelled_elsewhere_has_one_line_and_its_tokens_count(keyed):
     ana = add_key(keyed, "ana")
-    answer = keyed.coordinators[0].stream(completion(1, max_tokens=4000), key=ana).read(5)
+    answer = keyed.coordinators[0].stream(completion(1, max_tokens=30_000), key=ana).read(5)
     length = keyed.coordinators[1].cancel(answer.stream_id, key=ana).json()["length"]
     assert keyed.coordinators[2].cancel(answer.stream_id, key=ana).status == 200
     answer.read()

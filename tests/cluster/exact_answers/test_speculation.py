@@ -1,7 +1,7 @@
 """A stream that repeats itself is guessed ahead, and its answer stays the reference's."""
 
 import pytest
-from harness import completion
+from harness import completion, wait_until
 
 # Its answer wanders among three tokens, so that some guesses are right and some wrong.
 FEW_TOKENS = {"logit_bias": {"300": 100, "301": 98, "302": 97}, "max_tokens": 400}
@@ -17,5 +17,9 @@ def test_guesses_change_no_answer(start_cluster, layout, spans):
     for seed, more in enumerate([{}, {"logprobs": 2}, {"repetition_penalty": 1.01}]):
         body = completion(seed, **FEW_TOKENS, **more)
         assert cluster.coordinators[seed].stream(body).read().tokens == cluster.expected(body)
-    counters = cluster.coordinators[0].status()["counters"]
-    assert 0 < counters["accepted_tokens"] < counters["guessed_tokens"]
+
+    def has_guessed_rightly_and_wrongly():
+        counters = cluster.coordinators[0].status()["counters"]
+        return 0 < counters["accepted_tokens"] < counters["guessed_tokens"]
+
+    wait_until(has_guessed_rightly_and_wrongly, "the hubs' reports")

@@ -74,15 +74,19 @@ def test_every_query_of_the_dashboard_gives_numbers_and_they_are_right(start_clu
     def total(name):
         return sum(values_of(name))
 
-    wait_until(lambda: total("vllm:request_queue_time_seconds_count") == len(cached), "the last scrape")
-    assert total("vllm:prefix_cache_queries_total") == 300 * len(cached)
-    assert total("vllm:prefix_cache_hits_total") == sum(cached)
+    # A scrape may come in the middle of the last request, or time out.
+    for name, expected in {
+        "vllm:request_queue_time_seconds_count": len(cached),
+        "vllm:prefix_cache_queries_total": 300 * len(cached),
+        "vllm:prefix_cache_hits_total": sum(cached),
+    }.items():
+        wait_until(lambda name=name, expected=expected: total(name) == expected, f"{name} to be {expected}")
     (zones,) = queries_of("The workers' time")
-    assert len(values_of(zones)) > 5
+    wait_until(lambda: len(values_of(zones)) > 5, "the zones")
 
     (variable,) = (it["query"] for it in DASHBOARD["templating"]["list"] if it["type"] == "query")
     metric, label = re.fullmatch(r"label_values\((\w+), (\w+)\)", variable).groups()
-    assert len(values_of(f'count by ({label}) ({metric}{{{label}="0"}})')) == 1
+    wait_until(lambda: len(values_of(f'count by ({label}) ({metric}{{{label}="0"}})')) == 1, variable)
 
 
 def test_the_parts_of_a_tokens_time_in_the_metrics_add_up_to_its_steps(start_cluster):

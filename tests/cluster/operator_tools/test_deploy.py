@@ -173,31 +173,31 @@ def test_three_commands_give_a_cluster_that_then_gains_and_loses_a_worker(packag
         with operator.users(gateway):
             operator.deploy("--yes")
         assert machines.new_events() == ["stop w2"] and files_on(worker) == {"cluster.toml"}
-        assert {node["name"]: node["state"] for node in operator.status()["nodes"]} == dict.fromkeys(
-            ["c0", "c1", "c2", "w0", "w1", "w3"], "up"
-        )
+        left = dict.fromkeys(["c0", "c1", "c2", "w0", "w1", "w3"], "up")
+        wait_until(lambda: {it["name"]: it["state"] for it in operator.status()["nodes"]} == left, str(left))
 
 
 @needs_machines
 def test_a_deploy_goes_on_after_a_missed_host_a_kill_and_a_node_that_does_not_start(package, tmp_path):
     with installed(package, tmp_path, 4, hosts=4, place="/srv/moehub/model") as (operator, machines):
-        first, second, _, last = machines
+        first, second, third, last = machines
         machines.new_events()
         operator.moehub("plan", "--write", "--set", "stall_timeout_s=40")
+        operator.config.symlink_to(operator.config.rename(operator.config.with_name("current.toml")).name)
         last.stop_sshd()
         missed = operator.deploy("--yes", check=False)
         assert missed.returncode == 1 and re.findall("^NOT UPDATED: (.*)", missed.stdout, re.M) == [
             last.address
         ]
-        assert "stall_timeout_s" in second.path("/etc/moehub/cluster.toml").read_text()
+        copy = second.path("/etc/moehub/cluster.toml")
+        assert not copy.is_symlink() and "stall_timeout_s" in copy.read_text()
         assert not machines.new_events()
         last.start_sshd()
 
         with operator.users(first):
             argv = operator.argv("sh", "-c", "echo $$; exec moehub deploy --yes")
-            with subprocess.Popen(
-                first.argv(*argv, user="moehub-ops"), stdout=subprocess.PIPE, text=True
-            ) as run:
+            argv = first.argv(*argv, user="moehub-ops")
+            with third.stalling("w1"), subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) as run:
                 pid = run.stdout.readline().strip()
                 next(line for line in run.stdout if line.startswith("Carrying it out"))
                 next(line for line in run.stdout if "restart w1" in line)

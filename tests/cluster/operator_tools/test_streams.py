@@ -96,12 +96,16 @@ def test_queued_and_parked_streams_are_listed_and_one_dead_coordinator_stops_not
     assert cancel(cluster, left.stream_id).returncode == 0
     assert first.cancel(left.stream_id).json()["finish_reason"] == "cancelled"
 
+    begun = set()
+
+    # A request that has just left the queue may be in no list until its record is saved.
     def cancel_all_that_have_begun():
         rows = listed(cluster)
-        for stream_id in rows:
+        for stream_id in (stream_id for stream_id, row in rows.items() if row["state"] != "queued"):
+            begun.add(stream_id)
             done = cancel(cluster, stream_id)
-            assert done.returncode == 0 or "still queued" in done.stderr or "no coordinator" in done.stderr
-        return not rows
+            assert done.returncode == 0 or "no coordinator" in done.stderr
+        return not rows and len(begun - {left.stream_id}) == len(sent)
 
     wait_until(cancel_all_that_have_begun, "the queue to empty")
     assert all(Response(connection).read().error["code"] == "cancelled" for connection in sent)

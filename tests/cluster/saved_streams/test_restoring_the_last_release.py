@@ -11,7 +11,7 @@ def test_its_logs_keep_an_erasure_and_cut_no_stream(start_cluster, last_program)
     ours = Lone(start_cluster(coordinators=1, workers=2, program=last_program, set="reader_grace_s=0"))
     node = ours.node
     erased = node.stream(completion(2), headers={"Idempotency-Key": "k"}).read()
-    cancelled = node.stream(completion(3, max_tokens=3000)).read(3)
+    cancelled = node.stream(completion(3, max_tokens=30_000)).read(3)
     cancelled.close()
     backup = ours.back_up("later")
     assert node.request("DELETE", f"/v1/streams/{erased.stream_id}").status == 200
