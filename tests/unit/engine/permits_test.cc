@@ -121,6 +121,16 @@ TEST_P(Permits, TheHubSendsNoStepAndDrawsNoToken) {
   EXPECT_EQ(rig.caches(), 0);
 }
 
+// Two long guesses can use up a permit before it is extended.
+TEST_P(Permits, TheHubSeldomSendsAStepAmongGuesses) {
+  Rig rig(GetParam());
+  for (uint32_t kind = 0; kind < 5; ++kind) rig.start_of_kind(kind, 1 + 21 * kind, 150);
+  rig.expect_reference_answers();
+  EXPECT_GT(rig.control().report.accepted_tokens, 0);
+  EXPECT_LT(rig.steps_from_hub, rig.steps_done / 50);
+  EXPECT_EQ(rig.caches(), 0);
+}
+
 TEST(PermitsWithMasks, MasksComeInTimeForStepsThatTakeLonger) {
   Rig rig(one_stage(LayoutKind::kMixed, true, true));
   for (NodeId id = kWorker; id < kWorker + kWorkers; ++id) rig.network.set_slowness(id, 20 * kMillisecond);

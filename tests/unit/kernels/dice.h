@@ -51,9 +51,8 @@ class Dice {
   plain::Values logits(size_t count) { return within(count, ranges_of(arithmetic_).logit_limit); }
   plain::Values within(size_t count, int32_t limit) { return values(count, -limit, limit); }
 
-  // Often makes them like MXFP4's, which AVX-512 looks up, or like those but for one code or one factor.
+  // Makes them like MXFP4's, which AVX-512 looks up, or like those but for one code or one factor.
   void lean_to_mxfp4(std::span<int8_t> codes, std::span<int8_t> factors) {
-    if (between(0, 2) == 0) return;
     const int8_t odd_one = factors[0];
     for (int8_t& factor : factors) factor = static_cast<int8_t>(one_of({0, 1, 2, 4, 8}));
     if (between(0, 4) == 0) factors[between(0, factors.size() - 1)] = odd_one;

@@ -16,14 +16,14 @@ using testing::IsEmpty;
 using testing::StartsWith;
 
 struct StoredMatrix {
-  StoredMatrix(Dice& dice, MatrixForm form, size_t outputs, size_t inputs)
+  StoredMatrix(Dice& dice, MatrixForm form, size_t outputs, size_t inputs, bool is_like_mxfp4)
       : weights(dice.values<int8_t>(outputs * inputs / (form == MatrixForm::kFourBits ? 2 : 1), -127, 127)),
         scales(dice.values(outputs, form == MatrixForm::kByBlocks ? -1023 : 0, 1023)) {
     if (form != MatrixForm::kByBlocks) biases = dice.within(outputs, 4000);
     if (form != MatrixForm::kFourBits) return;
     codes = dice.values<int8_t>(16, -15, 15);
     factors = dice.values<int8_t>(outputs * inputs / kFactorBlock, -8, 8);
-    dice.lean_to_mxfp4(codes, factors);
+    if (is_like_mxfp4) dice.lean_to_mxfp4(codes, factors);
     for (uint32_t left = dice.one_of({0, 1, 5, 200}); left > 0; --left)
       factors[dice.between(0, factors.size() - 1)] = dice.between(kLargestWholeFactor + 1, 30);
   }
@@ -43,16 +43,20 @@ struct Use {
   std::function<void()> run;
 };
 
-enum class Layout : uint8_t { kNarrow, kWide, kEightBits, kFourBits, kSmallExperts };
+enum class Layout : uint8_t { kNarrow, kWide, kEightBits, kFourBits, kMxfp4, kSmallExperts };
 
 class FlippedWeightsTest : public testing::TestWithParam<std::tuple<Isa, Layout>> {
  protected:
   static Layout layout() { return std::get<Layout>(GetParam()); }
+  static bool has_four_bits() { return layout() == Layout::kFourBits || layout() == Layout::kMxfp4; }
   static Arithmetic arithmetic() {
-    if (layout() == Layout::kEightBits || layout() == Layout::kFourBits) return Arithmetic::kWholeRow;
+    if (layout() == Layout::kEightBits || has_four_bits()) return Arithmetic::kWholeRow;
     return layout() == Layout::kWide ? Arithmetic::kWide : Arithmetic::kNarrow;
   }
-  static MatrixForm form() { return matrix_form(arithmetic(), layout() == Layout::kFourBits ? 4 : 8); }
+  static MatrixForm form() { return matrix_form(arithmetic(), has_four_bits() ? 4 : 8); }
+  static StoredMatrix draw_matrix(Dice& dice, size_t outputs, size_t inputs) {
+    return {dice, form(), outputs, inputs, layout() == Layout::kMxfp4};
+  }
 
   // The first place that `work` reports.
   std::string reported_by(const std::function<void()>& work) {
@@ -82,8 +86,7 @@ class FlippedWeightsTest : public testing::TestWithParam<std::tuple<Isa, Layout>
                                 : dice.one_of({64, 128, 320, 704});
     const size_t bytes = PackedMatrix::bytes_for(outputs, inputs, form());
     const Pages memory = allocate_lazy_pages(bytes);
-    const auto matrix =
-        PackedMatrix::pack(StoredMatrix(dice, form(), outputs, inputs).view(), memory.get(), "it");
+    const auto matrix = PackedMatrix::pack(draw_matrix(dice, outputs, inputs).view(), memory.get(), "it");
     const size_t rows = draw_rows(dice, inputs);
     out_.reshape(rows, matrix.outputs);
     const Product product{matrix, rows_.data(), rows, out_[0], out_.width()};
@@ -104,8 +107,8 @@ class FlippedWeightsTest : public testing::TestWithParam<std::tuple<Isa, Layout>
     std::vector<Visit> visits;
     for (uint32_t expert = 0; expert < count; ++expert) {
       uint8_t* const own = memory.get() + expert * each;
-      PackedMatrix::pack(StoredMatrix(dice, form(), 2 * kWidth, hidden).view(), own, "it");
-      PackedMatrix::pack(StoredMatrix(dice, form(), hidden, kWidth).view(), own + gate_up_bytes, "it");
+      PackedMatrix::pack(draw_matrix(dice, 2 * kWidth, hidden).view(), own, "it");
+      PackedMatrix::pack(draw_matrix(dice, hidden, kWidth).view(), own + gate_up_bytes, "it");
       experts.push_back(own);
       for (uint32_t left = dice.one_of({1, 1, 2, 3, 9}); left > 0; --left)
         visits.push_back({static_cast<uint32_t>(dice.between(0, rows - 1)), expert, 1});
@@ -122,7 +125,8 @@ class FlippedWeightsTest : public testing::TestWithParam<std::tuple<Isa, Layout>
 };
 
 std::string case_name(const testing::TestParamInfo<FlippedWeightsTest::ParamType>& info) {
-  constexpr const char* kNames[] = {"_narrow", "_wide", "_eight_bits", "_four_bits", "_small_experts"};
+  constexpr const char* kNames[] = {"_narrow",    "_wide",  "_eight_bits",
+                                    "_four_bits", "_mxfp4", "_small_experts"};
   return std::string(isa_name(std::get<Isa>(info.param))) +
          kNames[static_cast<int>(std::get<Layout>(info.param))];
 }
@@ -130,7 +134,8 @@ std::string case_name(const testing::TestParamInfo<FlippedWeightsTest::ParamType
 INSTANTIATE_TEST_SUITE_P(EveryIsa, FlippedWeightsTest,
                          testing::Combine(testing::ValuesIn(supported_isas()),
                                           testing::Values(Layout::kNarrow, Layout::kWide, Layout::kEightBits,
-                                                          Layout::kFourBits, Layout::kSmallExperts)),
+                                                          Layout::kFourBits, Layout::kMxfp4,
+                                                          Layout::kSmallExperts)),
                          case_name);
 
 TEST_P(FlippedWeightsTest, AnyFlipIsReportedAndNothingElse) {
@@ -170,7 +175,7 @@ TEST_P(FlippedWeightsTest, AFlipJustBeforeAnyReadIsReported) {
 
 TEST_P(FlippedWeightsTest, AFlipWhilePackingNeverBecomesTheTruth) {
   Dice dice(static_cast<int>(std::get<Isa>(GetParam())), arithmetic());
-  const StoredMatrix stored(dice, form(), 20, 64);
+  const StoredMatrix stored = draw_matrix(dice, 20, 64);
   MatrixView view = stored.view();
   view.parity = view.present_parity();
   const size_t bytes = PackedMatrix::bytes_for(20, 64, form());
@@ -196,7 +201,7 @@ TEST_P(FlippedWeightsTest, PackingReportsAFlipSinceTheMatrixWasVerified) {
     SCOPED_TRACE(seed);
     Dice dice(seed, arithmetic());
     const uint32_t outputs = dice.between(1, 200);
-    StoredMatrix stored(dice, form(), outputs, 128);
+    StoredMatrix stored = draw_matrix(dice, outputs, 128);
     MatrixView view = stored.view();
     view.parity = view.present_parity();
     const auto pack = [&] {

@@ -32,7 +32,7 @@ uint32_t draw_outliers(Dice& dice, uint32_t width) {
 
 // Anything that a folder may hold.
 struct SomeMatrix {
-  SomeMatrix(Dice& dice, MatrixForm form, size_t outputs, size_t inputs)
+  SomeMatrix(Dice& dice, MatrixForm form, size_t outputs, size_t inputs, bool is_like_mxfp4)
       : scales(dice.values(outputs, 0, 0xffff)), biases(dice.saturated(outputs)) {
     // Most leave every bit of a sum in sight.
     const int32_t shifts = dice.one_of({0, 0, 0, 30, 127});
@@ -45,7 +45,7 @@ struct SomeMatrix {
     const int32_t largest_code = dice.one_of({8, 12, 15});
     codes = dice.values<int8_t>(16, -largest_code, largest_code);
     factors = dice.values<int8_t>(outputs * inputs / kFactorBlock, -127 / largest_code, 127 / largest_code);
-    dice.lean_to_mxfp4(codes, factors);
+    if (is_like_mxfp4) dice.lean_to_mxfp4(codes, factors);
     const int32_t deepest = dice.one_of({16, 22, 40, 127});
     for (size_t left = factors.size() * dice.one_of({0, 1, 16, 2000}) / 1000; left > 0; --left)
       factors[dice.between(0, factors.size() - 1)] = dice.between(kLargestWholeFactor + 1, deepest);
@@ -73,7 +73,7 @@ class WholeRowTwinsTest : public testing::TestWithParam<Isa> {
     check_with_dice(Arithmetic::kWholeRow, property);
   }
 
-  void check_products(MatrixForm form) const {
+  void check_products(MatrixForm form, bool is_like_mxfp4 = false) const {
     check([&](Dice& dice) {
       const uint32_t inputs = dice.between(0, 9) == 0 ? dice.length() : kBlockSize * dice.between(1, 11);
       const auto kind = static_cast<OutputKind>(dice.one_of({0, 0, 1, 2}));
@@ -81,7 +81,7 @@ class WholeRowTwinsTest : public testing::TestWithParam<Isa> {
       const uint32_t outputs = kind == OutputKind::kExpert ? kBlockSize * dice.between(1, is_long ? 1 : 3)
                                                            : dice.between(1, is_long ? 70 : 200);
       const size_t count = dice.between(1, is_long ? dice.one_of({7, 35}) : dice.one_of({7, 20, 20, 140}));
-      const SomeMatrix matrix(dice, form, outputs, inputs);
+      const SomeMatrix matrix(dice, form, outputs, inputs, is_like_mxfp4);
       const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(outputs, inputs, form));
       const PackedMatrix packed = PackedMatrix::pack(matrix.view(), storage.get());
 
@@ -198,11 +198,14 @@ TEST_P(WholeRowTwinsTest, MultiplyByEightBits) { check_products(MatrixForm::kEig
 
 TEST_P(WholeRowTwinsTest, MultiplyByFourBits) { check_products(MatrixForm::kFourBits); }
 
+TEST_P(WholeRowTwinsTest, MultiplyByMxfp4) { check_products(MatrixForm::kFourBits, /*is_like_mxfp4=*/true); }
+
 TEST_P(WholeRowTwinsTest, AnyBytesInARowGiveValues) {
   check([&](Dice& dice) {
     const auto form = dice.between(0, 1) == 0 ? MatrixForm::kEightBits : MatrixForm::kFourBits;
     const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(64, 192, form));
-    const PackedMatrix packed = PackedMatrix::pack(SomeMatrix(dice, form, 64, 192).view(), storage.get());
+    const PackedMatrix packed =
+        PackedMatrix::pack(SomeMatrix(dice, form, 64, 192, dice.between(0, 1) == 0).view(), storage.get());
     auto bytes = dice.values<int8_t>(quantized_bytes(Arithmetic::kWholeRow, 192, 96), -128, 127);
     const QuantizedRow row{.values = bytes.data(), .outliers = 96};
     Values out(64);
