@@ -35,6 +35,7 @@ void BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros n
   const Micros unfelt_us =
       std::max(unfelt_delay(layer_us, 1), kLeastFeltToll) + quantile(std::move(stalls), 0.5) / 2;
   const double usual_bytes = std::max(quantile(std::move(sizes), 0.5), 1U);
+  bool is_any_in_doubt = false;
   for (const Address worker : workers) {
     const Toll toll = delays_.toll_of(worker);
     // Large writes, as for a prompt, take longer on a sound link too.
@@ -54,7 +55,11 @@ void BadLinks::judge(std::span<const Address> workers, Micros layer_us, Micros n
       suspect.stalls = toll.stalls_us > (toll.us() - usual_us_) / 2;
     }
     follow(suspect, seems_bad, now);
+    is_any_in_doubt |= seems_bad;
   }
+  // Tolls come with echoes, and an idle group would be judged by its last ones for good.
+  if (!is_any_in_doubt) return;
+  for (const Address worker : workers) delays_.watch(worker, now);
 }
 
 std::string BadLinks::fault_of(Address worker) const {

@@ -13,7 +13,7 @@ namespace moehub {
 // runners.
 class BadLinks {
  public:
-  explicit BadLinks(const LinkDelays& delays) : delays_(delays) {}
+  explicit BadLinks(LinkDelays& delays) : delays_(delays) {}
 
   // Call it several times a second.
   void judge(std::span<const Address> workers, Micros layer_us, Micros now);
@@ -37,7 +37,7 @@ class BadLinks {
 
   static void follow(Suspect& suspect, bool seems_bad, Micros now);
 
-  const LinkDelays& delays_;
+  LinkDelays& delays_;
   std::map<Address, Suspect> suspects_;
   Micros usual_us_ = 0;
 };

@@ -265,6 +265,8 @@ Micros Dispatcher::poll(Micros now) {
   steward_.poll(now);
   Micros next = in_step_ ? lockstep_.poll(now) : kNever;
   if (calls_.empty()) return next;
+  // Nothing is dealt while all wait for a silent holder, and a laggard may have to stand in for it.
+  if (is_stalled()) holders_.follow_delays(now);
   const auto is_lost = [&](const Call& call) {
     if (now < repeat_at(call)) return false;
     MOEHUB_PROBE("engine.expert_call_lost");

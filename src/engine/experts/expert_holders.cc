@@ -53,9 +53,16 @@ bool ExpertHolders::on_roster(const Roster& roster) {
 }
 
 void ExpertHolders::follow_delays(Micros now) {
-  // A wide team's calls serve as its probes, but a laggard gets none.
-  if (!is_wide_) laggards_.watch(now);
-  for (const Address holder : lagging_) context_.delays.watch(holder, now);
+  if (!is_wide_) {
+    laggards_.watch(now);
+  } else if (!lagging_.empty()) {
+    // A wide team's calls serve as its probes. But a laggard gets none, and returns when others are silent.
+    for (const std::vector<Address>& team : teams_) {
+      for (const Address holder : team) {
+        if (lagging_.contains(holder) || servers[holder].silent) context_.delays.watch(holder, now);
+      }
+    }
+  }
   if (laggards_.judge()) leave_out_laggards();
 }
 

@@ -13,10 +13,11 @@ constexpr LinkDelay kSound{600, 100};
 constexpr LinkDelay kLossy{600, 100, 0.01};
 constexpr LinkDelay kLong{1500, 100};
 
-ModelConfig narrow_model() {
+ModelConfig narrow_model(bool are_experts_large) {
   ModelConfig model = *find_preset("tiny");
   model.layers = 24;
   model.vocabulary = 64;
+  model.counts_as_large = are_experts_large;
   return model;
 }
 
@@ -49,7 +50,9 @@ class Judge final : public Actor {
         (report.step_us - before_.step_us) / std::max(report.timed_steps - before_.timed_steps, 1UL);
     before_ = report;
     bad_links_.judge(workers_, step_us / cluster_.config().layers, lane_.now());
-    for (const Address worker : workers_) delays_.watch(worker, lane_.now());
+    for (const Address worker : workers_) {
+      if (sees_streams) delays_.watch(worker, lane_.now());
+    }
     for (Holder& holder : roster_.holders) holder.has_bad_links = bad_links_.has(Address::of(holder.node));
     for (const Holder& holder : roster_.holders) {
       cluster_.network.lane(Address::of(holder.node))
@@ -57,6 +60,9 @@ class Judge final : public Actor {
     }
     return due_ = lane_.now() + 200 * kMillisecond;
   }
+  bool blames(NodeId worker) const { return bad_links_.has(Address::of(worker)); }
+
+  bool sees_streams = true;
 
  private:
   EngineCluster& cluster_;
@@ -71,6 +77,8 @@ class Judge final : public Actor {
 
 class BadLinksInStep : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit BadLinksInStep(bool are_experts_large = false) : model_(narrow_model(are_experts_large)) {}
+
   void SetUp() override {
     network_.set_delay(kSound);
     cluster_.start_many(workers_, 4, 2000);
@@ -105,7 +113,7 @@ class BadLinksInStep : public testing::TestWithParam<uint64_t> {
 
   // The last seeds have a team with a spokesman.
   uint32_t workers_ = GetParam() <= 4 ? 7 : 21;
-  ModelConfig model_ = narrow_model();
+  ModelConfig model_;
   EngineCluster cluster_{one_stage(model_, workers_), workers_, 2, GetParam(), model_};
   SimNetwork& network_ = cluster_.network;
   Judge judge_{cluster_, workers_};
@@ -150,7 +158,34 @@ TEST_P(BadLinksInStep, AreNotFoundWhereAllAreAlikeOrOneStopsForAMoment) {
   EXPECT_EQ(verdicts(), before);
 }
 
+TEST_P(BadLinksInStep, AreClearedIfTheyMendWhileTheGroupIsIdle) {
+  set_links(kLong, kLong);
+  ASSERT_TRUE(network_.run_until([&] { return judge_.blames(victim_); }, 3 * kSecond));
+  judge_.sees_streams = false;
+  network_.run_for(3 * kSecond);
+  EXPECT_TRUE(judge_.blames(victim_));
+  network_.set_delay(kSound);
+  EXPECT_TRUE(network_.run_until([&] { return !judge_.blames(victim_); }, 3 * kSecond));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, BadLinksInStep, testing::Range<uint64_t>(1, 7));
+
+// Calls to large experts are seldom repeated, and a wide team does not probe its quick holders.
+class LaggardsWithLargeExperts : public BadLinksInStep {
+ protected:
+  LaggardsWithLargeExperts() : BadLinksInStep(true) {}
+};
+
+TEST_P(LaggardsWithLargeExperts, StandInForAFrozenHolder) {
+  constexpr LinkDelay kFar{10 * kMillisecond, 100};
+  set_links(kFar, kFar);
+  network_.run_for(2 * kSecond);
+  network_.pause(kFirst + (victim_ - kFirst + (GetParam() % 2 == 0 ? 1 : workers_ - 1)) % workers_);
+  network_.run_for(kSecond / 2);
+  EXPECT_GT(tokens_in(kSecond), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LaggardsWithLargeExperts, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace moehub
