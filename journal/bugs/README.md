@@ -371,6 +371,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [After a change of model, delivered tokens could not be read](known-20-model-change-makes-saved-streams-unreadable.md) |
 | 2 | Fixed | [`created` was 0 when the `Idempotency-Key` was not a version 7 UUID](known-24-created-is-zero-for-other-keys.md) |
 | 2 | Fixed | [Restarting a lone gateway closed its port until its old answers had finished](known-27-gateway-restart-closes-port.md) |
+| 2 | Fixed | [With large experts, a holder that lags did not stand in for a frozen one](laggard-does-not-stand-in-with-large-experts.md) |
 | 2 | Fixed | [One cut link took a model away, because lagging coordinators took no guests](laggards-refuse-guests-when-the-quick-host-is-cut-off.md) |
 | 2 | Fixed | [When every live holder of a span lagged, no stream got another token](lagging-holders-of-one-span-stall-every-stream.md) |
 | 2 | Fixed | [With large experts, a call waited for seconds at a silent holder although another could answer](large-expert-call-waits-at-silent-holder.md) |
@@ -514,6 +515,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
 | 3 | Fixed | [A `DELETE` whose client has left barred follow-ups for 6 s](abandoned-delete-still-bars-follow-ups.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
+| 3 | Fixed | [An idle group blamed a worker's links for good](bad-links-verdict-outlives-the-load.md) |
 | 3 | Fixed | [A batch wrote a 409 for a request whose schema's properties were reordered](batch-gives-409-for-an-edited-request.md) |
 | 3 | Fixed | [A cancelled batch request could not be sent again](batch-line-sent-again-gets-the-old-cancel.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
