@@ -8,4 +8,7 @@ Rank 2, fixed.
 
 **Fix.** A keyed request is refused after as many slow failures as its group has coordinators. It costs nothing.
 
-**Test.** That seed, and `GatewayTest.RefusesAKeyedRequestThatEveryCoordinatorIsSlowToFail`.
+That fix was too narrow. `--long-faults --replay 4175160840` at 8a86a27a kept a client waiting for over 66 s with only two slow failures. Its other visits were waits for room, and requests that were sent back as late.
+So there is now also a limit of time, whatever the answers were: 9 s for each coordinator. It applies only once the search has been repeated, so one long wait in a queue still leads to a stream.
+
+**Tests.** Those seeds, `GatewayTest.RefusesAKeyedRequestThatEveryCoordinatorIsSlowToFail` and `RefusesAKeyedRequestThatKeepsOutwaitingItsSearchButNotAfterOneLongWait`.

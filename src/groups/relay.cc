@@ -151,9 +151,10 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
   wall_offsets_[trip.round_.control] = late.wall - clock_.now();
   boots_marks_[trip.round_.control] = late.boots_mark;
   trip.count_time_queued(clock_.now());
-  if (++trip.round_.times_late > kMostTimesLate)
+  const bool needs_search = trip.search_overdue_by(clock_.now()) > 0;
+  if (++trip.round_.times_late > kMostTimesLate || (needs_search && has_gone_round(trip)))
     return on_refused(trip, {.message = "the request keeps reaching its coordinator too late"});
-  if (trip.search_overdue_by(clock_.now()) == 0) return send_to_control(trip);
+  if (!needs_search) return send_to_control(trip);
   leave_control(trip);
   trip.begin_search(chooser_, clock_.now(), random_());
   send_or_strand(trip);
@@ -363,18 +364,27 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   const bool room_may_be_near = overloaded && chooser_.table().gateway &&
                                 (!is_flex || clock_.now() - round.progress_at < kPromptRefusal) &&
                                 !watch_.doubts(next_control(trip));
-  // A search that is begun again forgets who was tried, so slow failures would go round for minutes.
   round.slow_failures += failed && trip.rests_on_a_claim() && clock_.now() - round.sent_at >= kHoldTime;
-  const GroupNews* group = chooser_.find(trip.group());
-  const bool has_gone_round =
-      round.slow_failures > 0 && group != nullptr && round.slow_failures >= group->coordinators.size();
-  if ((failed || room_may_be_near) && !at_home && !has_gone_round && send_on(trip)) {
+  if ((failed || room_may_be_near) && !at_home && !has_gone_round(trip) && send_on(trip)) {
     MOEHUB_PROBE("groups.tried_next_coordinator");
     return;
   }
   if ((failed || overloaded) && move_to_another_group(trip)) return;
   if (failed && wait_for_another_look(trip)) return;
   give_up(trip, std::move(refused));
+}
+
+// A search that is begun again forgets who was tried, so a keyed request could go round for minutes.
+bool Relay::has_gone_round(const Trip& trip) const {
+  const Trip::Round& round = trip.round_;
+  const GroupNews* group = chooser_.find(trip.group());
+  if (group == nullptr || group->coordinators.empty() || !trip.rests_on_a_claim() || is_own(round.control))
+    return false;
+  const auto coordinators = std::ssize(group->coordinators);
+  // One wait in a queue may be as long as that, and outlast the first search.
+  const bool has_searched_again = trip.search_.began_at - round.progress_at >= kSearchLife;
+  return round.slow_failures >= coordinators ||
+         (has_searched_again && clock_.now() - round.progress_at >= coordinators * kLongestHoldUp);
 }
 
 bool Relay::has_had_its_wait(const Trip& trip) const {

@@ -82,6 +82,7 @@ class Relay final : public Actor {
   void on_refused(Trip& trip, Refused refused);
   bool move_to_another_group(Trip& trip);
   void give_up(Trip& trip, Refused refused);
+  bool has_gone_round(const Trip& trip) const;
   bool has_had_its_wait(const Trip& trip) const;
   bool wait_for_another_look(Trip& trip);
   bool has_a_way_on(const Trip& trip) const;

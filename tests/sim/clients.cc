@@ -51,16 +51,14 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
 }
 
 void Clients::on_sent(Address to, const Envelope& envelope) {
-  envelope.handle<OnBehalf>([&](const OnBehalf& wrapped) {
-    on_sent(to, {envelope.from, wrapped.kind, wrapped.body});
-  });
+  envelope.handle<OnBehalf>(
+      [&](const OnBehalf& wrapped) { on_sent(to, {envelope.from, wrapped.kind, wrapped.body}); });
   envelope.handle<Submit>([&](const Submit& submit) { note_attempt(to.node(), submit); });
   envelope.handle<Opened>(
       [this](const Opened& opened) { check_request(users_.at(opened.id), opened.request); });
   envelope.handle<Erase>([this](const Erase& erase) { note_erase_sent(erase); });
-  envelope.handle<ListBegan>([&](const ListBegan& began) {
-    being_charged_[{envelope.from, began.reader}] = &users_.at(began.id);
-  });
+  envelope.handle<ListBegan>(
+      [&](const ListBegan& began) { being_charged_[{envelope.from, began.reader}] = &users_.at(began.id); });
   envelope.handle<Ended>([&](const Ended& ended) {
     if (const auto charged = being_charged_.extract({to, ended.reader}))
       charged.mapped()->list_charged = true;
@@ -184,7 +182,7 @@ bool Clients::only_votes_are_awaited() const {
                                   (was_told_nothing(user) || user.owner == kLeavingOwner);
     // journal/bugs/acknowledged-follow-up-waits-for-a-peer.md
     const bool is_unbegun_follow_up =
-        !user.sources.empty() && user.tokens_made == 0 && !cluster_.has_proved_majority();
+        !user.sources.empty() && user.tokens_saved == 0 && !cluster_.has_proved_majority();
     return !user.audit_pending || is_unbegun_follow_up || user.cancel_sent || user.miscomputed ||
            scenario.short_deadline || scenario.short_retention || erased_unclaimed;
   });

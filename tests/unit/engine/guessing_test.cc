@@ -145,7 +145,8 @@ TEST_P(Guessing, FindsAStreamsOwnRepeatsUnlessItIsOff) {
     rig.expect_reference_answers();
     const HubReport& report = rig.control().report;
     EXPECT_EQ(report.accepted_tokens, report.guessed_tokens);
-    EXPECT_EQ(report.accepted_tokens > report.tokens / 2, speculation == Speculation::kAuto) << report.accepted_tokens;
+    EXPECT_EQ(report.accepted_tokens > report.tokens / 2, speculation == Speculation::kAuto)
+        << report.accepted_tokens;
     EXPECT_EQ(report.guessed_tokens == 0, speculation == Speculation::kOff);
   }
 }

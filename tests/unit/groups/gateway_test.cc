@@ -6,6 +6,7 @@
 #include "groups/relay.h"
 #include "many_groups.h"
 #include "protocol/gateway.h"
+#include "protocol/time_limits.h"
 
 namespace moehub {
 namespace {
@@ -80,6 +81,10 @@ class Control final : public Actor {
   void fail_the_queued() {
     for (const auto& [from, refused] : std::exchange(queued_, {}))
       lane_.send(from, Refused{refused.reader, Refusal::kOutcomeUnknown});
+  }
+  void send_back_the_queued() {
+    for (const auto& [from, refused] : std::exchange(queued_, {}))
+      lane_.send(from, TooLate{refused.reader, lane_.wall()});
   }
   void read_ledger() { gossiper_.on_ledger_read(lane_.now(), 0, 0); }
   Census& census() { return gossiper_.census(); }
@@ -218,6 +223,22 @@ TEST_F(GatewayTest, RefusesAKeyedRequestThatEveryCoordinatorIsSlowToFail) {
   }
   network_.run_for(kSecond);
   EXPECT_EQ(refusals_, std::vector{Refusal::kOutcomeUnknown});
+}
+
+TEST_F(GatewayTest, RefusesAKeyedRequestThatKeepsOutwaitingItsSearchButNotAfterOneLongWait) {
+  for (Control& control : controls_) {
+    control.queues = true;
+    control.read_ledger();
+  }
+  ASSERT_TRUE(network_.run_until([&] { return relay_.table().is_whole_for(lane_.now()); }));
+  relay_.begin_round(trips_.emplace_back(Submit{.reader = 1, .id = {1, 1}, .idempotent = true, .key = {9}}));
+  for (const Micros wait : {3 * kLongestHoldUp + kSecond, kSearchLife + kSecond}) {
+    network_.run_for(wait);
+    ASSERT_TRUE(refusals_.empty());
+    for (Control& control : controls_) control.send_back_the_queued();
+  }
+  network_.run_for(kSecond);
+  EXPECT_EQ(refusals_, std::vector{Refusal::kUnavailable});
 }
 
 TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {
