@@ -17,10 +17,10 @@ could lose it to a `DELETE` that a snapshot hides. One of 8,000 seeds showed thi
 
 **A cure, untried.** Acknowledge a follow-up only once a majority has accepted a ballot for it, as for a keyed attempt, and hold up none that has an accepted ballot. That costs each follow-up one more synced round.
 
-**The simulator** demanded more than the [guarantees](../../docs/guarantees.md#while-a-coordinator-is-away) promise, so fresh seeds failed now and then. Its operator may now declare the peer lost for a follow-up of which no token was ever saved,
+**The simulator** demanded more than the [guarantees](../../docs/guarantees.md#while-a-coordinator-is-away) promise, so fresh seeds failed now and then. Its operator may now declare the peer lost for a follow-up of which no token was ever made,
 and only without a proved majority. The follow-up must then finish. The rule does not ask how old the earlier turns are, so it allows a little more than the guarantees. Take that allowance out with the cure.
 
-The allowance first asked that no token had been *made*. Seed 4175166189 at 8a86a27a showed this same bug with one token made and none saved: both running coordinators' disks hung, and then they crashed.
-What a disk never held cannot end the wait, so the allowance was widened to that case. The bug is no nearer a fix.
+Seed 4175166189 at 8a86a27a showed this same bug with one token made and none saved: both running coordinators' disks hung, and then they crashed.
+What a disk never held cannot end the wait, so the allowance also covers a follow-up with no saved token, if no running coordinator knows of its driver. A reviewer, a model, added that last condition. The bug is no nearer a fix.
 
 **Tests.** `test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer` has the restart. `AnAcknowledgedFollowUpThatHasNotBegunShouldOpenAfterAReboot` is expected to fail.

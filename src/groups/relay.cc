@@ -193,6 +193,7 @@ void Relay::wait_for_rival(Trip& trip) {
   if (now - trip.round_.progress_at >= chooser_.table().stall_timeout) {
     return give_up(trip, {.message = "another attempt with this Idempotency-Key may be under way"});
   }
+  trip.round_.met_rival_at = now;
   // At random, so that two who have kept each other out do not meet again.
   const Micros longest = kRestBetweenSearches + std::min(4 * (now - trip.search_.began_at), kHoldTime);
   next_searches_.emplace(now + static_cast<Micros>(random_() % longest), trip.reader());
@@ -381,10 +382,11 @@ bool Relay::has_gone_round(const Trip& trip) const {
   if (group == nullptr || group->coordinators.empty() || !trip.rests_on_a_claim() || is_own(round.control))
     return false;
   const auto coordinators = std::ssize(group->coordinators);
+  const Micros since = std::max(round.progress_at, round.met_rival_at);
   // One wait in a queue may be as long as that, and outlast the first search.
-  const bool has_searched_again = trip.search_.began_at - round.progress_at >= kSearchLife;
+  const bool has_searched_again = trip.search_.began_at - since >= kSearchLife;
   return round.slow_failures >= coordinators ||
-         (has_searched_again && clock_.now() - round.progress_at >= coordinators * kLongestHoldUp);
+         (has_searched_again && clock_.now() - since >= coordinators * kLongestHoldUp);
 }
 
 bool Relay::has_had_its_wait(const Trip& trip) const {

@@ -91,6 +91,7 @@ class Trip {
     std::vector<NodeId> tried;           // since the last new token
     std::vector<GroupId> left;
     uint8_t times_late = 0;
+    Micros met_rival_at = 0;       // for the last time
     uint8_t slow_failures = 0;     // of a keyed request
     bool left_a_copy = false;      // which a coordinator may have carried out
     bool may_fit = false;          // somewhere that has refused it
