@@ -603,6 +603,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The test of an idle cluster measured the host](idle-test-measures-the-host.md) |
 | 3 | Fixed | [An import blamed a key that the checkpoint does not have](import-blames-a-key-that-the-checkpoint-lacks.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
+| 3 | Fixed | [The test of a group's upgrade in step stopped its workers the slow way](in-step-upgrade-test-stopped-workers-the-slow-way.md) |
 | 3 | Fixed | [`moehub init` took an inventory's heading for a host](init-takes-a-heading-for-a-host.md) |
 | 3 | Fixed | [`/input_items` left out a message's calls and reasoning](input-items-leave-out-a-messages-calls-and-reasoning.md) |
 | 3 | Fixed | [With a user's key, `key add` gave away a former name with no warning](key-add-with-users-key-reuses-name-silently.md) |

@@ -42,8 +42,9 @@ def roll(cluster, nodes, program, users):
 
 
 def restart_together(workers, program):
+    """As docs/upgrading.md says. After SIGTERM the last would wait for streams that have nowhere to go."""
     for worker in workers:
-        os.kill(worker.pid, signal.SIGTERM)
+        os.kill(worker.pid, signal.SIGINT)
         worker.expected_alive = False
     for worker in workers:
         wait_until(lambda worker=worker: not worker.alive(), f"{worker} to end")

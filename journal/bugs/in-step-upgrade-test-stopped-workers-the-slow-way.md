@@ -1,0 +1,12 @@
+# The test of a group's upgrade in step stopped its workers the slow way
+
+Rank 3, fixed.
+
+**Found by** one run on a busy host: `test_a_group_in_step_changes_its_workers_together_and_fails_no_stream[mixed]`.
+
+**Showed** A new request got 503, "no live worker holds the experts".
+
+**Cause.** The test sent SIGTERM, and [the manual](../../docs/upgrading.md#a-group-in-step) asks for SIGINT. Three workers left at once, and the last drained for 10 s. The pause lasted 11 s, and the manual says that new requests get 503 after 3.
+So the test passed only while none of its six users was between two requests when the pause began.
+
+**Fix.** The test takes the manual's step, with the same assertions. A host that needs over 3 s to start a worker can still fail it in that way.
