@@ -226,6 +226,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A second restart turned a snapshot's draft into a note](second-restart-turns-a-snapshots-draft-into-a-note.md) |
 | 1 | Fixed | [A list that was served whole was charged in part](served-list-counts-as-refused.md) |
 | 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](skew-within-the-limit-undoes-404-and-erase.md) |
+| 1 | Fixed | [A coordinator with a slow clock let a spoiled stream go on unchecked](slow-clock-lets-a-spoiled-stream-go-on.md) |
 | 1 | Fixed | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
 | 1 | Fixed | [A keyed retry started a second stream while the group that had the first was up](stale-news-of-keys-starts-second-stream.md) |
 | 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](stopped-coordinators-wrong-clock-expires-every-stream.md) |

@@ -16,10 +16,11 @@ bool has(const Convictions& convictions, const Conviction& one) {
 
 ConvictionBook::ConvictionBook(const ClusterConfig& config, const ConvictionHost& host,
                                std::function<void()> drain, const Clock& clock, Transport& transport,
-                               uint64_t boot)
+                               uint64_t boot, std::function<Micros()> group_wall)
     : config_(config),
       host_(host),
       drain_(std::move(drain)),
+      group_wall_(std::move(group_wall)),
       clock_(clock),
       transport_(transport),
       self_(transport.self()),
@@ -66,7 +67,10 @@ void ConvictionBook::on_confession(const Confession& confession) {
 void ConvictionBook::keep(const Convictions& heard) {
   const size_t before = kept_.all.size();
   for (const Conviction& conviction : heard.all) {
-    if (!has(kept_, conviction)) kept_.all.emplace_back(conviction).heard_wall = clock_.wall();
+    if (has(kept_, conviction)) continue;
+    // Only streams from before this time are checked, so one slow clock must not decide it.
+    kept_.all.emplace_back(conviction).heard_wall =
+        std::max({clock_.wall(), group_wall_(), conviction.found_wall});
   }
   if (kept_.all.size() == before) return;
   host_.save(kept_);

@@ -22,8 +22,10 @@ struct ConvictionHost {
 class ConvictionBook final : public Actor {
  public:
   // `config` lists transport.self(). `boot` differs at each start.
-  ConvictionBook(const ClusterConfig& config, const ConvictionHost& host, std::function<void()> drain,
-                 const Clock& clock, Transport& transport, uint64_t boot);
+  ConvictionBook(
+      const ClusterConfig& config, const ConvictionHost& host, std::function<void()> drain,
+      const Clock& clock, Transport& transport, uint64_t boot,
+      std::function<Micros()> group_wall = [] { return Micros{0}; });
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
@@ -37,6 +39,7 @@ class ConvictionBook final : public Actor {
   const ClusterConfig& config_;
   const ConvictionHost& host_;
   std::function<void()> drain_;
+  const std::function<Micros()> group_wall_;  // 0 if unknown
   const Clock& clock_;
   Transport& transport_;
   const Address self_;

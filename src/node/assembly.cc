@@ -155,6 +155,8 @@ ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& tran
                   spec.link_bytes),
       coordinator_(spec.config, spec.model, spec.model_fingerprint, clock, transport, store, membership_,
                    seed_for(spec, transport, 2), spec.takeover, spec.newest_format),
-      book_(spec.config, spec.convictions, [this] { membership_.drain(); }, clock, transport, spec.seed) {}
+      book_(
+          spec.config, spec.convictions, [this] { membership_.drain(); }, clock, transport, spec.seed,
+          [this] { return coordinator_.streams().replica().wall(); }) {}
 
 }  // namespace moehub

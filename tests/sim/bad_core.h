@@ -13,6 +13,7 @@ class BadCore {
   BadCore(SimCluster& cluster, bool is_there);
 
   bool is_there() const { return node_ != nullptr; }
+  bool is_convicted() const { return is_stopped_; }
   // After the faults have healed. Keeps the cluster busy until the node is found, and then mends it.
   void demand_conviction(const std::function<void()>& run_burst);
 

@@ -98,6 +98,7 @@ class ChangingGroups {
     }
     cluster_.note("add group {}", group);
     groups_.insert(group);
+    users_.note_added(group);
     for (SimNode& node : cluster_.nodes) {
       if (node.group != group) continue;
       node.own_file = file();

@@ -42,6 +42,8 @@ KeyedUsers::Door& KeyedUsers::any_door() {
   auto& [node, door] = *std::next(doors_.begin(), dice_.between(0, doors_.size() - 1));
   const GroupTable& table = door.relay.table();
   for (const GroupId group : groups_) {
+    // A table stands for so long, since no new group has a stream sooner.
+    if (added_at_.contains(group) && network_.now() < added_at_.at(group) + kCensusLease) continue;
     if (table.is_whole_for(network_.now()) && table.find(group) == nullptr)
       cluster_.violation(fmt::format("groups: node {} would leave group {} out of an erasure", node, group));
   }

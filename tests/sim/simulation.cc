@@ -149,7 +149,9 @@ class Simulation {
   // Meanwhile the operator repeats `action` for each node that it suits.
   bool await_audits(AdminAction action) {
     const Micros began = network_.now();
-    while (network_.now() - std::max(began, clients_.last_news_at()) < kRecoveryLimit) {
+    // A stream that is checked pauses for about as long as it had run, which is at most the time so far.
+    const auto limit = [&] { return kRecoveryLimit + (bad_core_.is_convicted() ? began : 0); };
+    while (network_.now() - std::max(began, clients_.last_news_at()) < limit()) {
       for (const SimNode& node : cluster_.nodes) {
         if ((action == AdminAction::kUndrain) != !!node.process) continue;
         clients_.send_admin_command(cluster_.any_coordinator_of(node.group), action, node);
