@@ -9,4 +9,4 @@ Rank 3, fixed.
 **Cause.** The test sent SIGTERM, and [the manual](../../docs/upgrading.md#a-group-in-step) asks for SIGINT. Three workers left at once, and the last drained for 10 s. The pause lasted 11 s, and the manual says that new requests get 503 after 3.
 So the test passed only while none of its six users was between two requests when the pause began.
 
-**Fix.** The test takes the manual's step, with the same assertions. A host that needs over 3 s to start a worker can still fail it in that way.
+**Fix.** The test takes the manual's step, with the same assertions. `test_streams_outlast_a_group_in_step_whose_workers_all_drain` keeps the SIGTERM and its long pause, for streams that have begun. A host that needs over 3 s to start a worker can still fail it in that way.

@@ -41,14 +41,21 @@ def roll(cluster, nodes, program, users):
         retry_those_with_keys(users, answers)
 
 
-def restart_together(workers, program):
+def restart_together(workers, program, how=signal.SIGINT):
     """As docs/upgrading.md says. After SIGTERM the last would wait for streams that have nowhere to go."""
     for worker in workers:
-        os.kill(worker.pid, signal.SIGINT)
+        os.kill(worker.pid, how)
         worker.expected_alive = False
     for worker in workers:
         wait_until(lambda worker=worker: not worker.alive(), f"{worker} to end")
         install(worker, program)
+
+
+def is_listening(node):
+    try:
+        return bool(node.status())
+    except ConnectionError:
+        return False
 
 
 def wait_for_refusals(coordinator, workers, reason):
@@ -141,6 +148,24 @@ def test_a_group_in_step_changes_its_workers_together_and_fails_no_stream(start_
         users.next_answers()
     cluster.wait_calm()
     finish_and_check(cluster, MOEHUB, users, LARGE_MODELS_LENGTH)
+
+
+@REBUILDS
+@pytest.mark.parametrize("layout", ["mixed", "per-layer"])
+def test_streams_outlast_a_group_in_step_whose_workers_all_drain(start_large, last_program, layout):
+    cluster = start_large(layout)
+    install(cluster.coordinators[0], MOEHUB)
+    wait_until(lambda: is_listening(cluster.coordinators[0]), "the coordinator")
+    wait_for_refusals(cluster.coordinators[0], cluster.workers, "cannot keep in step")
+    bodies = [completion(seed, max_tokens=200) for seed in range(6)]
+    streams = [cluster.gateway.stream(body).read(1) for body in bodies]
+    for program in (MOEHUB, last_program):
+        restart_together(cluster.workers, program, signal.SIGTERM)
+        for stream in streams:
+            stream.read(len(stream.indexes) + 70)
+    assert [stream.read().tokens for stream in streams] == [
+        answer["token_ids"] for answer in cluster.reference(bodies)
+    ]
 
 
 @REBUILDS
