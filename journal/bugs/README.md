@@ -645,6 +645,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [The steps for changing the model called `machine` by ssh](model-change-calls-racks-by-ssh.md) |
 | 3 | Fixed | [Each stream that moved made a team in step wait longer for the next](moves-lengthen-the-wait-between-rounds.md) |
 | 3 | Fixed | [`multipleOf: 999` with a bound was refused as too large](multiple-under-1000-with-a-bound-is-too-large.md) |
+| 3 | Fixed | [Another test's namespace kept a test's disk mounted](namespace-keeps-a-tests-disk-mounted.md) |
 | 3 | Fixed | [Making a plain added token an end token makes finished streams `wrong_model`](new-end-token-makes-same-tokenizer-wrong-model.md) |
 | 3 | Fixed | [After `moehub erase`, a group whose clocks were ahead refused follow-ups of new responses](new-follow-ups-get-503-after-erase-with-skewed-group.md) |
 | 3 | Fixed | [New keys got 409 for longer than the manual said, after an upgrade and a change of model](new-keys-get-409-after-the-advised-wait.md) |

@@ -50,6 +50,9 @@ class Disk:
 
     def unmount(self):
         if self._folder.is_mount():
+            # Another test's mount namespace may keep it alive, and it must then write no more to the image.
+            # That fails for one that has lost power, which writes nothing anyway.
+            subprocess.run(["mount", "-o", "remount,ro", self._folder], check=False, capture_output=True)
             subprocess.run(["umount", self._folder], check=True)
 
     def lose_power(self):
@@ -204,3 +207,13 @@ def test_a_changed_cluster_file_stays_changed(spare_disk, shared_cluster, tmp_pa
     spare_disk.unmount()
     spare_disk.mount()
     assert "stall_timeout_s = 41" in config.read_text()
+
+
+def test_an_unmounted_image_is_whole_though_another_namespace_keeps_its_mount(spare_disk, tmp_path):
+    (tmp_path / "spare/file").write_text("kept")
+    holder = ["unshare", "--mount", "--propagation", "private", "sh", "-c", "echo; read line"]
+    with subprocess.Popen(holder, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as namespace:
+        namespace.stdout.readline()
+        spare_disk.unmount()
+        spare_disk.mount()
+        assert (tmp_path / "spare/file").read_text() == "kept"

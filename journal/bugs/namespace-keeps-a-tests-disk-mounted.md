@@ -1,0 +1,12 @@
+# Another test's namespace kept a test's disk mounted
+
+Rank 3, fixed.
+
+**Found by** one run of the whole suite, in a snapshot test of `test_old_disks.py`.
+
+**Showed** ext4 reported a wrong checksum of an inode, and the coordinator rightly refused its disk.
+
+**Cause.** The tests of `moehub deploy` make mount namespaces, which keep whatever was mounted at that moment. So `umount` neither flushed the file system nor ended it, and the test copied over a live image.
+That was inferred, and the new test shows the mechanism.
+
+**Fix.** A test's disk is made read-only before it is unmounted. That flushes it, and holds in every namespace.
