@@ -55,6 +55,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Speculation](speculation.md) | Guess from a stream's own text, and keep guessed rows past the cache's length |
 | [Bad peers in step](bad-peers-in-step.md) | Measure what each worker's links cost a layer, and keep a wide team's messages linear |
 | [Long contexts in step](long-contexts-in-step.md) | Size a long prompt's slices by time, and give it no planned place |
+| [The tuned round, measured](the-tuned-round-measured.md) | Compare the whole with 0.13.1 again. It has gained, and still misses its floors with AVX2 |
 | [A quick reference](quick-reference.md) | Check an answer by using it as a guess |
 
 ## Safety
