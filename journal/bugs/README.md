@@ -39,6 +39,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
 | 3 | Partly fixed | [On a busy host, the first requests of a new cluster each computed their common prefix](first-requests-give-up-on-their-usher.md) |
 | 3 | Partly fixed | [Background follow-ups that got 503 keep their key's slots](held-follow-ups-take-a-keys-slots.md) |
+| 3 | Partly fixed | [The test of an idle cluster measured the host](idle-test-measures-the-host.md) |
 | 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
 | 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
@@ -601,7 +602,6 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A request that a gateway held got 503 although another group had found room](held-request-uses-up-its-moves.md) |
 | 3 | Fixed | [A log that was held up dropped the erasures that a restore needs](held-up-log-drops-erasures.md) |
 | 3 | Fixed | [An idle cluster refused a long streamed list on every try](idle-cluster-never-serves-a-long-list.md) |
-| 3 | Fixed | [The test of an idle cluster measured the host](idle-test-measures-the-host.md) |
 | 3 | Fixed | [An import blamed a key that the checkpoint does not have](import-blames-a-key-that-the-checkpoint-lacks.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [The test of a group's upgrade in step stopped its workers the slow way](in-step-upgrade-test-stopped-workers-the-slow-way.md) |

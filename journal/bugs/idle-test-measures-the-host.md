@@ -1,6 +1,6 @@
 # The test of an idle cluster measured the host
 
-Rank 3, fixed.
+Rank 3, partly fixed.
 
 **Found by** CI, which refused 0.13.1: an idle coordinator used 104 ms of processor time in 3 s, against a limit of 90.
 
@@ -35,3 +35,6 @@ where 3 s could take 90, and a coordinator on a host with costly wake-ups can pa
 **The original limit is back.** The refused run had seven other clusters beside it, and the test now runs alone. Every node must again stay under 3% of a core in the first 3 s, and also in the next 10.
 The limits on wake-ups and on work stay, so it is stricter than both earlier forms. On a virtual Xeon with 95 us a wake-up, coordinators used 1.5% even beside builds.
 The host in the table above would leave little room. If it fails there, cut the control lane's 140 wake-ups a second: about ten timers each wake it by themselves.
+
+**What remains.** On a virtual AMD Zen 5 host, a wake-up cost 174 us, so 151 a second take 2.6% of a core by themselves. The test failed there in three runs of three, with a coordinator at 3.1 to 3.9%.
+0.13.1 failed in both of its runs too, at 2.9 to 3.9%. The limit stays. The cure is fewer wake-ups in an idle coordinator, and that is not built.
