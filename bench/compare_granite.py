@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Compares moehub with llama.cpp (Q8_0) on Granite. They take turns, with the same client and requests.
+"""Compares moehub with llama.cpp (Q8_0) and with 0.13.1 on Granite, in turns and with the same requests.
 
 The peer is the llama.cpp inside conda-forge's Ollama, which chooses kernels for this processor. conda-forge's
-own build of llama.cpp uses only SSE. Neither side guesses tokens.
+own build of llama.cpp uses only SSE. Nobody guesses tokens. It fails if the two releases' answers differ.
 """
 
 import argparse
@@ -11,7 +11,6 @@ import json
 import os
 import random
 import socket
-import statistics
 import subprocess
 import sys
 import time
@@ -30,7 +29,7 @@ from real_size import wait_until_loaded
 CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
 PEER_PACKAGE = "ollama=0.24.0=cpu*"
 NAME = "granite"
-CONTEXT = 1024
+CONTEXT = 2304
 NOUNS = [
     "river",
     "lamp",
@@ -52,16 +51,37 @@ class Answer:
     asked_at: float
     first_at: float
     last_at: float
+    prompt_tokens: int
     tokens: int
+    text: str
+
+
+@dataclass(frozen=True)
+class Turn:
+    lone: Answer
+    long_prompt: Answer
+    many: list[Answer]
+
+    def texts(self) -> list[str]:
+        return [it.text for it in (self.lone, self.long_prompt, *self.many)]
+
+    def describe(self) -> str:
+        lone, long, many = self.lone, self.long_prompt, self.many
+        seconds = max(it.last_at for it in many) - min(it.asked_at for it in many)
+        return (
+            f"{(lone.tokens - 1) / (lone.last_at - lone.first_at):.1f};"
+            f" {long.prompt_tokens / (long.first_at - long.asked_at):.0f} (of {long.prompt_tokens});"
+            f" {sum(it.tokens for it in many) / seconds:.0f}"
+        )
 
 
 def prepare(options: argparse.Namespace) -> None:
     options.work.mkdir(exist_ok=True)
     checkpoint = Path(snapshot_download(CHECKPOINT, allow_patterns=["*.json", "*.safetensors"]))
-    if not (options.work / "granite.gguf").exists():
+    if not options.no_peer and not (options.work / "granite.gguf").exists():
         write_granite_gguf(checkpoint, options.work / "granite.gguf")
     if not (options.work / NAME).exists():
-        argv = [options.moehub, "import", checkpoint, "--out", options.work / NAME]
+        argv = [options.other or options.moehub, "import", checkpoint, "--out", options.work / NAME]
         subprocess.run(argv, check=True, stdout=sys.stderr)
 
 
@@ -97,18 +117,18 @@ def serve_peer(options: argparse.Namespace) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def serve_ours(options: argparse.Namespace) -> Iterator[str]:
+def serve_ours(moehub: Path, more: list[str], options: argparse.Namespace) -> Iterator[str]:
     settings = [
         f"workers.threads={options.threads}",
         f"planned_streams={options.streams}",
         f"planned_context={CONTEXT}",
         "layout=spans",
-        "speculation=off",
         "smoothing_s=0",
+        *more,
     ]
     flags = [f"--model={options.work / NAME}", "--workers=1", "--coordinators=1", "--worker-memory=8GiB"]
-    with local_cluster(options.moehub, *flags, *(f"--set={it}" for it in settings), rtt_ms="0") as folder:
-        wait_until_loaded(options.moehub, folder)
+    with local_cluster(moehub, *flags, *(f"--set={it}" for it in settings), rtt_ms="0") as folder:
+        wait_until_loaded(moehub, folder)
         nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
         yield next(node["url"] for node in nodes if "url" in node)
 
@@ -133,50 +153,54 @@ def ask(url: str, seed: int, words: int, tokens: int) -> Answer:
     asked_at = time.monotonic()
     with urllib.request.urlopen(request) as lines:
         events = [(time.monotonic(), json.loads(line[6:])) for line in lines if line.startswith(b"data: {")]
-    times = [at for at, event in events if event["choices"] and event["choices"][0]["text"]]
-    return Answer(asked_at, times[0], times[-1], events[-1][1]["usage"]["completion_tokens"])
+    texts = [(at, event["choices"][0]["text"]) for at, event in events if event["choices"]]
+    times, usage = [at for at, text in texts if text] or [texts[-1][0]], events[-1][1]["usage"]
+    whole = "".join(text for _, text in texts)
+    return Answer(asked_at, times[0], times[-1], usage["prompt_tokens"], usage["completion_tokens"], whole)
 
 
-def measure(url: str, seed: int, options: argparse.Namespace) -> tuple[float, float, float]:
-    """A lone stream's tokens a second and its first token's seconds, and many streams' tokens a second."""
-    one = ask(url, seed, options.words, options.tokens)
+def take_turn(url: str, seed: int, options: argparse.Namespace) -> Turn:
+    lone = ask(url, seed, options.words, options.tokens)
+    long_prompt = ask(url, seed - 1, options.long_words, 1)
     with ThreadPoolExecutor(options.streams) as users:
         seeds = range(seed + 1, seed + 1 + options.streams)
-        many = list(users.map(lambda own: ask(url, own, 8, options.tokens // 2), seeds))
-    seconds = max(it.last_at for it in many) - min(it.asked_at for it in many)
-    return (
-        (one.tokens - 1) / (one.last_at - one.first_at),
-        one.first_at - one.asked_at,
-        sum(it.tokens for it in many) / seconds,
-    )
+        return Turn(
+            lone, long_prompt, list(users.map(lambda own: ask(url, own, 8, options.tokens // 2), seeds))
+        )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--moehub", type=Path, default=REPOSITORY / "build/moehub")
+    add("--other", type=Path, help="the program of 0.13.1")
+    add("--no-peer", action="store_true", help="leave llama.cpp out")
     add("--peer", type=Path, default=REPOSITORY / "build-ollama", help="Ollama's prefix; micromamba fills it")
     add("--work", type=Path, default=REPOSITORY / "build-granite", help="keeps both converted models")
     add("--threads", type=int, default=max(len(os.sched_getaffinity(0)) - 2, 1), help="[all cores but two]")
     add("--flash-attention", action="store_true", help="for the peer")
     add("--streams", type=int, default=32)
     add("--words", type=int, default=400, help="in the lone stream's prompt")
+    add("--long-words", type=int, default=1500, help="in the long prompt, which has about 2,000 tokens")
     add("--tokens", type=int, default=96, help="in its answer; the many streams get half as many")
     add("--turns", type=int, default=3)
     options = parser.parse_args()
     prepare(options)
-    with serve_peer(options) as theirs, serve_ours(options) as ours:
-        urls = {"llama.cpp": theirs, "moehub": ours}
+    with contextlib.ExitStack() as stack:
+        urls = {} if options.no_peer else {"llama.cpp": stack.enter_context(serve_peer(options))}
+        if options.other:
+            urls["0.13.1"] = stack.enter_context(serve_ours(options.other, [], options))
+        urls["moehub"] = stack.enter_context(serve_ours(options.moehub, ["speculation=off"], options))
         for url in urls.values():
             ask(url, 0, 8, 8)
-        seeds = random.sample(range(1000, 10**6, 1000), options.turns)
-        turns = [[measure(url, seed, options) for url in urls.values()] for seed in seeds]
-    titles = ["One stream's tokens/s", "Its first token, s", f"{options.streams} streams' tokens/s"]
-    for name, figures in zip(urls, zip(*turns, strict=True), strict=True):
-        for title, values in zip(titles, zip(*figures, strict=True), strict=True):
-            print(
-                f"{name}: {title}: {statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
-            )
+        print("Tokens/s: one stream; a long prompt;", options.streams, "streams")
+        for seed in random.sample(range(1000, 10**6, 1000), options.turns):
+            turns = {}
+            for name, url in urls.items():
+                turns[name] = take_turn(url, seed, options)
+                print(f"{name}: {turns[name].describe()}", flush=True)
+            if options.other and turns["0.13.1"].texts() != turns["moehub"].texts():
+                raise SystemExit("The releases' answers differ.")
 
 
 if __name__ == "__main__":

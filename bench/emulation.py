@@ -2,10 +2,11 @@
 
 A shrunken model on two cores computes a round some times more slowly than a real server computes the real
 model. If the round trips are stretched by the same factor, a gap divided by it stands for the real gap.
-docs/performance.md lists what this hides.
+docs/reference/performance.md lists what this hides.
 """
 
 import re
+import statistics
 import subprocess
 from dataclasses import dataclass, replace
 from typing import Any
@@ -17,6 +18,8 @@ REAL_ROUND_TRIP_MS = 0.35
 REAL_ROUND = Round(streams=400, prompt_rows=200, context=2000, runners=15)
 # A run is too short for its streams to grow. The real round's longer attention counts as more arithmetic.
 SHRUNKEN_ROUND = replace(REAL_ROUND, context=100)
+# One timing of the kernels can be off by a tenth, and every emulated figure is divided by it.
+TIMINGS = 5
 
 
 @dataclass(frozen=True)
@@ -58,8 +61,8 @@ def measure_experts(kernel_shapes: list[Any], config: dict[str, Any], threads: i
     rows = round(REAL_ROUND.streams + REAL_ROUND.prompt_rows)
     options = f"--tables experts --forms {config.get('expert_bits', 8)}-bit --routed-rows {rows}"
     options += f" --shapes {config['hidden_size']} {config['moe_intermediate_size']} --threads {threads}"
-    table = subprocess.run([*kernel_shapes, *options.split()], stdout=subprocess.PIPE, text=True, check=True)
-    layer_ms = float(re.findall(r"-bit \| ([0-9.]+) \|", table.stdout)[0])
+    tables = (subprocess.check_output([*kernel_shapes, *options.split()], text=True) for _ in range(TIMINGS))
+    layer_ms = statistics.median(float(re.findall(r"-bit \| ([0-9.]+) \|", it)[0]) for it in tables)
     return float(rows * config["num_experts_per_tok"] * expert_weights(config) / layer_ms * 1e3)
 
 

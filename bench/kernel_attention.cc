@@ -1,5 +1,5 @@
 // Times attention alone, against the machine's measured limits. Cache rows come from memory, and each thread
-// has its own. docs/kernels.md has results.
+// has its own. docs/internals/kernels.md has results.
 
 #include <cstring>
 #include <random>

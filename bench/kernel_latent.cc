@@ -1,5 +1,5 @@
 // Times latent attention and its selection against the machine's measured limits, and then whole tokens of
-// the preset `latent`. Cache rows come from memory. docs/latent-attention.md has results.
+// the preset `latent`. Cache rows come from memory. docs/reference/latent-attention.md has results.
 
 #include <deque>
 #include <random>

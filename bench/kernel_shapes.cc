@@ -1,5 +1,5 @@
 // Times single kernels on any shapes, against the machine's measured limits. Weights come from memory, and
-// each thread has its own. docs/kernels.md has results.
+// each thread has its own. docs/internals/kernels.md has results.
 
 #include <atomic>
 #include <cstring>

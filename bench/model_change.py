@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What the stock OpenAI SDK sees through a gateway during all steps of docs/changing-the-model.md.
+"""What the stock OpenAI SDK sees through a gateway during all steps of docs/operating/changing-the-model.md.
 
 The clients are those of large_losses.py. Every answer must equal the reference of the old model or the new.
 """

@@ -10,7 +10,7 @@ from typing import Any
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from matplotlib.ticker import FuncFormatter, NullFormatter
+from matplotlib.ticker import FuncFormatter, LogLocator, NullFormatter
 
 Runs = list[tuple[str, dict[str, Any]]]
 PLAIN_NUMBER = FuncFormatter(lambda value, _: f"{value:,.10g}")
@@ -55,13 +55,15 @@ def plot_scaling(figure: Figure, runs: Runs) -> None:
     rate_axes, gap_axes = figure.subplots(1, 2)
     lines = defaultdict(list)
     for label, run in runs:
-        lines[label].append((run["users"], run["tokens_per_second"], run["gap_ms"]["p99"]))
+        lines[label].append((run["streams"], run["tokens_per_second"], run["gap_ms"]["p99"]))
     for label, points in lines.items():
-        users, rates, gaps = zip(*sorted(points), strict=True)
-        rate_axes.plot(users, rates, marker="o", label=label)
-        gap_axes.plot(users, gaps, marker="o")
+        streams, rates, gaps = zip(*sorted(points), strict=True)
+        rate_axes.plot(streams, rates, marker="o", label=label)
+        gap_axes.plot(streams, gaps, marker="o")
     rate_axes.set(xscale="log", yscale="log", xlabel="Streams", ylabel="Total tokens/s")
-    gap_axes.set(xscale="log", xlabel="Streams", ylabel="p99 gap (ms)", ylim=(0, None))
+    gap_axes.set(xscale="log", yscale="log", xlabel="Streams", ylabel="p99 gap (ms)")
+    for axis in (rate_axes.xaxis, rate_axes.yaxis, gap_axes.xaxis, gap_axes.yaxis):
+        axis.set_major_locator(LogLocator(subs=(1, 2, 5)))
     rate_axes.legend()
 
 

@@ -313,6 +313,8 @@ class Bench:
         histories = draw_histories(draw, self.arguments.history)
         requests = draw_requests(draw, shape, histories)
         report = self.serve(program, histories, requests)
+        if self.arguments.json and program == self.arguments.programs[0]:
+            self.arguments.json.write_text(json.dumps(report))
         if report["gap_ms"]["p50"] == 0:
             raise SystemExit("Too few tokens arrived: give more --seconds.")
         history = statistics.mean(len(prompt) for prompt, _ in requests[: shape.users])
@@ -363,6 +365,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--workers", type=int, help="for a smaller machine. Experts and users shrink in proportion")
     add("--fault", choices=FAULTS, help="what happens to one worker")
     add("--trace", metavar="FILE", help="run the first program's `moehub trace`, and keep its events here")
+    add("--json", type=Path, metavar="FILE", help="keep the first program's last report here, for plot.py")
     add("--planned-layout", action="store_true", help="let the planner choose [mixed, in one stage]")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `moehub up`")
     add("--users", type=int, help="[400, or 54 for slice]")

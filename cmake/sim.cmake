@@ -14,6 +14,9 @@ add_test(NAME simulator_changing_groups COMMAND ${simulate} --changing-groups --
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_healthy COMMAND ${simulate} --healthy --seeds 500 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_bad_core COMMAND ${simulate} --bad-core --seeds 300 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME simulator_long_prompts COMMAND ${simulate} --long-prompts --seeds 200
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME simulator_wide_teams COMMAND ${simulate} --wide-teams --seeds 60 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME simulator_pauses COMMAND moehub_sim --groups 2 --pauses --first 1 --seeds 200)
 add_test(NAME simulator_pauses_of_large_experts
     COMMAND moehub_sim --groups 2 --pauses --large-experts --first 1 --seeds 200)

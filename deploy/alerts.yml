@@ -1,4 +1,4 @@
-# Prometheus rules for a scrape job named "moehub". docs/monitoring.md has a runbook for each.
+# Prometheus rules for a scrape job named "moehub". docs/operating/monitoring.md has a runbook for each.
 groups:
   - name: moehub
     rules:

@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one decision: the problem, the options with their numbers, and what failed. Its figures are those of its time. The [manual](../README.md#documentation) describes today's product, and each bug has an entry in [bugs](bugs/README.md).
+Each entry records one decision: the problem, the options with their numbers, and what failed. Its figures are those of its time. Some entries end with their mechanism's full rules in 0.14.0. The [manual](../README.md#documentation) describes today's product, and each bug has an entry in [bugs](bugs/README.md).
 
 ## Speed
 
@@ -57,6 +57,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Long contexts in step](long-contexts-in-step.md) | Size a long prompt's slices by time, and give it no planned place |
 | [The tuned round, measured](the-tuned-round-measured.md) | Compare the whole with 0.13.1 again. It has gained, and still misses its floors with AVX2 |
 | [A quick reference](quick-reference.md) | Check an answer by using it as a guess |
+| [The new round on 16 machines](sixteen-machines.md) | Compare it with 0.13.1 at full size. The rate rises a little, the p99 gap does not fall, and wider groups are slower |
+| [The runs behind 0.14.0's figures](figures-of-0140.md) | List every run, and say where the time of each missed floor goes |
 
 ## Safety
 
@@ -89,6 +91,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Stopping for a flipped bit](stopping-for-a-flipped-bit.md) | Exit at once, and stay down after three flips in a day |
 | [Audits](audits.md) | Have holders repeat samples of each other's work, and let a third settle a mismatch |
 | [A large store](large-store.md) | Pack the index of finished streams, and compare sums in buckets by time |
+| [The engine's invariants](engine-invariants.md) | Assert only what no message can break, and keep the tuning numbers together |
+| [Sanitizers and fuzzers](sanitizers-and-fuzzers.md) | Record what ran on which commit, and what it found |
 
 ## Models
 
@@ -137,6 +141,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Rows across groups](rows-across-groups.md) | Send a request to the group that has its rows |
 | [Measured delay](measured-delay.md) | Choose routes, holders, coordinators and groups by their links' round trips |
 | [Shared blocks](shared-blocks.md) | Keep caches, prefixes and checkpoints in one store of hash-named blocks |
+| [A newcomer's trial](a-newcomers-trial.md) | A model installs a cluster from the manual alone, and tries to break `deploy` |
 
 ## Superseded
 

@@ -5,7 +5,7 @@
 The wide arithmetic rounds each block of 64 products on its own, so on AMX every block must leave the tile. A prototype's int8 experts were
 1.2 to 1.4 times as fast as the VNNI kernels with those bits, and 1.4 to 1.9 with one scale a row; 4-bit experts with a short list of outliers
 1.7 to 2.0. It also cannot hold gpt-oss or GLM-4.5: no MXFP4, biases, sinks, YaRN, clamps, sigmoid routing or dense layers, and too small a range.
-A version is frozen once a folder is written in it, so all of this had to come in one. [The specification](../docs/arithmetic-4.md) is the result.
+A version is frozen once a folder is written in it, so all of this had to come in one. [The specification](../docs/reference/arithmetic-4.md) is the result.
 
 No machine with AMX and no trained gpt-oss or GLM was at hand. Accuracy is Granite's, and speeds are one Zen 5 core's on a crowded host.
 
@@ -114,3 +114,35 @@ Another sets tensors to the ends of their ranges; on those folders the plain loo
 
 The older versions now share the widened gains and scales, and one reference. On `fernhollow`, loading included, the batch path runs 0.7% more instructions than 0.9.0's and the reference 1.4%.
 Their processor times were 0.98 and 1.02 of 0.9.0's, as the median of 30 pairs on a crowded host.
+
+## Granite in each version
+
+### Speed
+
+Tokens a second of Granite on one thread of a Zen 5, as medians of five runs. [Kernels](kernels.md#speed) has single products.
+
+| | Version 3 | Version 4, 8 bits | Version 4, 4 bits |
+|---|---|---|---|
+| A prompt, with AVX-512 | 609 | 657 | 599 |
+| One stream's answer | 69 | 64 | 89 |
+| A prompt, with AVX2 | 124 | 193 | 241 |
+| One stream's answer | 54 | 56 | 66 |
+
+## Why nothing overflows
+
+### Bounds
+
+These hold for any tensors that are not refused, and any input. `n` is at most 2^15, so there are at most 16 stages.
+
+| Quantity | At most | Because |
+|---|---|---|
+| Mix's results | 2^30 | Each stage at most doubles the peak |
+| A product's `sum`, and any part of it | 1.57 x 10^9 < 2^31 | `127 * (127 n + 32000 * 256)` |
+| `sum * a * m` | 2^51 | So a double holds it exactly too |
+| 16 products of a code and a byte | 30,720 < 2^15 | `16 * 15 * 128` |
+| Two products of a weight and a mixed input | 32,258 < 2^15 | Neither is -128 |
+| Norm's sum of squares; what meets the gain | 2^61; 2^30 | `n * 2^46`; `sqrt(n) * 2^22` |
+| `dot(q, k)`; a score | 2^29; 4.8 x 10^8 | `128 * 2047^2`; `2^21 * 15^2`, which is less than L |
+| `w`; a chunk's `sums`; its `total` | 23,040; 2^30; 2^27 | `6 * 2^16 * 15 / 2^8`; 256 times that times 127; `256 * 6 * 2^16` |
+| `SUMS` times its factor | 2^60 | 512 chunks, and a factor of at most 2^21 |
+| `x` within a layer | 2.11 x 10^9 < 2^31 | `2^29 + 3L + 16`, since shares add up to at most 1 |

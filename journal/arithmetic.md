@@ -6,7 +6,7 @@ Every token must have one possible value on any machine, in any batch, with expe
 cheap. A `fernhollow` token is only 2.4 million weight multiply-adds, about 6 us of one core, so everything around them
 decides the speed: 14 quantizations a layer, and 70,000 attention scores at context 2,000. The earlier design study
 measured 41 us a token for an exp table that needs gathers and 208 us for top-p by sorting. So each step was designed
-from what a vector of 32-bit lanes does in one instruction. `docs/model.md` is the result.
+from what a vector of 32-bit lanes does in one instruction. `docs/reference/model.md` is the result.
 
 Unless a figure is given, an option below was weighed on paper and not built.
 
@@ -45,7 +45,7 @@ and a token with its head cost 7.1 us (6e4660e). Stopping once no further token 
 
 - The plain loops are compared with real-number functions, the vector kernels with the plain loops, and batches with the
   reference. The property tests draw mostly extreme values, and pass under UBSan, which checks the overflow bounds.
-- `tests/spec/spec_model.py` follows `docs/model.md` in NumPy. It has the same author as the page, so it shows that the
+- `tests/spec/spec_model.py` follows `docs/reference/model.md` in NumPy. It has the same author as the page, so it shows that the
   page is sufficient and right, not that a stranger finds it clear. The pinned answers came from it, and the C++
   matched them at the first run.
 - The design's weight scales gave the demanded behaviour with no tuning: the median layer's hottest expert gets 4.4

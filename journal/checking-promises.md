@@ -6,6 +6,63 @@ The promises are about what clients see, and three tools produce such records: t
 `moehub chaos`. A checker for each would drift apart, so there is one (`src/load/history.h`), over plain structs,
 with the reference passed in as a function. Its unit tests break each rule in turn.
 
+## What is promised, and what judges it
+
+A model that wrote none of the product made this list from the requirements and the manual. Rules and trials are those of `tests/independent`.
+Where that does not reach, the last column says why, and names the product's own test in `tests/cluster`. Such a promise has had no independent check.
+
+| The requirements | Rules | Trials and faults |
+|---|---|---|
+| A received token is saved, and the stream resumes at the next index | `saved`, `order`, `replay` | `everything`, `lonely_disk` and `damaged_in_a_crash` read it back with no worker running. Writes that were never synced need root to lose: `test_power_loss.py` |
+| An answer is bit-identical to the reference | `reference`, with logprobs | All. The reference is the last release's, except for a latent model, which that lacks |
+| Tokens arrive in order, without gaps | `order` | All |
+| Without a layer or a majority, streams pause or get an error | `experts`, `majority`, `reference` | `no_layer`, `no_majority`, `long_outage` |
+| An acknowledged request ends with an answer or an error | `never_silent`, `progress` | All |
+| 400 streams get 25 tokens/s, and one bad worker does not set the pace | None | No rule judges speed. `bench/` measures it |
+
+| [The guarantees](../docs/guarantees.md), beyond those | Rules | Trials and faults |
+|---|---|---|
+| No single flipped bit changes a token or a cached block | `reference`, `no_crash` | `flips`, `flips-step` and `latent` flip weights and KV rows. Tables are too small to hit from outside, so only unit tests flip them |
+| One ending, at one length | `one_ending`, `fresh` | Racing cancels everywhere; `deadlines`, `wiped_witness` |
+| One stream for an `Idempotency-Key` | `idempotency` | All; `clashes`, `model-change`, `upgrade` |
+| An erased or expired stream stays gone | `erased`, `follow_ups` | `forgotten_erasure`, `tenants-expiry` |
+| Its text leaves disks and memory within five minutes | `wiped`, for KV rows on disk | `erased_rows`. Stores and memory: `erasure/` |
+| A 200 from `DELETE` covers follow-ups | `follow_ups` | `tenants` |
+| Every read has the same `created`, `cached_tokens` and calls | `created`, `cached`, `calls`, `replay` | `dated`, `tools`. No trial's model reasons |
+| An answer with a schema or a forced call is valid | `valid`, `calls` | `tools`, `split`, `guessing`. Only two schemas are used: `test_schemas.py` has random ones |
+| Usage counts each stream once, and never falls | `usage` | All but `cold` |
+| A revoked key or lost role works nowhere | `revoked` | `tenants` |
+| A key's limits hold for the whole cluster | `limits`, `queues`, `priority` | `tenants`, `flex` |
+| An answer is that of the model that began it | `models`, `reference` | `models`, `model-change` |
+| A cached prompt serves only its key or team, and its salt | `cached` | `talks` |
+| Service returns by itself | `progress` | After every fault |
+| One disk of three may be damaged, wiped or put back | `saved`, `unnoticed` | `damaged_store`, `lost_disk`, `refill` |
+| A restart needs no absent peer, and a reboot loses nothing | `unnoticed`, `saved` | `restarts`, `reboots` |
+| What a client sees of each failure | `undisturbed`, `unnoticed`, `sent_on`, `refusals` | All. Full disks: `moehub chaos` |
+| A wrong clock stops only its coordinator | None | All nodes share one clock here. The simulator skews them |
+
+| Using and operating | Rules | Trials and faults |
+|---|---|---|
+| Events and errors have the documented form, and keep-alives come | `refusals`, `order`, `never_silent` | All |
+| Only its key can read, cancel or erase a stream | `ownership` | All |
+| Choices use `seed + i`, and resume singly. A background stream ends unread | `reference`, `progress` | All |
+| A gateway hides a coordinator's failure from a stock client | `plain_clients`, `replay` | `plain`, `rolling` |
+| Guesses change no answer, logprob or usage | `reference`, `valid`, `usage` | `guessing`, `latent`. The metrics must show both accepted and rejected guesses |
+| Rounds in step, micro-batches, slices and crews change no answer | `reference` | `step`. Counters and traces must show each |
+| A node fetches its weights, past lost and damaged sources, and names only right files | `fetched`, `reference`, `progress` | `fetching`. Files and logs must show a fetch that was cut short, and a damaged source |
+| An admin lists every unfinished stream without its text, and cancels as its owner would | `commands`, and every rule for a cancel | `watched-groups`, `step`, `guessing-spans` |
+| A trace accounts for all of the workers' time | `commands` | The same |
+| A drain or a rolling restart goes unnoticed | `undisturbed`, `unnoticed` | `rolling`, `drain` |
+| An upgrade rolls, and can go back. A group in step pauses but fails no stream, in any order | All | `upgrade`, `cold` |
+| A model or a cut changes with no refusal | `unnoticed`, `models` | `model-change`, `cut-change` |
+| A rack or a site can be lost, and another group stands in | `unnoticed`, `progress` | `racks`, `sites`, `guests` |
+| Slow links cost no answer | `unnoticed` | `lag`. That work leaves them is a matter of speed |
+| A cached prefix outlasts its workers | `reused` | `remembered_prefix` |
+| An audit never stops a sound worker | `no_crash`, `one_ending` | All |
+| An audit finds a machine that miscomputes | None | It takes a special build: `test_a_bad_core.py` |
+| Backups and restores; `moehub deploy`; HTTPS; `moehub batch` | None | They need hosts, units or an operator's files: `saved_streams/`, `operator_tools/`, `access/`, `test_batch.py` |
+| Templates, tokenizers, tool formats, truncation, `echo` and the limits of a request | None | They do not depend on faults: `tests/trained`, `openai_api/` |
+
 ## Choices
 
 **"Nothing delivered without a majority" is not visible as stated.** A token saved just before an outage may
@@ -109,7 +166,7 @@ Seven of the next 37 runs failed, and none of them lost or changed a token:
 | 2 | Tokens 3 s into an outage | The check's. It dated a finished choice by the close of the connection, and now by that choice's last chunk |
 | 4 | Time limits, with about 140 threads wanting 32 cores | Put down to starvation: separate clusters fell to a tenth of their pace in the same seconds, and the check stalled for up to 15.6 s. No limit was raised |
 
-The figures in [the manual](../docs/testing.md#results) are from the 23 runs after those: 15 at 876a586, and 8 at b9c9ab3, which differs
+The figures in [the manual](../docs/internals/testing.md#results) are from the 23 runs after those: 15 at 876a586, and 8 at b9c9ab3, which differs
 only for large experts in `spans`. They read 5.4 million tokens, and the SDK got 2,724 answers through a gateway.
 
 Earlier builds of 0.7.0 went through 788 faults of `moehub chaos` in 14 runs. No stream failed, and the longest pause was 6.3 s.
@@ -245,3 +302,88 @@ The new fault, run with reboots, fails with 36 refusals. A reading of usage can 
 
 The new rule at first allowed no error from the moment that service returned. But two coordinators that restart without the third take 2.8 s to trust their clocks, in 0.13.1 too, and a gateway holds a request for 3 s.
 So a request from the outage failed 0.02 s into that period. Such a request may now fail within the slack. Another model checked that change.
+
+## The new engine
+
+No trial had reached one stage under load, guesses, a latent model, fetched weights, flipped bits or an admin's commands. A model that wrote none of them added 19 trials.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| How to know that a mechanism ran | The trial names counters, log lines or traces that must appear. Every node is read every 0.4 s, since a kill loses its counts | Trusting the configuration. The plan chooses micro-batches and crews by measured times, so no setting forces them |
+| How to get guesses accepted | Biases that confine an answer to a few tokens, with the end token among them | Repetitive prompts, which random weights do not copy |
+| How to afford many streams in step | A few long bodies, each time with a new `cache_salt`. The reference answers each once | Checking a sample |
+| How to stop a fetch halfway | Freeze the worker at its first file, and count its files then and at the end | A library that holds up `rename`, as the product's own test has |
+| How to flip enough bits for one to be used | Up to eight, each in another place of its byte, so that none can cancel | Any number at random, which goes beyond the promise |
+| How to judge an admin's cancel | It enters the record as its owner's, so every older rule applies | New rules |
+
+### The first pass
+
+All 80 trials of that time ran on ddc8869f, in 89 runs of 25 or 30 s, with the reference of 0.13.1. The host had 32 Zen 5 cores and 100 to 280 runnable threads.
+They had 28,965 streams, 3.2 million tokens and 596 faults. No token was wrong or lost. Nine runs failed:
+
+| Trial and seed | What failed | Verdict |
+|---|---|---|
+| `cold`, 753692 | A 503 for another body with an old key | The product: [a known bug](bugs/old-key-with-another-body-gets-503-after-a-retry.md) |
+| `tenants-expiry`, 458598 | `limits` judged nothing | The check, as [below](#the-last-pass). I first blamed the overload |
+| `upgrade-split`, 830890 | The cluster did not become whole | The check. It rolled a group in step node by node, which the manual rules out. That model now rolls in `spans`, and `upgrade-split-step` takes the manual's steps |
+| `latent-spans`, 741537 | Erased rows seemed to stay for five minutes | The check. A mark of 64 bytes fits within one latent row, and a first layer's latent depends only on its token. No label named the erased streams, and 815 of 2,029 pieces of that file were in several slots. Latent marks now have 800 bytes |
+| `upgrade-step`, 562338 | A draining coordinator ran on for 25 s | The check. It was rightly finishing answers, at 5 tokens/s. The wait now lasts while tokens come |
+| `guessing-spans`, 986883 | No guess was counted | The check overlooked the metric's label |
+| `step-one-batch`, 986883 | No command succeeded | The check's admin gave up after one outage. It now tries again |
+| `fetching-mixed`, 504447 | No fetch was cut short | That fault had not been drawn. It now comes first |
+| `step-overlap`, 402309 | No replay was counted | Its faults need not cause one. It now asks for lost runners and hedged calls |
+
+`moehub chaos --faults 40` ran in step, with `--other-program`, and in `per-layer` with two groups. None of 7,570 streams failed, and no rule was broken. The longest pauses were 3.6, 2.3 and 10.8 s. The last was not traced.
+
+### Pauses under overlapping faults
+
+A stress run of 0.13.1 in step had seen a pause of 28 s. The aim is that none outlasts the faults by more than 2 s and the replay.
+That run was repeated on ddc8869f: 40 streams on `scale` cut to 8 layers and 16 experts, with a kill, wipe, freeze, drain or cut every 1.2 s. All 1,486 answers were the reference's.
+
+| Workers | Faults | Longest pause, s | Its longest part with at most two workers struck | With no node struck |
+|---|---|---|---|---|
+| 7 | 62 | 12.7 | 1.9 | 0.6 |
+| 7 | 49 | 6.4 | 0.3 | 0.1 |
+| 15 | 86 | 21.8 | 4.4 | 2.1 |
+| 15 | 62 | 8.3 | 2.0 | 0.5 |
+
+The last column flatters, since some node is nearly always struck. Drawing each stream's tokens against time showed more: after 14 of the 15 workers had been frozen, streams came back one by one, the shortest first.
+
+| For 1.5 s | Prompts | The last stream went on after | Replays of 40 |
+|---|---|---|---|
+| All 15 are killed | 400 | 3.5 s | 2 |
+| All 15 are frozen | 400 | 5.1 s | 13 |
+| 14 are frozen | 400 | 12.0 s; with 0.13.1, 12.4 | 35; 30 |
+| 14 are frozen | 900 | 0.2 s | 31, given up at the thaw |
+
+So one survivor was worse than none, and only for short contexts. [Their replays stayed in its queue](bugs/short-replays-stay-at-the-last-runner.md), which is mended.
+That probably explains the 28 s, whose record is gone. I had blamed only the limit of 512 rows, but some frozen workers had also been told to drop their rows.
+
+### The last pass
+
+All 81 trials ran on 184ecf6d, in 85 runs of 35 s, with 45 to 360 runnable threads. Later changes to `moehub deploy`, preflight, `src/groups/relay.cc` and a few texts were not checked.
+They had 32,405 streams, 3.6 million tokens and 645 faults. No token was wrong or lost, and no node died unasked.
+
+| Mechanism | Times, at least |
+|---|---|
+| Guessed tokens that were accepted; rejected | 46,854; 30,903 |
+| Passes in a second micro-batch | 17,878 |
+| Traces that showed one micro-batch; two | 21; 73 |
+| Slices that a crew shared; gave up | 553; 58 |
+| Fetches; those cut short; damaged files that a source offered | 334; 3; 46 |
+| Nodes that stopped for a flip in weights; in KV rows | 6; 5 |
+| An admin's lists, cancels and traces that succeeded | 378, 382 and 149 |
+
+Six runs failed:
+
+| Trial and seed | What failed | Verdict |
+|---|---|---|
+| `lag-mixed`, 981587; `sites`, 22161 | Streams had not ended within the time limits | The overload, at its peak. The check itself stood still for 29 and 19 s in all. Each unended stream was moving, with no gap over 2 s. Three unstreamed or SDK answers of `sites` were late too, and were not looked at singly |
+| `tenants-expiry`, 606500; `models-tenants`, 708531; `guests-tenants`, 504719 | `limits` judged nothing | The check. Its hurried user sends one request at a time, and so may not use up its rate between outages: the first two got 26 and 24 answers. It was left as it is. The other runs with tenants did judge that rule |
+| `guessing-one-span`, 314230 | No replay was counted | The check. No fault was sure to cause one. The four `guessing` trials now open with one that is, and ran again |
+
+`moehub chaos --faults 40` ran in the same three ways. None of 9,652 streams failed, no rule was broken, and the longest pauses were 2.8, 3.7 and 7.5 s.
+
+After 14 workers had been frozen for 1.5 s, the last stream now went on 0.7 s after the thaw. After all 15 had been frozen it took 0.1 s, and after all had been killed 2.4 s.
+The third stress run was repeated, with 82 faults and 392 right answers. Its longest pause was 9.8 s, where it had been 21.8. That ended 4.8 s after a majority returned, while 14 killed workers reloaded and
+all streams were replayed. Beside the 2.4 s that a restart of all workers costs, this misses the aim by 0.4 s. The same run had [a pause of 2.9 s with no fault](bugs/hand-over-pauses-some-streams.md).

@@ -1,6 +1,6 @@
 # More tokens from the same 32 cores
 
-*Partly superseded in 0.7.0: lanes keep their cores, but an [executor](../docs/architecture.md#a-tokens-path) has replaced the side thread.*
+*Partly superseded in 0.7.0: lanes keep their cores, but an [executor](../docs/internals/architecture.md#a-tokens-path) has replaced the side thread.*
 
 ## The problem
 

@@ -20,7 +20,7 @@ No request failed or was refused, and no run had a violation. The main job compa
 ### Clusters on a quiet host
 
 0.14.0 is 76ccd4ec here, some fixes before the release. The main job is `bench/demo.py build/moehub --seconds 10`.
-`scale` is [the real job at a sixteenth of its size](../docs/performance.md#real-size), for 15 s. A separate script drove it, so expect somewhat other figures from `bench/real_size.py`. The seeds were 71001 to 71003.
+`scale` is [the real job at a sixteenth of its size](../docs/reference/performance.md#real-size), for 15 s. A separate script drove it, so expect somewhat other figures from `bench/real_size.py`. The seeds were 71001 to 71003.
 
 | Load | Build | Tokens/s | Median gap, ms | p99 gap, ms | Longest pause, ms | Median first token, ms | Its p99 | Stolen, % |
 |---|---|---|---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 Since caches went into pages, attention at 2,000 positions and more had 0.8 to 1.25 times 0.9.0's speed, and heads of 16 [seemed to take](short-attention.md#pages) up to 1.65 times as long.
-**The shapes of `full` are now faster than 0.9.0's, but for wide prompts on AVX-512, which are level. Long decoding with two or four heads to a KV head is still up to a fifth slower.** [The manual](../docs/kernels.md#against-090) has the table.
+**The shapes of `full` are now faster than 0.9.0's, but for wide prompts on AVX-512, which are level. Long decoding with two or four heads to a KV head is still up to a fifth slower.** [The manual](kernels.md#against-090) has the table.
 
 ## Method
 

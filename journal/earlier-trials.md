@@ -1,7 +1,7 @@
 # Trials of earlier versions
 
 These are the fault trials and measurements of the engine that 0.7.0 replaced, as they were recorded at the commits named. They are kept because
-several used real machines, and because the worse runs say how much the hosts varied. [Performance](../docs/performance.md) has today's figures.
+several used real machines, and because the worse runs say how much the hosts varied. [Performance](../docs/reference/performance.md) has today's figures.
 
 ## Dropped packets
 
@@ -386,7 +386,7 @@ This alternates fresh clusters of two builds in runs of 3 s, with 0.6.0's client
 | | Pairs | Tokens/s in all | Ratio to 0.6.0 | p99 gap, ms | Ratio to 0.6.0 |
 |---|---|---|---|---|---|
 | Default | 6 | 36,700 to 45,200 | 1.06 (0.98 to 1.16) | 13.0 to 15.6 | 0.91 (0.84 to 0.98) |
-| Without [smoothing](../docs/architecture.md#even-gaps), `smoothing_s=0` | 4 | 42,200 to 52,700 | 1.08 (0.94 to 1.25) | 16.8 to 19.1 | 0.91 (0.84 to 0.99) |
+| Without [smoothing](../docs/internals/architecture.md#even-gaps), `smoothing_s=0` | 4 | 42,200 to 52,700 | 1.08 (0.94 to 1.25) | 16.8 to 19.1 | 0.91 (0.84 to 0.99) |
 | 4 workers of 7 threads with `max_expert_share=1/2`, against 0.6.0's 15 | 3 | 49,900 to 57,700 | 1.22 (0.96 to 1.55) | 10.4 to 12.4 | 0.81 (0.59 to 1.10) |
 | `--layout per-layer` | 3 | 12,600 to 13,600 | 1.14 (1.01 to 1.29) | 40 to 42 | 0.92 (0.87 to 0.98) |
 | `medium` with 200 users, against `one_busy_copy=0`; answers not checked | 2 | 4,000 | 1.06 (0.58 to 1.93) | 66, 74 | 0.79 (0.35 to 1.81) |

@@ -25,7 +25,7 @@ never holds more than seven tokens and gives them all up at the end.
 ## The cost
 
 This hides jitter and does not remove it. In mid-answer a token reaches the client about three gaps later than it
-could, some 25 ms here. The first token and the last are not delayed. `docs/performance.md` gives the gap both ways, and
+could, some 25 ms here. The first token and the last are not delayed. `docs/reference/performance.md` gives the gap both ways, and
 `smoothing_s = 0` turns it off.
 
 The longest hold was first 50 ms. At 1,600 streams that is under two tokens, and the p99 gap was 50 ms; with 120 ms, and

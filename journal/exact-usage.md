@@ -1,6 +1,6 @@
 # Usage that follows from the records
 
-[What counts](../docs/usage.md), and [how](../docs/ledger.md#usage).
+[What counts](../docs/operating/usage.md), and [how](ledger.md#usage).
 
 ## The problem
 

@@ -105,3 +105,36 @@ Given the recorded measurements of 25 workers it advises `spans`. One stage is a
 In the first run one worker started a few seconds late and was given no experts, since workers of other teams already held three copies. Those no longer count.
 
 On 32 cores with AVX2 the cut made 895 to 994 tokens/s against 0.6.0's 501 to 562, in three pairs. That was 55 to 75% of the multiply-adds that `kernel_bench --threads 30` measured there.
+
+## The rules in 0.14.0
+
+### How it runs
+
+Reading weights sets the pace. Prompts ride with decoding, in pieces of 256 positions.
+
+In `spans`, each worker measures its time for an expert, starting with a trial pass when it loads. Hubs share streams among a span's holders by
+that time, and give a lone prompt to the quickest. A silent worker is given up after 126 ms or more.
+
+In `mixed`, workers keep in step. A **stage** is a span with its experts. Each worker of its **team** runs the span for a share of the streams,
+and owns a share of each layer's experts.
+
+| What | How |
+|---|---|
+| The plan | Before each round every runner plans its own part, from its waiting rows and from measured costs. Runners need not agree, and there is no setting |
+| One read for all rows | An owner holds a layer until every runner has called, and answers all the calls from one job. It goes on without a runner that is 128 usual layers late, or 0.3 s if that is longer |
+| Wide teams | Up to 20 runners tell every owner of their next calls. More tell one worker, the **spokesman**, who tells the owners once for all. That adds half a round trip. They also time their calls instead of probing each other |
+| Micro-batches | If the round trip is longer than a second reading of the experts, the team works in two halves, so that one computes while the other travels. The first has the prompts and a few runners' streams, and the second has the other runners'. Both keep to the same layer, so a change costs no stream a gap |
+| Prompts | Beside running streams, a prompt goes in **slices** of up to 72 positions a round, or 144 with a crew: fewer at long contexts or beside other prompts, and up to a piece if many are waiting. A long prompt gets as many as lengthen a round by half, going by measured costs and its position. Over links so slow that a round is mostly wire, a runner takes pieces of several prompts or replays at once. A new prompt avoids runners that have one |
+| Crews | In one stage, up to 16 runners share a slice by position, and send each other their keys and values in every layer. That adds half a round trip, so on a slow wire only long or lone prompts get a crew. Runners that are not mirrors need spare cache room. If one falls silent, the slice is computed again. Scored prompts are not shared |
+| Even runners | In one stage, hubs hand streams from a runner with long contexts or slow cores to their mirrors |
+| Owners | In each layer one runner, the **steward**, plans a later layer and tells the others. It evens out each expert's recent rows over the holders' measured speeds, and spares a worker that is busy with a prompt |
+| A hot expert | Up to three holders share its rows, if they are over 60% of a worker's share |
+| Copies | Where three do not fit, each worker gets two shards of a layer, so that four others can stand in for it |
+| Overlap | The shared expert is computed while rows travel. It and the output head give way to routed experts |
+| Late steps | A runner begins without the few streams that are moving. The round waits while they catch up from up to 11 of 48 layers behind. Later ones, and prompts, go with the next round |
+| A silent worker | It is given up after four usual layers, and 32 ms at least. Its calls go to other holders, and its streams to their mirrors |
+| Few streams | Workers that hold all of their stage's experts use their own |
+
+One runner computes all of a decoding stream's attention, so a single context that is longer than a runner's share holds up the team.
+
+`moehub reference` [checks an answer](../docs/reference/model-folder.md#the-reference) with one reading of the weights for each 1,024 positions.

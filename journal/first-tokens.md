@@ -1,6 +1,6 @@
 # First tokens
 
-*Superseded in 0.7.0: a prompt now has a piece for every span on its way, and an [executor](../docs/architecture.md#a-tokens-path) has replaced the side thread.*
+*Superseded in 0.7.0: a prompt now has a piece for every span on its way, and an [executor](../docs/internals/architecture.md#a-tokens-path) has replaced the side thread.*
 
 ## The problem
 

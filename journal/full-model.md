@@ -129,3 +129,39 @@ workers, and `per-layer` hardly did.
 
 I expected more batches in flight to fill the idle time. They did, but smaller batches share fewer reads, and the rate stayed
 where it was. With 8 shards, which the cost model chooses for this network, the workers beyond the eighth add little.
+
+## Figures of 0.7.0
+
+### Speed on 16 machines
+
+These are virtual AMD EPYCs of 8 cores, whose threads read 7 to 24 GB/s, with round trips of 2.1 ms and links of 0.8 Gbit/s. The first three rows ran in turn,
+for 5 to 12 s of `moehub bench --workload` with prompts of eight tokens.
+
+| Tokens/s in all | 32 streams | 400 | First token of a lone 1,000-token prompt |
+|---|---|---|---|
+| **`spans`, as preflight advises** | 215, 191, 231 | 501, 463, 503 | Median 3.3 s; 14 of 17 under 4 s, worst 6.9 |
+| `mixed`, one stage | 89, 95, 96 | 631, 664, 589 | 5.1, 7.5 s |
+| 0.6.0, `spans` | 159, 161, 166 | 391, 403, 383 | 10.3 to 11.2 s |
+| 0.6.0, `per-layer` | | 358 | |
+
+- If your cluster is always full and prompts are short, try one stage. Every layer then waits for the slowest machine, so on shared hosts its rate has fallen as low as 372.
+- With a worker killed, all 400 answers in `spans` equalled 0.6.0's without a fault. Eight were compared with the reference, and were equal.
+
+### Speed on one machine
+
+This is `full` cut to six layers, with 15 workers, 0.3 ms added and 400 streams with short prompts. The slow worker is stopped for every other
+millisecond, and the frozen one for 2 s.
+
+    bench/large_experts.py build/moehub --seconds 4
+
+0.7.0 and 0.6.0 ran in turn, three times each, on 32 cores of an AMD EPYC with AVX-512. An answer of 0.7.0 was checked in each case.
+
+| | Tokens/s in all | Median gap, ms | Longest pause, ms |
+|---|---|---|---|
+| 0.6.0, `per-layer`, its better layout | 1,158; 994; 958 | 328 to 408 | 439 to 514 |
+| `mixed` in one stage, the default | **2,088; 1,687; 1,688** | 190 to 232 | 222 to 292 |
+| With the slow worker | 1,986; 1,689; 1,788 | 204 to 234 | 236 to 264 |
+| With the frozen worker | 1,687; 1,582; 1,781 | 218 to 240 | 339 to 470 |
+| After a worker is killed | 1,588; 1,688; 1,888 | 207 to 230 | 258 to 502 |
+
+[The planner](../docs/operating/planner.md#what-real-models-need) says what hardware 400 streams at 25 tokens/s need.

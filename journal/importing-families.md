@@ -39,3 +39,30 @@ from one octave. That was not pursued: Qwen's test allows 2.5%, against 6% in ve
 gpt-oss's unpacked experts are stored transposed, and at its real size `down` is square. So the shapes cannot show that `quantization_config` and the tensors disagree, and the import checks that by itself.
 
 Random weights prove the formulas, not the accuracy. No trained gpt-oss, GLM or Qwen3 has been imported.
+
+## The conversion in 0.14.0
+
+### From a checkpoint
+
+[`moehub import`](../docs/operating/trained-models.md) does this. **Qwen3-MoE, GLM-4.5 and gpt-oss have run only with small random weights,**
+whose logits are about 2% from those of `transformers` at the median position.
+
+| In the checkpoint | In the folder |
+|---|---|
+| A row of a matrix whose input is mixed | `Mix(row) / 2^stages`, rounded to bytes with one scale |
+| A row of MXFP4 | Its bytes as they are, with the codes 0, 1, 2, 3, 4, 6, 8, 12 and their negatives. The block with the largest exponent, among those that are not all 0, has the factor 8; smaller ones have 4, 2, 1 and then fractions. `expert_outliers` is H / 128 |
+| Any other row, if 4 bits are wanted | Not mixed. The codes are -12, -9, -7, -5 to 5, 7 and 10, and each block has the factor in -10..10 that errs least. This [loses accuracy](../docs/operating/trained-models.md#accuracy) |
+| A norm's gains | The norm keeps their root, and the rest goes into the columns that follow. Before MXFP4 the norm keeps all, and before the head none |
+| The router's and the head's rows | Divided by 16, since they give logits |
+| The scale of scores, times log2(e); YaRN's factor on the pairs that turn | In the query and key rows and their biases, or with `qk_norm` in the gains |
+| RoPE's frequencies | `rope_turns`, with 0 for a pair that does not turn. A head's rows are reordered so that a pair's are neighbours |
+| A sink | Times 256 log2(e) |
+| The output projection | Each head's columns become `Mix(columns) / D` first, since values stay mixed |
+| A slope in the gate's sigmoid (gpt-oss's 1.702) | In the gate's scales, its biases and `gate_limit`; and its inverse in `down`'s scales |
+| The routed experts' scale | In their `down` |
+| A bias that only affects the choice of experts | `preference`, less its mean |
+| A residual that may pass 32,000 | Norms undo a common factor, so the embedding, `attention_output` and every `down` are divided by it, and the epsilon by its square. With `qk_norm` so are the query and key rows. gpt-oss takes 16, for a range of 512,000 |
+
+### Evening out
+
+The conversion needs no sample text. It evens out, by powers of two, any channel that one matrix makes large and the next uses faintly, or the reverse: keys against queries, values against their output, and within each expert. Each row of a matrix then becomes int8 with one scale, and activations saturate at 32,000 (gpt-oss's residual at 512,000); Granite's largest is about 7,200.

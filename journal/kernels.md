@@ -146,3 +146,118 @@ multiply-add limit. Rows in a small batch rarely share an expert, so the cost of
   a panel, nothing new is fetched. Fetching the next expert during that time could gain perhaps a fifth on one core, and
   nothing when all cores share the memory.
 - There is no AVX-VNNI or NEON version. Those processors use the AVX2 and the portable kernels.
+
+## Figures of single kernels
+
+### Speed
+
+Both programs first measure the machine's limits: reading memory in order, and multiplying in registers. A percentage is the share of the nearer one.
+Unless stated, figures are from one run. The hosts are shared, so runs differ by 20% and a busy neighbour can halve a cell. The Xeon is an Emerald Rapids whose other cores were busy. Zen 5 is an AMD EPYC with AVX-512, and Zen 3 one with only AVX2.
+
+`build/kernel_shapes` times products. These are G multiply-adds a second on one thread, for 5,120 outputs and 2,560 inputs, with weights from memory. The AMD figures are medians of three runs. The Xeon's and Zen 3's are from before [the present passes](unpacking-in-registers.md).
+
+| | Arithmetic | 1 row | 12 | 19 | 256 |
+|---|---|---|---|---|---|
+| Xeon, `amx` | Narrow | | 71 (63%) | 97 (54%) | 172 (19%) |
+| | Wide | | 67 (59%) | 100 (56%) | 156 (17%) |
+| | [Version 4](../docs/reference/arithmetic-4.md), 8 bits | | 88 (78%) | 123 (69%) | 254 (28%) |
+| | Version 4, 4 bits | | 125 (59%) | 153 (46%) | 210 (23%) |
+| Xeon, `avx512` | Narrow | 8 (71%) | 79 (59%) | 111 (53%) | 132 (59%) |
+| | Wide | 9 (80%) | 81 (61%) | 101 (48%) | 123 (55%) |
+| | Version 4, 8 bits | 10 (90%) | 93 (70%) | 128 (61%) | 155 (69%) |
+| | Version 4, 4 bits | 15 (73%) | 116 (52%) | 109 (49%) | 121 (54%) |
+| Zen 5, `avx512` | Version 4, 8 bits | 15 (78%) | 157 (69%) | 242 (67%) | 311 (83%) |
+| | Version 4, 4 bits | 26 (72%) | 228 (60%) | 252 (67%) | 251 (67%) |
+| Zen 5, `avx2` | Version 4, 8 bits | 15 (84%) | 77 (61%) | 81 (64%) | 84 (66%) |
+| | Version 4, 4 bits | 21 (66%) | 95 (56%) | 102 (60%) | 112 (66%) |
+| Zen 3 | Narrow | 18 (100%) | 86 (63%) | 88 (64%) | 87 (64%) |
+| | Wide | 16 (91%) | 66 (48%) | 67 (49%) | 64 (47%) |
+| | Version 4, 8 bits | 18 (97%) | 82 (60%) | 85 (62%) | 86 (63%) |
+| | Version 4, 4 bits | 33 (95%) | 106 (58%) | 111 (61%) | 122 (67%) |
+
+On 30 threads of the Xeon, `amx` is 1.2 to 1.7 times as fast as `avx512` with 4-bit experts of 14 to 27 rows. With 8 bits both wait for memory up to about 20 rows.
+The [journal](even-fetching.md) has those runs, in which the kernels took turns.
+
+With AVX2 an int8 product's speed depends on its inputs: blocks with a few large values and many small ones are fastest. In version 4, trained weights are about a tenth faster than synthetic ones.
+With AVX-512 and VBMI, MXFP4 weights are about a sixth faster than other 4-bit ones from 18 rows on.
+4-bit experts gain most where memory is the limit: with few rows, or many cores. A block of MXFP4 that is over three octaves below its row's largest takes a slower exact path;
+one synthetic block in 4,096 does.
+
+`bench/compare_openvino.py` times the same product in OpenVINO 2026.5.1, in turn with version 4's. These are medians of three, on one thread of Zen 5, with the kernels of 0.13.1:
+
+| OpenVINO with | 12 rows: OpenVINO; moehub | 19 rows |
+|---|---|---|
+| int8 weights, and inputs with a fixed scale | 135; 178 | 201; 353 |
+| int8 weights | 93; 220 | 142; 306 |
+| 4-bit weights in groups of 32 | 117; 265 | 148; 250 |
+| The first, with `ONEDNN_MAX_CPU_ISA=AVX2` and `MOEHUB_ISA=avx2` | 35; 105 | 29; 100 |
+
+`build/kernel_attention` times attention on scattered pages. These are nanoseconds for one query head and one position, with eight heads of 64 to a KV head, on one thread. The AMD figures are medians of three runs, with the kernels of 0.13.1:
+
+| | Arithmetic | Decoding at 2,000 | At 128,000 | A prompt at 2,000 | At 128,000 |
+|---|---|---|---|---|---|
+| Xeon, `amx` | Narrow | 2.47 (54%) | 2.78 (48%) | 1.35 (16%) | 1.95 (11%) |
+| | Wide | 3.23 (41%) | 4.03 (33%) | 2.24 (9%) | 2.75 (8%) |
+| | Version 4 | 3.49 (38%) | 3.40 (39%) | 1.75 (12%) | 1.66 (13%) |
+| | With 12-bit keys | 5.16 (39%) | 4.79 (42%) | 2.09 (14%) | 2.14 (13%) |
+| Zen 5 | Narrow | 0.91 (55%) | 1.02 (47%) | 0.64 (69%) | 0.67 (69%) |
+| | Wide | 1.07 (43%) | 1.15 (40%) | 0.83 (53%) | 0.92 (48%) |
+| | Version 4 | 1.58 (35%) | 1.29 (43%) | 0.85 (54%) | 0.92 (50%) |
+| | With 12-bit keys | 1.84 (44%) | 1.64 (50%) | 1.30 (46%) | 0.99 (60%) |
+| Zen 3 | Narrow | 2.41 (46%) | 3.13 (44%) | 2.03 (55%) | 2.10 (53%) |
+| | Wide | 2.91 (39%) | 3.82 (29%) | 2.64 (42%) | 3.09 (36%) |
+| | Version 4 | 3.48 (33%) | 3.13 (36%) | 2.60 (42%) | 2.57 (43%) |
+| | With 12-bit keys | 4.27 (45%) | 3.89 (46%) | 2.82 (45%) | 2.86 (44%) |
+
+#### Against 0.9.0
+
+These are speeds over those of 0.9.0's kernels, at the shapes of `full`, on one thread unless a row says otherwise. Both took turns in one program, in three runs
+(the method for [products](longer-sums.md#method) and for [attention](dropped-fetches.md#method)).
+
+| | Zen 3 | Zen 5, `avx2` | Zen 5, `avx512` |
+|---|---|---|---|
+| A layer's experts, 500 unevenly routed rows: 4 bits, against narrow | 1.98 to 2.03 (54%) | 1.92 to 1.99 | 0.97 to 1.01 (57%) |
+| Version 4 with 8 bits, against narrow | 1.53 to 1.55 (56%) | 1.62 to 1.65 | 1.18 to 1.22 (69%) |
+| Narrow | 1.60 to 1.63 (59%) | 1.74 to 1.79 | 1.00 to 1.01 (57%) |
+| Wide | 1.27 to 1.28 (45%) | 1.32 to 1.34 | 1.00 to 1.01 (52%) |
+| A product like the head's, of 27 or 400 rows: version 4, against narrow | 1.49 to 1.65 (59%) | 1.00 to 1.72 | 1.17 to 1.25 (79%) |
+| Narrow attention, decoding at 2,000 | 1.08 to 1.26 | 1.14 to 1.17 | 1.32 to 1.33 |
+| At 32,000 and 128,000 | 1.14 to 1.39 | 1.17 to 1.27 | 1.39 to 1.67 |
+| A prompt at 2,000 and 32,000 | 1.09 to 1.12 | 1.13 to 1.15 | 1.03 to 1.12 |
+| At 128,000 | 1.26 to 1.81 | 1.25 to 1.35 | 1.29 to 1.53 |
+| Both at 2,000 and 32,000, on 15 threads of Zen 3 or 8 of Zen 5 | 1.07 to 1.79 | | 0.99 to 1.54 |
+| Wide attention, decoding at 2,000 to 128,000 | 1.04 to 1.29 | 1.06 to 1.14 | 1.18 to 1.37 |
+| A prompt at 2,000 and 32,000 | 1.11 to 1.14 | 1.04 to 1.09 | 0.98 to 1.04 |
+| At 128,000 | 1.17 to 1.32 | 1.11 to 1.24 | 1.19 to 1.24 |
+
+With fewer heads to a KV head, decoding waits for memory. It can then be slower, since a core reads pages more slowly than 0.9.0's unbroken caches:
+
+| | Zen 3 | Zen 5, `avx2` | Zen 5, `avx512` |
+|---|---|---|---|
+| `fernhollow`'s four heads of 16, decoding over a window of 128 | 1.05 to 1.13 | 1.19 to 1.27 | 1.00 to 1.06 |
+| At 2,000 | 0.87 to 0.99 | 1.04 to 1.11 | 0.93 to 0.97 |
+| The same on 15 or 8 threads | 0.95 to 1.01 | | 0.89 to 0.91 |
+| At 32,000, on one thread or those | 0.78 to 0.96 | 0.99 to 1.07 | 0.82 to 0.90 |
+| Its prompts, at 128 to 32,000 | 1.04 to 1.11 | 1.07 to 1.20 | 0.95 to 1.11 |
+| `medium`'s four heads of 64, decoding at 2,000 and 32,000 | 1.00 to 1.09 | 1.07 to 1.14 | 0.83 to 0.98 |
+| Two wide heads of 64 | 0.95 to 1.11 | 0.99 to 1.14 | 0.79 to 0.96 |
+
+## The files in 0.14.0
+
+### The code
+
+In `src/kernels`, `plain.h` and `whole_row.h` have each step as plain loops, against which the others are tested. Those are written once, in `vector/*.inc`, over a few operations that each instruction set defines.
+Version 4's kernels use floating point only where it is exact, as in dividing by a step and rescaling a sum.
+
+| Part | Files in `vector/` |
+|---|---|
+| An instruction set | `avx2.cc`, for example, and an entry in `isa.cc` |
+| Products: staging rows, fetching, rescaling | `panels.inc`, `whole_row_products.inc`, `block_products.inc`; `multiply.inc` for rows that are not staged |
+| Adding up bytes times bytes | `quad_multiplier.inc`, with `look_up_multiplier.inc` for MXFP4; `tile_multiplier.inc`; for AVX2 `pair_multiplier.inc`, with `byte_pairs.inc` and, for 4 bits, `pair_codes.inc` |
+| Short rows with weights of their own: small experts, and queries | `quad_inputs.inc`, `pair_inputs.inc` |
+| Narrow and wide attention | `short_attention.inc` and `tile_fetcher.inc` up to 768 positions; beyond, `long_attention.inc` and `plane_fetcher.inc`. Both use `head_products.inc` and `panel_softmax.inc` |
+| Attention in version 4, or with tiles | `attention_sheets.inc`, with `vector_dots.inc` or `tile_dots.inc`, and `whole_row_softmax.inc` or `block_softmax.inc` |
+| [Latent attention](latent-attention.md#kernels) and its ranks | `latent_attention.inc`, `latent_ranks.inc` |
+| Tiles | `amx_tiles.h`, and its twin `plain_tiles.h` |
+
+With AVX-512 but no AMX, `build/kernels_test` still runs the AMX instructions, which a signal handler carries out.

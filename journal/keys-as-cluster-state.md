@@ -78,3 +78,13 @@ a new variable, and a lost or revoked admin's key could not be replaced.
 
 `key add` must work before a cluster has run, and from outside a stopped cluster looks the same. A new file therefore says `unused = true`
 until a command reaches a cluster with it. `key revoke` gets no such leniency, since nothing would make up for it later.
+
+## Who cannot vouch in 0.14.0
+
+| Cannot vouch | Until |
+|---|---|
+| Two coordinators of three, of which one has an empty, old or salvaged disk | The third returns or is [given up](../docs/operating/troubleshooting.md#a-coordinator-is-lost), or another group vouches |
+| Empty disks that have never served | Every coordinator of the group has started or is given up, or another group vouches |
+| A new or restored group | It has heard from a group that can, or from a majority of every group. One that is lost for good must be [forgotten](../docs/reference/scaling.md#which-groups-exist) |
+
+The first case has an exception. The sound coordinator, and over half of the workers that it hears, must have run ever since it was last in an intact majority. If no change was confirmed meanwhile, the two can vouch.

@@ -4,7 +4,7 @@
 
 The models that need a cluster, GLM-5 and DeepSeek-V3, were refused. They keep one latent of 512 for each position instead of keys and values, and
 the newer ones select 2,048 positions with an index. A design study had fixed the integer arithmetic in NumPy, and
-[docs/latent-attention.md](../docs/latent-attention.md) keeps its bits. What was open was how it fits a worker, whose caches, exports and planner all
+[docs/reference/latent-attention.md](../docs/reference/latent-attention.md) keeps its bits. What was open was how it fits a worker, whose caches, exports and planner all
 assumed one size of row for every layer.
 
 ## Cache rows
@@ -73,7 +73,7 @@ Against float32 `transformers`. The study's figures are from its NumPy prototype
 | Granite, by the study's rewriting, on 4,396 tokens | 0.0035 | 97.2% | 0.0055, 96.4%, on other texts |
 | Granite, by `tests/trained/granite_as_latent.py`, on 3,196 tokens | 0.0039 | 96.8% | |
 
-The texts were Python's manual, a journal entry, Python and C++. No chat was among them, and [chats have four times the KL](../docs/trained-models.md#accuracy) in Granite's own form.
+The texts were Python's manual, a journal entry, Python and C++. No chat was among them, and [chats have four times the KL](../docs/operating/trained-models.md#accuracy) in Granite's own form.
 The random checkpoints have two traps more than the study's: norm inputs so small that the epsilon matters, and index keys with a large mean.
 The rewritten Granite also named the planets on four workers while one and a coordinator were killed, with the reference's tokens.
 
@@ -82,10 +82,64 @@ The existing `Balancer` was not used. It has one maker and one user for each cha
 ## Not checked
 
 - No trained weights of these families could be had, and no trained index. Their tensors' names come from `transformers` 5.27.1.
-- Copies of the published configs of GLM-5 to 5.3, DeepSeek-V3, R1 and V3.2 pass `plan`. Their tokenizers could not be had.
+- Copies of the published configs of GLM-5 to 5.3, DeepSeek-V3, R1 and V3.2 pass `plan`. Their tokenizers could not be had, and neither could Kimi K2's, also at a second try.
 - A plan that does not fit takes 12 s of CPU to say so for GLM-5.2, all of it in placing 78 layers' shards.
 
 ## DeepSeek's tokenizer
 
 It is refused for its `pre_tokenizer`, so DeepSeek's checkpoints can be planned but not yet served. In a third party's copy of V4's tokenizer, the role tokens are not marked special.
 Whoever accepts that tokenizer must make them control tokens, or a user's text could forge a turn.
+
+## The kernels in 0.14.0
+
+### Kernels
+
+AVX-512 and AVX2 have kernels for Select and for the scores and weighted sums, and `amx` uses those of AVX-512. Threads share a row in chunks of 256 positions.
+Up to eight neighbouring rows of a stream read each chunk from memory once, but each row reads its own selection.
+
+`build/kernel_latent` times them. These are microseconds for a row and a layer, and the share of the roofline, which is the longer of the arithmetic and the reading at the measured limits.
+They are medians from single runs on one thread of a shared Zen 5, with rows from memory. The preset has 16 heads, and 8 index heads that select 512.
+
+| | Rows | At 2,000 | At 32,000 |
+|---|---|---|---|
+| `avx512`, with no index | Decoding | 216 (61%) | 4,170 (50%) |
+| | A prompt | 201 (65%) | 3,407 (61%) |
+| Selecting | Decoding | 90 (50%); 123 (31%) | 299 (44%); 471 (29%) |
+| | A prompt | 75 (52%) | 217 (52%) |
+| GLM-5's 64 heads, and 32 that select 2,048 | Decoding | 704 (76%) | 1,605 (54%) |
+| | A prompt | 835 (64%) | 1,478 (59%) |
+| `avx2`, with no index | Decoding | 852 (36%); 766 (46%) | 11,361 (43%) |
+| | A prompt | 633 (48%) | 12,266 (40%) |
+| Selecting | Decoding | 219 (42%) | 954 (34%) |
+| | A prompt | 204 (45%) | 754 (43%) |
+
+A cell with two figures has two runs. While other programs keep every core busy, the shares fall by up to a half. Through all of the preset's layers, a token at 32,000 took 1.06 times as long as one at 2,000 for a lone stream,
+1.28 times for eight streams, and 1.20 times in a prompt.
+
+On 15 workers of two cores, with 4-bit experts and 400 streams, the preset made 1,921 tokens/s with a p99 gap of 272 ms. That is 22% of its roofline. It is one run of 7 s, with no answer checked:
+
+    bench/real_size.py build/moehub --shape latent --warmup 4 --seconds 7 --check 0
+
+## Why nothing overflows
+
+### Bounds
+
+| Quantity | At most | Because |
+|---|---|---|
+| `dot(f, c)`; `dot(z, r)` | 2^24; 2^31 | `1024 * 127^2`; `512 * 2047^2` |
+| A Term | 2^29 | `2^21 * 15^2` |
+| A rank's sum; a rank | 2^31; 2^61 | `64 * 1023 * 32258`; `ek` is at most 26 |
+
+## The conversion in 0.14.0
+
+[Version 4's conversion](importing-families.md#from-a-checkpoint) applies, and this:
+
+| In the checkpoint | In the folder |
+|---|---|
+| A head's key rows of `kv_b_proj` | Its `fold`, transposed |
+| Its value rows | Its `unfold`, whose columns are mixed twice, since Weigh's result is still mixed |
+| The scale of scores, with YaRN's `mscale` and `mscale_all_dim` | In `queries` |
+| The inner norms' epsilon, which is always 1e-6 | Their inputs are scaled so that the model's one epsilon has that effect |
+| The index's LayerNorm | Norm, once the mean row is taken from `wk` |
+| DeepSeek's index, which pairs `j` with `j + 32` | Reordered, so that pairs are neighbours |
+| A channel that one tensor makes large and the next uses faintly | Evened out by a factor of up to 256. The inner norms' gains are such factors, and the checkpoint's go into the next matrix |

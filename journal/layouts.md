@@ -1,6 +1,6 @@
 # Layouts, routes and batches
 
-*Partly superseded in 0.7.0: the layouts and forwarding stay, but the hub now forms the batches, and the second thread has become an [executor](../docs/architecture.md#a-tokens-path).*
+*Partly superseded in 0.7.0: the layouts and forwarding stay, but the hub now forms the batches, and the second thread has become an [executor](../docs/internals/architecture.md#a-tokens-path).*
 
 ## The problem
 

@@ -83,3 +83,15 @@ can do otherwise. The limit could hold only if one side refused, and it would th
 | Each side, up to a share fixed beforehand | A client that calls one node; and a limit of 1 has no shares |
 
 Limits share out capacity, and no answer depends on them, so serving comes first. A side with no group's majority saves no stream, so it can add none.
+
+## The rules in 0.14.0
+
+### How they are counted
+
+One coordinator decides for each key, and a grant is used once two more have counted it too. So each of a key's two limits costs a request two round trips.
+
+| Fault | Effect |
+|---|---|
+| One of those three freezes | New requests wait for a second, or for up to three if the node has no link to it yet |
+| A node dies or freezes | Its slots are free after half a second, or after two if it is frozen |
+| Links are cut | Messages also go through two other coordinators. A node that reaches the deciding one by none of those ways counts on its own side |

@@ -69,3 +69,40 @@ second. [Earlier trials](earlier-trials.md) has every cut.
 
 The links were not the weak point. When workers lose each other but not the coordinators, every roster stays whole, and a
 hub keeps choosing routes that cross the cut. It learns of workers that fail, and has no notion of a pair that does.
+
+## The rules in 0.14.0
+
+### Delivery
+
+Messages on a link arrive in order and at most once. Whenever some may have been lost, the actors are told that the link
+is down, and the next message dials again. Links and API connections resend a lost packet after 20 ms plus the round
+trip; before Linux 6.15 the kernel's 200 ms apply.
+
+A link is down when it is reset or refused, when a dial takes 1.5 s or a handshake 5 s, when data is unacknowledged, or the
+peer's socket full, for 3 s, or when 32 MiB are queued for the peer beside its largest message. Readers that catch up and new requests wait
+for room long before that. An idle link is probed after 10 s, and one that carries roll calls gets 9,000 bytes of ballast as often. So a node that large packets do not reach is down. A node accepts at most 1,024 handshakes
+at a time.
+
+### Injected delay
+
+With `rtt_ms`, the receiving lane holds each message from another node until half that time after the kernel received
+it. The cost of sending comes on top. A message is read and decrypted while it is held, which hides a few microseconds of a real link.
+
+### The hello
+
+Each side first sends a hello, with these fields, tagged but for the first. The acceptor answers even when it refuses, so both nodes log the
+values that differ.
+
+| Field | Refused when |
+|---|---|
+| Protocol version: 32 bits, first in every version. Also the oldest that it serves beside | Either side is older than the other allows |
+| Name | It is the receiver's own |
+| The IP address of its `link` | The acceptor's cluster file leads to another, and a call there has not reached this one |
+| Group: 16 bits, absent for a spare worker | Never |
+| Coordinator list | It differs within a group |
+| Model fingerprint and layout | They differ within a group, or from a spare's. If either of two coordinators started without workers, only their hubs' links are refused. Supply lanes never compare them |
+| The oldest version with which it keeps [in step](../docs/operating/upgrading.md#a-group-in-step), or 0 | Either side is older than the other allows, and the link is a worker's or joins two hubs of a group |
+| Whether it is still fetching its model | Either side is, but for supply lanes |
+| Boot id: 64 random bits | Never; a new one replaces the peer's old link |
+| Addresses from and to | The dial reached another node than it meant to |
+| 9,000 bytes of ballast | They do not arrive, as behind a port whose MTU is too small |

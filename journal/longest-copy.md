@@ -1,6 +1,6 @@
 # A stream without an ending costs its longest copy
 
-[What counts](../docs/usage.md#what-counts), and [how](../docs/ledger.md#usage).
+[What counts](../docs/operating/usage.md#what-counts), and [how](ledger.md#usage).
 
 ## The problem
 

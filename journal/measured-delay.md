@@ -4,7 +4,7 @@
 
 0.9.0 escaped a dead node in milliseconds, but kept using a slow one. With `fernhollow` on 8 cores, a worker whose links lagged 5 ms took the p99 gap in `mixed` from 30 to 213 ms, while a lag
 of 500 ms cost nothing: holders were ranked by silence. In `spans`, three such workers took it from 7 to 28 ms, since a holder always kept one track, and one track is more than 1% of the tokens.
-A coordinator that lagged 50 ms gave its clients 9 tokens/s against 140, with `/health` at 200. [The manual](../docs/slow-nodes.md) has today's rules.
+A coordinator that lagged 50 ms gave its clients 9 tokens/s against 140, with `/health` at 200. [The manual](../docs/operating/slow-nodes.md) has today's rules.
 
 ## What to measure
 
@@ -106,3 +106,33 @@ The aims are a ratio of 1.25 and a pause of 400 ms. A star marks a build from be
 
 With remote experts, `heavy-tail` moves the p99 nearly twofold between drained phases, so those ratios say little. The rows without a star also had a slow host.
 In the last two, a coordinator acts on its verdict at once instead of up to 100 ms later. Its ratios in `per-layer` are probably a real miss, and were not traced.
+
+## The rules in 0.14.0
+
+### How delay is measured
+
+While a lane has work, it probes each peer eight times a second. A sample is the time on the wire, without either end's waiting, so a node that is
+only busy never seems distant. A link's delay moves only when the last eight samples all lie on one side of it. A surprising sample brings probes every 10 ms,
+so a change is believed within about 0.2 s and a round trip. Where most links are slower than that, probes are a round trip apart, up to 0.5 s. A link that is slow again within 2 s of its recovery waits 1 s for the next, and twice as long each time, up to 16 s.
+
+A delay is **far slower** than another if it exceeds twice that plus a margin. It stays so until it is under one and a half times that plus half the margin.
+
+| Whose delay | Is compared with | Margin |
+|---|---|---|
+| A span's holder | The span's quickest holder, or the lower quartile of all holders if that is more | 2 ms, or a fifth of a step's time for each of its exchanges. So an overloaded site begins to use the next |
+| A shard's holder | Likewise | 2 ms |
+| A coordinator: the lower quartile of its workers, or a 64th of its quickest peer if that is more | The same figure of each peer that serves | As for a span's holder |
+| A coordinator again: the nearest holder of its farthest part | The same figure of each peer that serves and does not lag, for a second | As for a span's holder |
+| A group: its nearest coordinator that serves | The nearest group with room | 5 ms |
+
+In step every layer waits for every worker, so each worker also measures its own **toll** from the writes that it receives: the round trip of its median link, plus a layer's mean wait for late packets.
+Its echoes tell that figure. A worker is avoided if for 0.75 s its toll exceeds 1.25 times the workers' upper quartile by a fifth of a layer, and by 0.5 ms at least. So at most about a quarter are avoided. The coordinators judge that, and `bench/bad_peers.py` measures it.
+A worker is allowed more if its writes are larger, or if all lose packets. One that loses packets again within 10 s of its return stays out for 8 s, and twice as long each time, up to 64 s.
+
+A coordinator or gateway measures six coordinators at a time, and turns to another twice a second. With 100 groups it so takes 50 s to know them all. Until then a group counts as near.
+
+### A runner that computes slowly
+
+| What is slow | Then |
+|---|---|
+| A runner's own steps, by its cores or its way to the experts | Hubs move its streams away gradually, and at last all. From 2 s later each hub sends it a made-up step every second (every 16 s [in step](../docs/internals/round.md)), and four quick ones in a row bring streams back. If those find it slow after all, its rest doubles, up to 32 s |

@@ -1,6 +1,6 @@
 # The medium model and a worker's threads
 
-*Partly superseded in 0.7.0: the limit of memory stands, but an [executor](../docs/architecture.md#a-tokens-path) now schedules the threads.*
+*Partly superseded in 0.7.0: the limit of memory stands, but an [executor](../docs/internals/architecture.md#a-tokens-path) now schedules the threads.*
 
 ## The problem
 

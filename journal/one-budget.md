@@ -8,7 +8,7 @@ itself, and each hub paced and braked only above its own part of that. So three 
 ## The design
 
 Hubs and coordinators tell each other their load every 40 ms, and one pure function turns the group's step time into four amounts: flex streams, prompt rows, a clock's period and streams.
-[The manual](../docs/scheduling.md) has the order in which they give way. Each moves by a part of its error in each period, since a stream's cost differs a hundredfold with the model, the layout and the context.
+[The manual](../docs/internals/scheduling.md) has the order in which they give way. Each moves by a part of its error in each period, since a stream's cost differs a hundredfold with the model, the layout and the context.
 
 | Question | Chosen | Set aside, and not built |
 |---|---|---|
@@ -146,3 +146,55 @@ Nor is it known why three times made less than ten. Under flex the median first 
 First tokens took 40 to 60 ms, and then 64 to 81. In 0.9.0 such a person fell to a tenth of the pace.
 
 [Real machines](budget-on-many-machines.md) have an entry of their own. Their statuses showed 420 to 760 streams admitted in groups where about 260 were answering: long prompts did not count against the budget, however many. Now only 16 do not. The table above is from before that.
+
+## The rules in 0.14.0
+
+### As steps slow down
+
+The **beat** is one token's time at `kept_tokens_per_s`, 31 ms by default. A step's **target** is 68% of it. While over 1% of the gaps at the hubs
+exceed 1.25 beats, **haste** cuts the target and the clock by up to 40%, so uneven hosts get fewer streams. These give way, in this order:
+
+| What | How |
+|---|---|
+| Flex work | At the target, or while people are kept out, fewer flex streams decode, down to none. Where they outnumber the people, that begins at twice the step without them, or a third of the target if that is more |
+| New streams | `planned_streams` in the whole group are always admitted, and so is every resumed stream. Long prompts do not count while they are read, up to 16 or an eighth of the plan. More are admitted only while a step takes under 95% of the target. For more streams at a slower pace, lower `kept_tokens_per_s` |
+| Prompts | From the target on, fewer of their rows are on their way. **Long** ones, with over 2,048 tokens that are not cached, go last, but keep a quarter of the rows |
+| Streams' speed | If short prompts wait while under 1.25 times `planned_streams` decode, all streams run to a clock, which slows down to 85% of the beat |
+
+Where the hardware cannot reach the pace, the group admits `planned_streams`. Prompts may then lengthen a step by 40%, or
+double it if many wait, and flex work by an eighth. To learn what a step takes without them, the group holds them back for a
+few steps about every 8 s. Short prompts wait for that only while more than eight are in line. A step that is mostly spent on the wire does not count as slow. With [large experts](../docs/internals/round.md), runners add a fixed number of prompt rows to each round instead.
+
+`kept_tokens_per_s = 0` turns all of this off: each coordinator admits `max_running_streams`, and flex streams fill the
+group up to `planned_streams`.
+
+### How it works
+
+Every 40 ms each hub tells its coordinator its streams, its prompts' rows and its step time, and the coordinators tell each other. Each then applies the
+pure functions of `src/coordinator/admitting/budget.h` to the whole group's load, and gives its admission and its hubs their part. An idle group sends nothing.
+Requests that reach several coordinators within one such period can pass the budget by a few streams.
+
+### Measurements
+
+| Script in `bench/` | Measures |
+|---|---|
+| `crowds.py` | Running streams beside a crowd, long prompts and a flood of flex requests |
+| `long_contexts.py` | Short streams in step beside one long context |
+| `beside_a_batch.py` | One person beside `moehub batch` |
+| `many_machines.py` | Overloaded groups on real machines, while some are lost |
+
+[The journal](#results) has their results.
+
+### The budget in the status
+
+`moehub status` has a `Budget` line. `/status` has these under `budget`, for the whole group, unless `kept_tokens_per_s` is 0:
+
+| Field | Metric, after `moehub_group_` | Meaning |
+|---|---|---|
+| `step_us`, `haste_percent` | `budget_step_seconds` | The step's time in the last quarter of a second, and the cut in its target |
+| `clock_us` | `budget_clock_seconds` | The period that streams are held to, or 0 |
+| `streams`, `queued`, `max_streams` | `budget_streams`, the last | People's requests that are admitted, that wait, and that may be admitted now |
+| `max_prompt_rows` | `budget_prompt_rows` | That may be on their way, or null for any number |
+| `max_flex_streams` | `budget_flex_streams` | That may decode |
+| `flex_decoding`, `flex_paused` | `flex_decoding_streams`, `flex_paused_streams` | Flex streams that are past their prompt |
+| `flex_queued` | `flex_queued_requests` | Flex requests that wait at coordinators. Those at a gateway are in its `vllm:num_requests_waiting` |

@@ -13,7 +13,7 @@ with every product replaced by one with 64 inputs, while its rows are still stag
 
 ## The design
 
-[The manual](../docs/threads.md) describes it. `Schedule` runs stages of steps, `Chain` lists steps that follow each other, and `ThreadPool` lends both their memory.
+[The manual](../docs/internals/kernels.md#threads) describes it. `Schedule` runs stages of steps, `Chain` lists steps that follow each other, and `ThreadPool` lends both their memory.
 
 | Choice | Instead of | Why |
 |---|---|---|
@@ -107,3 +107,67 @@ The cut layer lost in its attention's schedule, which took 946 us against 247. T
 `ScheduleTest.ThreadsThatStallAtRandomPointsChangeNoResult` runs random graphs of steps while signals stop threads, and `BatchTest.ThreadsThatStallAtRandomPointsChangeNothing` does so for layers.
 The kernels' tests failed or hung with each of five planted faults: reusing a schedule with a thread inside, letting a late thread write, stealing before a gate opens, forgetting
 what an overtaken thread had done, and keeping old runs when the number of a use wraps. ThreadSanitizer passed them and the layers' tests, with the vector kernels not instrumented.
+
+## The rules in 0.14.0
+
+Set a worker's `threads` to its machine's cores. Its **team** is then its lane and one fewer `compute` threads.
+
+| Thread | Does |
+|---|---|
+| The lane | Answers messages, and computes for some tens of microseconds whenever nothing is due |
+| A helper | Takes a job, or helps with another thread's job, or helps the lane to encrypt and move large messages |
+| The stand-in | Takes a job only while every helper has one, as with a small model's prompts. The lane then stops helping |
+
+### Schedules
+
+The thread that has a job lists its steps in a **schedule**. The whole team runs that without a leader, and begins while later steps are still being listed. A layer with remote experts has four kinds:
+attention with the router, the shared expert, the routed experts, and a reply's sums. A layer with its own experts has one, which ends where the next layer's experts are chosen.
+
+| Step | Is cut into tasks by |
+|---|---|
+| A product | Panels of 64 outputs, and groups of rows where the panels are too few or too long. Each task also does its part of a SwiGLU, or packs its part of an expert's output |
+| Attention | Rows and KV heads. One stream's context, with any guessed rows, is cut by chunks of 256 positions in [version 4](../docs/reference/arithmetic-4.md), and otherwise into groups of at least four query heads |
+| Norms, quantizing and sums | Rows. Neighbouring steps on rows are fused into one task |
+
+Each thread works out its own run of a step's tasks, and all runs cost the same. A thread that runs out takes the later half of a neighbour's run, and then goes on
+to the next step. There it waits only for a counter of the tasks that it needs, and each expert has counters of its own. A waiting thread fetches its next weights or cache rows, and
+takes what absent threads have left. A step too small to share stays on one thread. With a layer of up to 1 MiB of dense weights, threads take whole rows through attention.
+
+If a thread loses its core inside a product, any waiting thread **overtakes** it after about three tasks' time and does that task again. A product's task computes in
+its thread's own memory, so the late thread never touches the job's. The team still waits for a thread inside attention or a step on rows, and a job cannot end without its own thread.
+
+One job has the team at a time. A more urgent job **interrupts** it, as routed experts do the shared one, between two of its tasks, up to 32 times a slice.
+
+### Polling
+
+A helper polls for 2 ms after a task, and then sleeps. Every 20 us it offers its core to other threads. If one keeps the core for 0.3 ms, the helper sleeps
+instead of polling, for up to 0.5 s. So an idle worker's threads use no processor time, and nodes can share cores. More `threads` than free cores still costs up to a fifth of the rate.
+
+### Placement
+
+A worker is placed if its cores have several last-level caches or NUMA nodes, each with at least two of them, and `threads` is at least half of those cores. Otherwise the system decides.
+
+- Helpers are spread evenly over the caches, in hwloc's order, so a thread's neighbours share its cache. Each may run on any core of its cache, so workers on one machine never pin themselves to the same core.
+- Huge pages go to the team's NUMA nodes in turn, and a product's tasks are dealt in the order of their weights' nodes.
+
+Only cores in the process's affinity mask count. `moehub up` also divides only those among its workers, or a container's quota if that is less.
+
+**Placement has been tested only on synthetic topologies. No machine with a second socket has been measured.**
+
+### Speed
+
+    build/layer_bench --threads 8 15 30
+
+This times one worker's share of a layer of `full` in the real job: 27 decoding rows and 13 prompt rows at a context of 2,000, and 160 uneven visits to nine
+experts. Every pass must give the same bits. `--put-off 0.05` stops each thread at random for 3 ms, a twentieth of the time. The column of unshared products compares
+with the same threads each multiplying whole experts alone.
+
+On 30 of the 32 virtual cores of an AMD EPYC (Zen 5), taking turns with 0.13.1:
+
+| | Time | Times as fast as 0.13.1 |
+|---|---|---|
+| A layer with 4-bit experts | 1.3 to 1.4 ms | 1.09 to 1.18 |
+| A lone stream's token of Granite 3.1 1B, at a context of 2,000, without guesses | 3.9 to 4.2 ms | 1.28 to 1.45 |
+| Its prompt of 2,000 tokens | 0.36 s | 1.25 |
+
+The layer reads its weights at about 40% of memory's speed, and Granite at about 55%. [The journal](fused-deliveries.md) says where the rest goes.

@@ -11,7 +11,7 @@ one build varied by 30% between runs, so variants took turns pass by pass within
 
 ## The design
 
-[The manual](../docs/threads.md) describes it. Old and new had the same kernels, in three alternating runs:
+[The manual](../docs/internals/kernels.md#threads) describes it. Old and new had the same kernels, in three alternating runs:
 
 | ms a layer | Before | After | Attention, shared expert, routed experts in one run |
 |---|---|---|---|

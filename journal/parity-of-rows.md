@@ -112,4 +112,19 @@ They fail when reports are dropped and arriving rows are not refused.
 - Two flips in the same bit of two bytes cancel, if one check covers both.
 - `moehub reference` keeps its own plain rows, and checks nothing.
 - Blocks that 0.13.1 saved have valid checksums whatever their rows were. Dropping them all at the upgrade would cost every cluster its prefixes,
-  although ECC memory rules the fault out. So [the operator decides](../docs/caches.md#flipped-bits).
+  although ECC memory rules the fault out. So [the operator decides](../docs/internals/caches.md#flipped-bits).
+
+## The checks in 0.14.0
+
+In memory, each row of a KV head has a **parity**: one byte, the XOR of the row's bytes. That adds 3% to heads of 16, and 0.8% to
+heads of 64. A [latent row](../docs/reference/latent-attention.md#cache-rows) has one too, and its index key another. Leases and the planner count it. A node that finds a wrong parity [stops](../docs/operating/troubleshooting.md#a-flipped-bit).
+
+| Rows that are | Are checked |
+|---|---|
+| Read by attention | After the last read, before its result is used. [That costs](parity-of-weights.md#cache-rows) up to a tenth of attention's time |
+| Sent to a mirror or a crew | By the sender, on arrival, and again as they enter a page. The message has their parity |
+| Saved | After the slot's checksum is computed, and before it is written |
+| Loaded | By that checksum, after they have their parities |
+
+A runner refuses rows that arrive with a wrong parity, and logs `refused cache rows`. It does not stop, since the sender's memory may be
+at fault. A mirror is then caught up, and a crew's rows are computed again. Test the memory of the group's machines.

@@ -155,3 +155,41 @@ These are microseconds for 4f246f8c's products, from the same two runs. The sets
 | 4 bits | 680 to 720 | 570 to 640 | 8,600 to 11,100 | 7,300 to 8,000 |
 
 Twelve rows wait for memory with either, and 256 gain 1.2 to 1.9 times.
+
+## The checks in 0.14.0
+
+### Products
+
+Each panel's header ends with a `Seal`, which makes the panel's parity zero and holds the matrix's name. A kernel must add every byte of a panel to a parity once, with its last read of that byte or after it.
+Most load their last pass with `load_checked()`, and the rest read the bytes again with a `PanelCheck`. Both are in `vector/panels.inc`. `flipped_weights_test.cc` fails for a kernel that leaves a byte out or checks it too early.
+
+In version 4 the check mostly adds [under 5%](even-fetching.md#the-design) to a product's time, and up to 7% with six rows of 8 bits on AVX2. Narrow and wide products pay [up to 7%](#the-result).
+`fernhollow`'s small matrices pay [up to 10% from memory](even-fetching.md#small-models), and up to 25% with one row or from the cache. Seals add under 0.1% to the weights of `full`, and 2% to the experts of `fernhollow`.
+
+### Cache rows
+
+Every kernel of attention must check [the parities](../docs/internals/caches.md#flipped-bits) of the rows that it reads. It passes each tile to a `RowCheck`, from `vector/row_check.inc`,
+after its last read of that tile. `flipped_attention_test.cc` fails for a kernel that leaves a tile out. Latent attention checks each chunk likewise, and `latent_twins_test.cc` tests that.
+
+The check adds these percentages to attention's time. They are the range of three runs on one core of an Intel Xeon (Emerald Rapids), [in turn with unchecked kernels](parity-of-rows.md).
+
+| | | Decoding at 128 | At 2,048 | A prompt |
+|---|---|---|---|---|
+| `fernhollow` | `avx512` | 7 to 8 | 5 to 13 | 1 to 4 |
+| | `avx2` | 6 to 10 | 6 to 10 | 1 to 2 |
+| Version 4 | `avx512` | 3 to 4 | 6 to 8 | Up to 1 |
+| | `avx2` | 2 | 4 to 5 | Up to 2 |
+
+All of `fernhollow`'s decoding takes 1 to 4% longer for it. The AMD figures for attention on this page are without the check.
+
+### What is checked, and when
+
+| What | Has a parity for | Is checked |
+|---|---|---|
+| A matrix, with its scales, biases, factors and codes | Each panel of 64 outputs | By each product, after its last read |
+| Gains, sinks and preferences | Each vector | After each step that uses them |
+| The embedding | Each token's row | On the copy that enters the first layer |
+| RoPE's turns | The table | After each position's rotation |
+| The tables in `fixed_point.cc`: those of the arithmetic, and those that arrange lanes | All together | After each step of a batch, each job of a split head and each draw |
+| The table for logprobs | The table | After each use |
+| The numbers in `config.json` that the arithmetic uses | All together | After loading, each step of a batch and the final norm |

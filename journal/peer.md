@@ -37,3 +37,21 @@ for both systems.
 `bench/compare_llama_cpp.py` runs two of these for each shape, the bold one among them, on every core, and takes
 the faster. Every doubt goes to llama.cpp: it is timed on decoding alone, and its copies' rates are added even if
 some finish early and leave the others more memory bandwidth.
+
+## Granite beside llama.cpp, before the last tuning of 0.14.0
+
+### Speed
+
+Granite against the llama.cpp inside conda-forge's Ollama 0.24, with Q8_0 and its AVX-512 kernels. Each had three threads of a busy AMD EPYC (Zen 5), the same client and no guesses, in two turns.
+
+    bench/compare_granite.py --threads 3 --turns 2 --words 100 --tokens 32
+
+| | moehub | llama.cpp |
+|---|---|---|
+| One stream's tokens/s | 77 to 100 | 18 to 20 |
+| Its first token | 0.17 to 0.18 s | 1.3 to 1.5 s |
+| Tokens/s of 32 streams, with their short prompts | 305 to 352 | 32 to 33 |
+
+**That llama.cpp's lone stream gained nothing from threads on this virtual machine, so another build may do much better.** On one thread it made 21 to 23 tokens/s, and moehub 43 in another run.
+
+With a worker and a coordinator killed, 36 of 36 answers equalled `moehub reference`'s: four in each layout on each instruction set.

@@ -122,3 +122,27 @@ on 32 cores of an AMD EPYC with AVX2, so differences under 15% may be noise. `me
 | | `mixed` | 4.6 (6.2) | | |
 
 With AVX-512 VNNI, `spans` was at least 1.4 times as fast as `per-layer` in all nine cases.
+
+## The rules in 0.14.0
+
+### How parts are placed
+
+`moehub plan --config FILE` prints the result.
+
+1. Every part gets `min_copies` copies. Each copy of a span reserves caches for all the planned streams, and for at
+   least one whole context. If that does not fit, the cluster is refused, with the shortfall in bytes. So that a cluster
+   that has lost workers can restart, a node only logs the shortfall if the file fixes the cut, unless it is a
+   coordinator with an empty `data_dir`.
+2. The remaining memory takes a third copy of every part, and then more copies of the busiest.
+   [Large experts](../docs/internals/round.md) get at most three.
+3. A part that falls short of `min_copies` takes the place of another's extra copy. A worker drops a copy only when two
+   others keep it, or when one does and some part has had no copy for as long as a load may take (below). So a group with
+   room for exactly two copies of everything may be unable to restore a second. If all of a part's copies stay in one rack for that long, while no
+   worker comes or goes, another part gives up its second copy for the time of two loads.
+4. When a worker is more than half busy, an extra copy moves to a part that measures clearly busier.
+5. A worker's `memory` counts as it was when that worker started. A part that it fails to load goes to another, and it
+   tries again whenever it has room left, or after a minute if the part is needed.
+6. A worker's parts stop counting as copies if it keeps dying while it loads, or if one load takes 25 s plus a second for
+   each 20 MB. A spare then stands in.
+
+The coordinator that decides is the first by name among those that reach the most workers.

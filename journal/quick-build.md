@@ -64,6 +64,6 @@ Version 19 matched its checks against every declaration in the system's headers,
 |---|---|---|
 | `src/engine/hub/hub.cc` | 28.0 | 7.2 |
 | `tests/unit/engine/crews_test.cc` | 20.7 | 7.3 |
-| `src/api/browser_guard.cc` | 5.4 | 1.8 |
+| `src/api/http/browser_guard.cc` | 5.4 | 1.8 |
 
 Every check that ran before still runs, with 15 new ones. Six other new ones are off, since they refuse what the project does on purpose, such as seeding a test's random numbers.

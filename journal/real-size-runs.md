@@ -1,7 +1,7 @@
 # Measuring the job at real size
 
 The Fernhollow run is quick on a model of 39 MB, and says little about one of 122 GB. The presets `scale` and `slice`, `bench/real_size.py` and the dialogues of
-`moehub bench` measure what it hides. [Performance](../docs/performance.md#real-size) has the last comparison with 0.9.0. All runs here were on virtual machines of
+`moehub bench` measure what it hides. [Performance](../docs/reference/performance.md#real-size) has the last comparison with 0.9.0. All runs here were on virtual machines of
 32 AMD Zen 3 cores with AVX2, a fresh one for each letter below. No Intel processor was measured.
 
 ## The roofline
@@ -65,7 +65,7 @@ Its default rates predicted three times what the Zen 3 made, and no one default 
 |---|---|
 | Lower the defaults | Not built. They also choose the layout and bound the backlog of prompts, so quick machines would refuse work sooner |
 | Measure in `plan` | Not built. It takes seconds and a gigabyte, and two calls would differ |
-| **Print speeds for the usual core of this instruction set** | Chosen. It is within 17% of [the runs that it was fitted to](../docs/planner.md#large-experts), and says which rates it took |
+| **Print speeds for the usual core of this instruction set** | Chosen. It is within 17% of [the runs that it was fitted to](../docs/operating/planner.md#large-experts), and says which rates it took |
 
 The model also gained 12 us for each message, 25 us a layer for each doubling of the threads, and 1.15 times the arithmetic for 4-bit experts. These are rough readings of traces. They matter little on one machine, but took the prediction for
 16 machines of 128 cores from 25 tokens/s a stream to 19.

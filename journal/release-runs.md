@@ -1,6 +1,6 @@
 # The runs behind 0.12.0's figures
 
-0.11.0's figures came largely from disturbed hosts. For [these](../docs/performance.md), the rule was fixed first: a run is disturbed if steal time averages over one core in the seconds
+0.11.0's figures came largely from disturbed hosts. For [these](../docs/reference/performance.md), the rule was fixed first: a run is disturbed if steal time averages over one core in the seconds
 in which half of the machine is busy. None of the pairs was, though 0.9.0's first `scale` run was at the limit, and none was left out. All ran on 32 virtual cores of an AMD Zen 3.
 
 | Pairs with 59caa6e | Build | Seeds | Most cores stolen in a pair |

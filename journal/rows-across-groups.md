@@ -9,7 +9,7 @@ the least possible prompt positions, and the slowest mostly cached turns took 7 
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Who finds the rows | The keeper, which then makes the stream a [guest](../docs/guests.md). Keyed requests need nothing special | The gateway, which cannot change a keyed request's group |
+| Who finds the rows | The keeper, which then makes the stream a [guest](../docs/internals/architecture.md#several-groups). Keyed requests need nothing special | The gateway, which cannot change a keyed request's group |
 | How | It asks, and the question holds nothing | Hashing the first block sends everybody with one system prompt to one group. Gossiped summaries are stale and grow with the caches. Reserving room in each group leaves false promises at the losers' ushers |
 | Requests that bring one new document together | They hash to one group by a block that nobody has, and an usher's line counts as rows | Staying home computes it once in each group |
 | A hundred groups | That block is the 16th, 32nd, 64th... so a later turn has only a few groups to ask | Hashing the very first unknown block, which a later turn cannot guess. Three groups for each first block, which caps a system prompt's users at three groups |

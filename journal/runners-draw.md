@@ -65,6 +65,26 @@ So the split head and the hub's batches stay, and this change makes the engine l
 - **A list's later choices could go unsent for minutes.** With steps no longer paced by a 20 ms link, 66 choices outran a Python client. The API always woke the first choices first, so they took all of the connection, though every choice had its first token after 0.1 s.
   I first blamed the test's limit of 4,000 tokens, which is indeed less than 66 choices make while they are saved. Choices are now woken in turns.
 - **`test_answers_that_outgrow_the_room_pause_for_longer_than_a_stall_and_all_finish` failed once** on an overloaded machine, and the failing assertion was not kept. It has a stall timeout of 1 s. In 25 more runs, of which 11 compared every token, it passed.
-  With eight copies on two crowded cores it failed in 5 of 8 runs, and with 0.13.1 in 2 of 8, each time with a 429: it asked for eight streams where one was planned, and [slow steps admit no more](../docs/scheduling.md).
+  With eight copies on two crowded cores it failed in 5 of 8 runs, and with 0.13.1 in 2 of 8, each time with a 429: it asked for eight streams where one was planned, and [slow steps admit no more](../docs/internals/scheduling.md).
   That is the likely cause, and no run showed a wrong token. With eight streams planned in the same room, 8 of 8 passed.
 - **[Permits with long texts overflowed a link.](bugs/permits-overflow-the-link.md)**
+
+## The rules in 0.14.0
+
+### Runners that draw
+
+With a stream's step, its hub sends the runner a **permit**: the sampling settings, and a position up to which to go on. The runner draws the token,
+sends it to the hub, and begins the next step at once. The hub has the token saved, and extends the permit to 32 tokens past the latest, but never over 64
+past the saved ones. So a lost hub or message costs at most 32 wasted rows.
+
+| When | What happens |
+|---|---|
+| The stream should move, pause as flex work, or keep to the budget's clock | The hub ends the permit. The runner draws one more token, and the hub sends the next step |
+| It has a schema | The hub sends each mask while the step is under way. If the mask is late, or the hub has [a guess](../docs/using/speculation.md), the hub draws |
+| It has penalties, so that its permit holds its whole text | While the link is crowded, the hub draws. It repeats a permit no sooner than after one step for each 1,024 tokens in it |
+| It meets a stop string, or is cancelled | The hub releases its cache, and ignores any later tokens |
+| Its prompt is scored, or the runner is of 0.13.1 | The hub draws the scores and the first token, or all tokens |
+
+A runner holds the whole output matrix, but not the embedding. It reads each token's row from `head.safetensors` through the kernel's page cache, and checks it against a checksum
+that it took while loading. It never waits for the disk: if a row is not cached, or has changed, the hub sends that step. On a file system
+without `RWF_NOWAIT`, other than tmpfs, the worker logs a warning and the hub sends every step. If the head is small and the worker lacks the file, it logs a warning and the hub draws.

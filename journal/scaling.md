@@ -130,7 +130,7 @@ That left 94,840 users, so the goal of 100,000 streams was out of reach before t
 ## The final runs of 0.7.0
 
 These were virtual machines with AMD EPYC cores on shared hosts. Their network ran through tunnels that used the same cores, with a round trip of at least 2 to 3 ms. A group was 3 coordinators and 12 workers,
-and served `fernhollow` in 4 spans, with one hub, one API lane and `planned_streams = 1000`. Each had its own generator of the [default load](../docs/bench.md#the-default-load), which was 0.6.0's:
+and served `fernhollow` in 4 spans, with one hub, one API lane and `planned_streams = 1000`. Each had its own generator of the [default load](../docs/reference/bench.md#the-default-load), which was 0.6.0's:
 
     moehub bench --url URLS --model DIR --users N --ramp R --measure-at T --seconds S --threads 2 --check 2
 
@@ -169,4 +169,4 @@ with `speed = 35`, and 600 users. Measurement began 65 s after the first user an
 | Requests; refused; answers checked | 232,910; 0; 122 |
 
 The run ended 8 s after the last machine was lost, before the rate had fully returned. **This load is near a group's limit:** of three such groups that ran alone with 2,000 users each,
-[one held almost none](#what-a-group-holds). With `planned_streams` this high, [admission](../docs/architecture.md#admission) does not keep the pace.
+[one held almost none](#what-a-group-holds). With `planned_streams` this high, [admission](../docs/internals/scheduling.md) does not keep the pace.

@@ -13,7 +13,7 @@ lane that other streams share.
 | Source | 42,000 lines, 2.8 MB, only as a Python source package | 2,100 lines |
 | Fetching | `pip download` took 7 s and installed the package's build tools, so `make` would need a virtual environment first | None |
 | Building, with g++ 12 at `-O2` | 148 s of CPU, beside a clean `make` of 53 s on 32 cores | 20 s of CPU |
-| Masks in a later release | They changed at 1, 38 and 2 of 109 steps from 0.2.0 to 0.2.4, 0.2.8 and 0.2.9, so each version ever pinned would have to stay linked | Defined by one paragraph of docs/schemas.md |
+| Masks in a later release | They changed at 1, 38 and 2 of 109 steps from 0.2.0 to 0.2.4, 0.2.8 and 0.2.9, so each version ever pinned would have to stay linked | Defined by one paragraph of docs/using/schemas.md |
 | Schemas | More, and grammars too | OpenAI's strict subset but for a fractional `multipleOf`, and also optional properties, lengths, maps and tuples |
 
 It does build. The row on masks decided. No other C++ library was found in Debian, conda-forge or PyPI.
@@ -83,3 +83,47 @@ The Fernhollow run itself, on 32 cores of a Zen 3, in three pairs: p99 gaps of 1
 
 - The gaps above have not been measured with a trained model's vocabulary.
 - One mask is not divided. At 12 ns a step, the costliest would hold a lane for about 4 ms with 150,000 tokens.
+
+## The rules in 0.14.0
+
+### Cost
+
+A request's schemas together may make 786,432 edges. That is room for 2,000 required strings, 1,000 integers, 800
+other numbers, 10,000 short values in an `enum`, or a total `maxLength` of 9,000 (1,300 in GLM's calls). Optional properties cost more: 100 fit in one
+object, and 500 do not. So does a length beside a `pattern` or `format`: ten URIs of up to 2,083 characters fit, or three with `\.pdf$`.
+Strings with the same rules count once if they have a `maxLength` over 255, or are a `hostname` or a bounded `uri` or `email`, unless two
+options of some `anyOf` may both be strings, arrays or objects. A round `multipleOf`, such as 1,000 or 86,400, costs little. One with no
+factor of 2 or 5 costs in proportion to its size: 999 takes about a quarter of the room.
+
+Translating or refusing a schema takes up to about 1 s, and a usual one a few milliseconds at most. It has threads of its own, at
+which keys take turns, so it holds up no stream and no short request without a schema.
+
+| One mask, with Granite's 49,155 tokens on one core | Time |
+|---|---|
+| Between values | 4 µs |
+| In a string, with or without a length | 30 to 50 µs |
+| In a `pattern` that tells letters apart | Up to 2 ms |
+
+Masks may take about a fifth of a hub lane's time, and streams with cheap ones go first. Past that share, streams with a
+costly schema slow down, and others wait for at most one mask at a time.
+
+### What is saved
+
+A stream saves its grammar and not its schema. The
+grammar is `Grammar` of `src/text/grammar/grammar.h` in the [wire encoding](../docs/internals/wire.md): an automaton whose edges each take an
+interval of symbols.
+
+| Symbol | Is |
+|---|---|
+| 0 to 255 | A byte of a token's text |
+| 256 + i | The token `controls[i]`, whatever text it has. End tokens are among these |
+| From 512 | An outcome: which alternatives the value between two brackets has matched |
+
+An answer starts in state 0 with an empty stack. A step goes to its target. An opening edge also pushes the state that it
+leaves. A closing edge's target is an outcome: it pops a state, and takes that state's step for the outcome. A token is
+allowed if it has symbols and an edge takes each in turn. Every other token's logit becomes -2^28, after
+[biases and penalties](../docs/using/sampling.md#the-arithmetic).
+
+With a format beside tools, `fork` lists the `undecided` states, and the `calling` states that a step from them can reach. In an
+undecided state, a token begins a call if it steps into a calling one. The first draw has no mask only if some allowed tokens
+begin a call and others do not.

@@ -1,6 +1,6 @@
 # Several models, and changing one while serving
 
-State: in use. The manual is [several models](../docs/several-models.md) and [changing the model](../docs/changing-the-model.md).
+State: in use. The manual is [several models](../docs/operating/several-models.md) and [changing the model](../docs/operating/changing-the-model.md).
 
 ## The problem
 
@@ -62,3 +62,12 @@ The figures are the longest gap and the longest first token, in ms.
 
 - Keys hash over the groups of all models, so with two models about half of the keyed streams are guests. Slots for each model would save that hop.
 - Keys cannot be limited to a model, and usage is not divided by model.
+
+## Closed groups in 0.14.0
+
+| State | The group |
+|---|---|
+| Closed | Saves no new stream and takes no new guest. Its streams are resumed, retried and erased as before |
+| Stopped, by `--lose-streams` | Also computes and shows none of its saved streams, so its usage is final. Once it has been removed, it opens only with empty folders, or after its streams and their keys have expired |
+
+A coordinator begins a stream only if it has read a majority's ledgers in the last 8 s. So with one of them absent, the command waits 14 s before it trusts the others' counts.

@@ -122,3 +122,17 @@ Seeds 1 to 100,000 at eaa6fbf restored 11,714 checkpoints and refused 3,502, wit
 | 89153 | A second run differed. Runners remembered caches by address after they were freed, so a new one could pass for an old one. It changed only when messages left | They share the cache while they remember it |
 
 Starting a stream afresh after five lost batches in a row has still never run. Breaking a link at every batch did not reach it, since the hub hears of a broken link.
+
+## Further rules in 0.14.0
+
+It also checks these rules:
+
+- Whatever a client has heard would survive wiping a minority of the disks.
+- Erased streams and their follow-ups stay gone. No read that begins after a stream's expiry opens it.
+- A majority of [proved disks](../docs/operating/restarts.md#restarts) serves, ends, erases and counts streams with no operator. Some crashes are reboots, and only those can excuse a snapshot. Each of the first five workers must be able to vouch for every current coordinator.
+- No row is mirrored, named or offered before its token is drawn. Half the seeds have a [drafter](../docs/using/speculation.md) that knows the answers, and errs at random.
+- Usage is counted, and no hub runs more than 64 tokens ahead of its saves.
+- Users cannot reach each other's streams, no salvaged disk or disputed time is trusted, and nothing leaks.
+
+It has one model, and no dated prompts, scores, revocations or restores.
+`tests/sim/excuses.cc` lists the rules that are waived when a fault goes beyond the promises' assumptions, and `tests/sim/silence.cc` how long each kind of client may wait.

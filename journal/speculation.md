@@ -54,7 +54,7 @@ Arrivals of 12 lone Granite answers were recorded, stretched and replayed throug
 
 ## Its gain by itself
 
-These compare `auto` with `off` in one build, in the runs of [the manual](../docs/speculation.md#measurements). Other work on the machine moved rates by a tenth or more.
+These compare `auto` with `off` in one build, in the runs of [the manual](#measurements). Other work on the machine moved rates by a tenth or more.
 
 | | Mixed work | Edits | Prose | Accepted of guessed | p99 gap |
 |---|---|---|---|---|---|
@@ -71,3 +71,44 @@ With guessing on, they made 0.88 and 1.28, 1.23 and 1.05 times the rate without 
 
 A lone stream's mixed work gains less than the 1.4 times that was wanted. Granite's second row reads mostly other experts, so short guesses barely pay.
 A stream with a grammar also reads the head once for each accepted token, which its price leaves out. Its masks could be found ahead, and its rows drawn together.
+
+## The rules in 0.14.0
+
+### What is guessed
+
+The **drafter** finds the longest earlier match of the stream's last tokens, and guesses what followed it. With a schema or tools it first guesses the text that
+the grammar forces. It never uses another stream's text, or a model's own draft layer.
+
+Each token's chance follows from the match's length and its rivals, and from how the stream's earlier matches fared. The hub gives each length of guess a **price**: what
+the longer pass costs all streams in it. That follows from the model's shape, the group's streams and the measured time of steps with and without guesses.
+The drafter takes the length with the most expected tokens for its price. So guesses shorten as the load grows.
+
+Nothing is guessed for flex streams, or while [the budget](../docs/internals/scheduling.md) holds back prompts or people's streams.
+
+| Stream | Who guesses and draws |
+|---|---|
+| In one stage, without a grammar | [Its runner](runners-draw.md#runners-that-draw), from the text in its permit |
+| With a grammar | The hub. It draws one row at a time, since each mask follows from the token before |
+| Any other | The hub, which draws all of a step's rows together |
+
+### Guessed rows
+
+Guessed rows lie past a cache's length, with the tokens that made them. They join the cache only when a later step names the same tokens as drawn.
+Until then they are not mirrored, offered, shared or saved. They never replace a valid row or complete a block, and never take a stream over 64 tokens past its saved ones.
+A runner of 0.13.1 ignores a step's guess, and that step gives one token.
+
+### Measurements
+
+    bench/speculation.py lone --model GRANITE --other OLD_MOEHUB    # or far, or crowd
+
+These are a stream's rates over those of 0.13.1, with Granite 3.1 1B on six or eight cores of a busy AMD EPYC (Zen 5). The requests are model-written and model-labelled.
+Answers were cut at 45 to 160 tokens, and were the same in all programs. Each row is one run.
+
+| Shape | Mixed work | Edits | Prose | Mixed work with it off | p99 gap, ms | In 0.13.1 |
+|---|---|---|---|---|---|---|
+| `lone`: one stream, the first nine requests | 1.33 | 3.51 | 1.04 | 1.10 | 11.9 | 11.6 |
+| The other nine | 1.16 | 1.43 | 1.23 | 1.04 | 13.5 | 11.5 |
+| `far`: one stream in `mixed`, 2 ms apart | 1.40 | 8.05 | 0.96 | 1.06 | 101 | 98 |
+| `crowd`: 40 streams | 1.12 | 1.47 | 1.00 | 1.00 | 93 | 137 |
+
+A guess that fails lengthens its step, so a lone stream's p99 gap rises a little. With random weights next to nothing is guessed: [the journal](speculation.md) has those runs.

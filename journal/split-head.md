@@ -4,7 +4,7 @@
 
 At `scale` the hubs' head added 170 ms to a round of 0.9.0. At real size it is 400 x 200,000 x 2,560 = 205 G multiply-adds
 a round, seven to ten times a token's budget for the coordinators. Moving the product is easy. But the logits are then 320 MB a round, in 15
-places, and [sampling](../docs/model.md#sampling) is pinned bit for bit:
+places, and [sampling](../docs/reference/model.md#sampling) is pinned bit for bit:
 
 - every weight is a rounded function of the distance from the best logit of all, so no mass is exact until that is known;
 - the nucleus of a synthetic model has thousands of tokens, and that of `top_p` 1 has most of the vocabulary;
@@ -102,3 +102,46 @@ took 40 ms. There products took two thirds of a worker's samples, the passes of 
 
 - The last runners could send their rows straight to the holders, which would save half a round trip and the hubs' 5 MB.
 - In `spans`, a large batch's three jobs each wait for the layer that is running.
+
+## The rules in 0.14.0
+
+The head turns a position's last hidden state into a logit for each token id, from which the token is **drawn**. Tokens and
+logprobs are the same wherever that happens, and there is no setting.
+
+| Layout | Head | Who draws |
+|---|---|---|
+| `spans` or `mixed` with one span | Any | [The stream's runner](runners-draw.md#runners-that-draw) |
+| With several spans | Up to 2^24 weights (ids times hidden size), as in `fernhollow`, `medium` and `full` | The hub |
+| | Larger, and so **split** over the workers | The hub, [by asking them](#a-split-head) |
+| `per-layer` | Any | The hub |
+
+### A split head
+
+Each span comes with an equal **share** of the ids. A share is loaded, moved, drained and lost with its span, and counts
+in the span's memory and busy time.
+
+A worker that holds a span needs `head.safetensors`. While it loads the span, it takes up to twice the whole matrix's size
+for a moment. It also keeps the logits of the rows that are being drawn: up to 16 MB for a batch, twice that if
+they are both steered and scored, and usually one batch for each hub.
+
+A hub deals each share among its holders by their measured speed. It leaves out those that are silent, lagging or
+draining, if there are others. It then asks about a batch of up to 256 rows:
+
+| Exchange | The hub sends | Each holder answers, for its ids |
+|---|---|---|
+| 1 | The normalized rows, with any biases, penalties and mask | Its best logit, a rough histogram of the others, and any alternatives |
+| 2 | The best logit of all, and a narrow window where `top_p` or `top_k` should end | Its exact masses, and its logits in the window |
+| 3 | The cutoff and the drawn point, to the holder that the point falls to | The token |
+
+A greedy draw takes one exchange, or two with logprobs, as a prompt's scores do. The second exchange is repeated if its
+window misses the cutoff or holds too many logits. That is usual with a `top_k` of thousands together with `top_p`, and rare otherwise.
+
+With 200,000 ids and 15 holders, a row's answers come to about 4 KB at temperature 0.8 and `top_p` 0.95, and up to 25 KB
+for a flat distribution. Calls that wait at a worker together share one read of the weights, and go before the next
+layer of any pass.
+
+| Event | What happens |
+|---|---|
+| A holder dies, or takes unusually long and twice as long as the others | Another holder gets the rows and the present question. The first answer is taken, and the late holder gets no ids until it answers |
+| A holder has dropped the logits, which it does after 2 s | It gets the rows again |
+| A span has no holder | Its streams pause as for any lost span, and later compute their last rows again |

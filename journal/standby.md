@@ -1,6 +1,6 @@
 # Mirrors, and who hedges
 
-*Superseded in 0.7.0: mirrors no longer hold steps or run them, and the hub [recovers](../docs/architecture.md#recovery) a silent runner's streams.*
+*Superseded in 0.7.0: mirrors no longer hold steps or run them, and the hub [recovers](../docs/internals/architecture.md#recovery) a silent runner's streams.*
 
 ## The problem
 

@@ -81,3 +81,17 @@ One run each, on 32 cores with AVX2, at commit 81892db. An 8-bit cache aborts on
 
 The worst gap was one stream's rate: a hub read the 50 MB head on one thread for every token. `up` now gives coordinators a fifth of the cores each
 when the vocabulary is large. The script first timed the peer on decoding alone while moehub also read prompts; it now prints both.
+
+## Granite's accuracy in 0.14.0, by text
+
+| Text | Tokens | Perplexity ratio | Mean KL | Same top token |
+|---|---|---|---|---|
+| Prose: Python's manual | 2,499 | 1.000 | 0.0038 | 97.4% |
+| Prose: a journal entry | 2,499 | 1.001 | 0.0042 | 95.1% |
+| Python | 2,499 | 0.999 | 0.0026 | 97.6% |
+| C++ | 2,499 | 1.003 | 0.0030 | 97.9% |
+| Chat | 1,389 | 1.004 | 0.0163 | 96.2% |
+| **All** | 11,385 | 1.001 | 0.0050 | 96.9% |
+| Of those, past position 2,000 | 1,996 | 0.998 | 0.0034 | 97.4% |
+
+With 12-bit keys, which `import` gives only to gpt-oss and GLM, all of these texts have a perplexity ratio of 1.001, a mean KL of 0.0039 and 97.2% of the top tokens.

@@ -19,30 +19,34 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
-| 3 | Open | [Jitter on all links alike can make a laggard of a sound holder](jitter-makes-a-laggard.md) |
+| 3 | Open | [A brief hand-over between coordinators paused some streams for 3 s](hand-over-pauses-some-streams.md) |
+| 3 | Open | [Short stops of all workers in step add up](hiccups-of-all-workers-add-up.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [On a busy host, a node's links can break a few seconds after its start](links-break-soon-after-a-start-on-a-busy-host.md) |
 | 3 | Open | [An empty node that is first to hear of a new `model` path puts the old model there](new-model-path-gets-the-present-model.md) |
 | 3 | Open | [A key from before the upgrade gets 503 for another body, just after a retry](old-key-with-another-body-gets-503-after-a-retry.md) |
 | 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
-| 3 | Open | [The planner keeps one stage for a few streams on slow links](planner-keeps-one-stage-on-slow-links.md) |
+| 3 | Open | [A port that begins to drop large packets is found only after up to 11 s](port-that-drops-large-packets-is-found-late.md) |
+| 3 | Open | [Many short prompts take a long one's crew](short-prompts-take-a-long-ones-crew.md) |
 | 3 | Open | [The simulator did not catch the planted bug `overlook-a-rollback`](simulator-misses-an-overlooked-rollback.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
-| 2 | Partly fixed | [An acknowledged follow-up that has not begun waits for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
+| 3 | Open | [The simulator misjudges two rare seeds with long faults](two-long-fault-seeds-misjudged.md) |
+| 1 | Partly fixed | [A `moehub erase` that a wiped disk forgot takes a later request](forgotten-cut-off-erases-a-later-request.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
+| 2 | Partly fixed | [A 404 or an erasure that was dated by a jumped clock held requests back for hours](jumped-memory-dates-a-denial.md) |
+| 2 | Partly fixed | [A keyed request got 503 because a new group had not started](keyed-request-waits-for-a-group-that-has-not-started.md) |
 | 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
 | 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
 | 2 | Partly fixed | [Under TSan, RocksDB seemed to lock twice, and readers got silence](untraced-failures-under-sanitizers.md) |
 | 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
 | 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
 | 3 | Partly fixed | [On a busy host, the first requests of a new cluster each computed their common prefix](first-requests-give-up-on-their-usher.md) |
-| 3 | Partly fixed | [Background follow-ups that got 503 keep their key's slots](held-follow-ups-take-a-keys-slots.md) |
-| 3 | Partly fixed | [The test of an idle cluster measured the host](idle-test-measures-the-host.md) |
 | 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
 | 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
+| 3 | Partly fixed | [The status does not say whose disk is low once most coordinators' are](status-does-not-say-whose-disk-is-low.md) |
 | 3 | Partly fixed | [A keyed list with `store: false` computed its prompts twice](unstored-keyed-list-computes-its-prompts-twice.md) |
 | 1 | Limit | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
 | 1 | Limit | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
@@ -67,6 +71,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A refused import deleted the model that it had refused to write over](a-refused-import-deletes-a-model.md) |
 | 1 | Fixed | [A group that was new or down counted as not upgraded, and changed the others' answers](absent-group-counts-as-not-upgraded.md) |
 | 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](accept-loss-is-not-wired-up.md) |
+| 1 | Fixed | [An aide whose copy lacked its windows aborted](aide-without-its-windows-aborts.md) |
 | 1 | Fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
 | 1 | Fixed | [Attention crashed if the linker did not align a table](attention-crashes-on-an-unaligned-table.md) |
 | 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](backup-of-linked-records-holds-no-streams.md) |
@@ -89,6 +94,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A clock jump at one coordinator could expire everywhere a stream that had ended while the time was unknown](clock-jump-expires-an-ending-of-unknown-time.md) |
 | 1 | Fixed | [A constrained string garbled escaped letters](constrained-string-garbles-escaped-letters.md) |
 | 1 | Fixed | [A continued message that mentioned `<think>` went on as reasoning](continued-message-that-quotes-think-becomes-reasoning.md) |
+| 1 | Fixed | [A conviction reached only the worker's present group](conviction-misses-former-groups.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](copied-up-folder-joins-the-running-original.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](damaged-model-config-is-served-silently.md) |
 | 1 | Fixed | [After a restore, a `DELETE` did without the group that held a follow-up](delete-after-a-restore-skips-the-group-with-the-follow-up.md) |
@@ -173,6 +179,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A host's clock that jumped vouched for itself, and misdated requests](one-hosts-clock-jump-vouches-for-itself.md) |
 | 1 | Fixed | [One coordinator's clock jump deleted finished streams on all three](one-jumping-clock-deletes-streams-everywhere.md) |
 | 1 | Fixed | [One coordinator's clock jump ended every running stream](one-jumping-clock-ends-every-running-stream.md) |
+| 1 | Fixed | [One Idempotency-Key with two prompts could crash a worker](one-key-with-two-prompts-crashes-a-worker.md) |
 | 1 | Fixed | [A `DELETE` that no majority saved gave open readers `stream_not_found`, and the stream lived on](open-reader-told-404-by-unconfirmed-delete.md) |
 | 1 | Fixed | [Passing read errors made every coordinator delete its intact tables](passing-read-errors-make-every-coordinator-delete-its-tables.md) |
 | 1 | Fixed | [A `pattern` that forbade a character by its surrogate pair did not forbid it](pattern-with-surrogate-pair-lets-forbidden-text-through.md) |
@@ -266,6 +273,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](worker-deletes-operators-files-in-checkpoints.md) |
 | 1 | Fixed | [A coordinator that started with a wrong clock dated the requests that it passed on](wrong-clock-dates-requests-that-it-passes-on.md) |
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
+| 2 | Fixed | [An acknowledged follow-up that had not begun waited for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
 | 2 | Fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
 | 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](attention-drops-the-tail-of-a-long-context.md) |
 | 2 | Fixed | [A background request was sent again for a minute, even after its client had left](background-request-is-sent-on-after-its-client-left.md) |
@@ -278,6 +286,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A cancelled response's stream never got the text that was held for a marker](cancelled-response-stream-never-gets-its-held-text.md) |
 | 2 | Fixed | [Changing the cluster's secret locked every gateway out](changing-the-secret-locks-out-gateways.md) |
 | 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](chat-fields-silently-dropped.md) |
+| 2 | Fixed | [Each change of driver began a stream's check again, so some never ended](check-begins-again-at-each-failover.md) |
 | 2 | Fixed | [Choices held room for answers while their siblings waited for some, until all got 429](choices-deadlock-on-answer-room.md) |
 | 2 | Fixed | [A chown or chmod made an intact store count as copied](chown-makes-intact-store-count-as-copied.md) |
 | 2 | Fixed | [A scored message that a call followed escaped `max_readers_mib`](closing-an-item-escapes-the-readers-memory-limit.md) |
@@ -349,6 +358,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A keys file that was being written in place gave valid keys a 401](half-written-keys-file-gives-401.md) |
 | 2 | Fixed | [An edit by hand at one coordinator raised a confirmed limit at the others](hand-edit-at-one-node-undoes-confirmed-limit-at-another.md) |
 | 2 | Fixed | [A choice that waited for its turn was sent after its erasure](held-choice-is-sent-after-its-erasure.md) |
+| 2 | Fixed | [A stream whose last token was held back skipped its check](held-last-token-skips-the-check.md) |
 | 2 | Fixed | [Checkpoints that waited for a worker's hung disk kept an erased stream's rows in memory](hung-disk-keeps-erased-rows-in-memory.md) |
 | 2 | Fixed | [One worker's hung disk stalled recovering streams for as long as it hung](hung-worker-disk-stalls-recovering-streams.md) |
 | 2 | Fixed | [`import` left out a file whose link was broken](import-drops-a-file-that-it-cannot-look-at.md) |
@@ -463,6 +473,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Going from three coordinators to one whose store was salvaged wrote no takeover note](salvaged-takeover-writes-no-note.md) |
 | 2 | Fixed | [Two small requests with `const` and `enum` silenced other users](schema-with-const-and-enum-silences-other-users.md) |
 | 2 | Fixed | [A cancel that met an erasure charged a stream's scores as tokens](scores-are-charged-as-tokens.md) |
+| 2 | Fixed | [A second bad machine made an audit end a right stream](second-bad-machine-ends-a-right-stream.md) |
 | 2 | Fixed | [A second model hid that a coordinator was cut off from its workers](second-model-hides-coordinator-cut-off-from-its-workers.md) |
 | 2 | Fixed | [A second reader of a long prompt made a healthy cluster say `stalled`](second-reader-of-long-prompt-causes-stall.md) |
 | 2 | Fixed | [A second restore, or one onto an empty disk, added no usage](second-restore-loses-usage.md) |
@@ -514,14 +525,17 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
+| 3 | Fixed | [A new driver made saved tokens again while its readers waited](a-new-driver-repeats-saved-tokens.md) |
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
 | 3 | Fixed | [A `DELETE` whose client has left barred follow-ups for 6 s](abandoned-delete-still-bars-follow-ups.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
+| 3 | Fixed | [On slow links, aides refused a prompt's last slice](aides-refuse-a-piece-with-its-tail.md) |
 | 3 | Fixed | [An idle group blamed a worker's links for good](bad-links-verdict-outlives-the-load.md) |
 | 3 | Fixed | [A batch wrote a 409 for a request whose schema's properties were reordered](batch-gives-409-for-an-edited-request.md) |
 | 3 | Fixed | [A cancelled batch request could not be sent again](batch-line-sent-again-gets-the-old-cancel.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
 | 3 | Fixed | [A batch refuses a body that is nested as deeply as the API allows](batch-refuses-a-body-at-the-limit-of-depth.md) |
+| 3 | Fixed | [`moehub bench` cut off its own last cancels](bench-cuts-off-its-own-cancels.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bench-reports-false-violations.md) |
 | 3 | Fixed | [A conversation's cached next turn got 429 behind long prompts](cached-follow-up-gets-429-behind-long-prompts.md) |
 | 3 | Fixed | [A call to large experts that was lost behind a hub was repeated only after 5 s](call-lost-behind-a-hub.md) |
@@ -599,14 +613,17 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](haproxy-blocks-erase-and-read-without-workers.md) |
 | 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](haproxy-errors-lack-documented-fields.md) |
 | 3 | Fixed | [A key got one stream too many when its counter died](heir-of-a-counter-grants-too-soon.md) |
+| 3 | Fixed | [Background follow-ups that got 503 keep their key's slots](held-follow-ups-take-a-keys-slots.md) |
 | 3 | Fixed | [A request that a gateway held got 503 although another group had found room](held-request-uses-up-its-moves.md) |
 | 3 | Fixed | [A log that was held up dropped the erasures that a restore needs](held-up-log-drops-erasures.md) |
 | 3 | Fixed | [An idle cluster refused a long streamed list on every try](idle-cluster-never-serves-a-long-list.md) |
+| 3 | Fixed | [The test of an idle cluster measured the host](idle-test-measures-the-host.md) |
 | 3 | Fixed | [An import blamed a key that the checkpoint does not have](import-blames-a-key-that-the-checkpoint-lacks.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [The test of a group's upgrade in step stopped its workers the slow way](in-step-upgrade-test-stopped-workers-the-slow-way.md) |
 | 3 | Fixed | [`moehub init` took an inventory's heading for a host](init-takes-a-heading-for-a-host.md) |
 | 3 | Fixed | [`/input_items` left out a message's calls and reasoning](input-items-leave-out-a-messages-calls-and-reasoning.md) |
+| 3 | Fixed | [Jitter on all links alike made a laggard of a sound holder](jitter-makes-a-laggard.md) |
 | 3 | Fixed | [With a user's key, `key add` gave away a former name with no warning](key-add-with-users-key-reuses-name-silently.md) |
 | 3 | Fixed | [Commands reported success when their output was lost](key-is-lost-when-output-fails.md) |
 | 3 | Fixed | [A key's limits held on each node, not in the cluster](key-limits-are-for-each-node.md) |
@@ -673,6 +690,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A percent-encoded `$ref` pointed to nothing](percent-encoded-ref-points-to-nothing.md) |
 | 3 | Fixed | [A prompt waited until another span's streams had ended](piece-starved-by-another-span.md) |
 | 3 | Fixed | [`plan --write --layout` left the cut open](plan-write-leaves-the-cut-open.md) |
+| 3 | Fixed | [The planner kept one stage for a few streams on slow links](planner-keeps-one-stage-on-slow-links.md) |
 | 3 | Fixed | [Polls got 503 while they waited for tokens that only a dead coordinator had held](poll-waits-for-tokens-that-are-gone.md) |
 | 3 | Fixed | [A polled response lacked tokens that a client already had](polled-response-lacks-delivered-tokens.md) |
 | 3 | Fixed | [A prefix expired while it was in use](prefix-in-use-expires.md) |
@@ -716,6 +734,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [After a 404, a keyed retry beside a slow clock got `outcome_unknown` for 6 s](retry-after-404-refused-with-slow-clock.md) |
 | 3 | Fixed | [After a restart and `declare-lost`, a 404 makes its key's retry get 503](retry-after-a-404-gets-503-with-a-peer-declared-lost.md) |
 | 3 | Fixed | [After a switch, a keyed retry waits for the slot that its own stream holds](retry-after-a-switch-waits-for-its-own-streams-slot.md) |
+| 3 | Fixed | [A keyed retry got 409 as a group was removed](retry-gets-409-as-a-group-is-removed.md) |
 | 3 | Fixed | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
 | 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
 | 3 | Fixed | [A revoked key's usage was listed under a hash](revoked-keys-usage-loses-its-name.md) |
@@ -726,10 +745,12 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A scored prompt outran the output head](scored-prompt-outruns-the-head.md) |
 | 3 | Fixed | [Scored prompts got `stalled` while they queued for a split head](scored-prompts-stall-behind-a-split-head.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](sdk-repeats-background-chat-after-503.md) |
+| 3 | Fixed | [Short replays stayed at the last runner after the others had come back](short-replays-stay-at-the-last-runner.md) |
 | 3 | Fixed | [The simulator blamed a key's second stream for a step of its first](simulator-blames-a-keys-second-stream.md) |
 | 3 | Fixed | [The simulator missed two planted bugs](simulator-misses-two-planted-bugs.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
+| 3 | Fixed | [A runner's slow links were found one after another](slow-links-of-a-runner-are-found-one-by-one.md) |
 | 3 | Fixed | [A slow peer turned 404 into 503](slow-peer-turns-404-into-503.md) |
 | 3 | Fixed | [A reader that was behind could get erased text for two seconds](slow-reader-outlasts-an-erasure.md) |
 | 3 | Fixed | [`multipleOf: 1000`, or two URLs, was too large](small-schemas-are-refused-as-too-large.md) |
@@ -746,6 +767,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A runner that began to lag a little paused its streams for seconds](step-stays-at-a-runner-that-lags-a-little.md) |
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
 | 3 | Fixed | [A stream paused for seconds at a lagging runner that alone had its last rows](stream-stays-at-a-laggard-for-its-rows.md) |
+| 3 | Fixed | [A stream with two versions kept its slot while it waited for an absent disk](stream-with-two-versions-keeps-its-slot.md) |
 | 3 | Fixed | [`strict` beside `function` was ignored](strict-beside-function-is-ignored.md) |
 | 3 | Fixed | [A store's test measured the free room before a compaction's old files had gone](test-measures-room-before-old-files-go.md) |
 | 3 | Fixed | [The tests kept 11 GB of each of their last three runs, and filled CI's disk](tests-fill-the-disk.md) |

@@ -1,26 +1,31 @@
-# An acknowledged follow-up that has not begun waits for an absent peer
+# An acknowledged follow-up that had not begun waited for an absent peer
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
-**Found by** the simulator, in 1 of 20,000 seeds: `moehub_sim --replay 1010037`. [A fix of ours](hidden-delete-takes-a-later-follow-up.md) caused it.
+**Found by** the simulator, in 1 of 20,000 seeds. [A fix of ours](hidden-delete-takes-a-later-follow-up.md) caused it.
 
-**How it shows.** A follow-up is acknowledged while the workers are down. Then one coordinator dies for good and another restarts. The two that
-are left have intact disks, but readers get 503 and no token comes. By reading, that lasts until the peer returns or is declared lost. Nothing is lost.
+**Showed.** A follow-up was acknowledged while the workers were down. Then one coordinator died for good and another restarted. The two that
+were left had intact disks, but readers got 503 and no token came until the peer returned or was declared lost. Nothing was lost.
 
-**Cause.** The restarted member cannot tell its disk from a snapshot that hides a `DELETE` of the earlier turn, so it does not report the follow-up.
-With `may_follow_a_hidden_erasure` taken out, the seed passes.
+**Cause.** The restarted member could not tell its disk from a snapshot that hides a `DELETE` of the earlier turn, so it did not report the follow-up.
+The disks did not show that it had been acknowledged, and reporting one that had not could lose it to that `DELETE`.
 
-**Fix.** A restarted member's [disk is proved](../proved-disks.md), so it becomes current and reports the follow-up.
+**The first fix** [proved a restarted member's disk](../proved-disks.md). That left reboots, and restarts together with the workers, which 1 of 8,000 seeds showed.
+The guarantees and the simulator were weakened to allow the wait.
 
-**What remains.** After a reboot, or if the workers restarted too, the follow-up waits until the peer returns or is declared lost. The disks do not show that it was acknowledged, and reporting one that was not
-could lose it to a `DELETE` that a snapshot hides. One of 8,000 seeds showed this with 0.14.0: `moehub_sim --replay 1245323300`.
+**Fix.** Every follow-up now takes the vote that a keyed attempt takes, and is acknowledged only once a majority has accepted a ballot. A member holds up no follow-up with an accepted ballot.
 
-**A cure, untried.** Acknowledge a follow-up only once a majority has accepted a ballot for it, as for a keyed attempt, and hold up none that has an accepted ballot. That costs each follow-up one more synced round.
+- It is live, since any majority has a disk with that acceptance, and the others fetch it.
+- It is safe, since a ballot is accepted only after a majority has reported the follow-up. A plain `DELETE` that comes later finds it. One that came earlier kept that majority from reporting.
+- The stand-in ballot that a merge gives to a copy from an earlier release does not count, since no majority stands behind it.
 
-**The simulator** demanded more than the [guarantees](../../docs/guarantees.md#while-a-coordinator-is-away) promise, so fresh seeds failed now and then. Its operator may now declare the peer lost for a follow-up of which no token was ever made,
-and only without a proved majority. The follow-up must then finish. The rule does not ask how old the earlier turns are, so it allows a little more than the guarantees. Take that allowance out with the cure.
+| Option | Verdict |
+|---|---|
+| Let a majority vouch in the round that already comes before saving | It costs nothing, but a copy that only its maker saved is missed by a `DELETE`, and would be acknowledged after a snapshot. It does cure [the held slots](held-follow-ups-take-a-keys-slots.md) |
+| Mark a copy that its member stored while current | The same: a current member can have missed the `DELETE` |
+| **The vote** | One more synced round before the first token of a follow-up without a key. No format changes |
 
-Seed 4175166189 at 8a86a27a showed this same bug with one token made and none saved: both running coordinators' disks hung, and then they crashed.
-What a disk never held cannot end the wait, so the allowance also covers a follow-up with no saved token, if no running coordinator knows of its driver. A reviewer, a model, added that last condition. The bug is no nearer a fix.
+A follow-up without a key that 0.13.1 acknowledged has had no vote, so it can still wait until it has begun.
 
-**Tests.** `test_cancels_erasures_follow_ups_and_usage_need_no_absent_peer` has the restart. `AnAcknowledgedFollowUpThatHasNotBegunShouldOpenAfterAReboot` is expected to fail.
+**Tests.** The simulator's allowance is gone, and its rule is that of 0.13.1 again. `AnAcknowledgedFollowUpThatHasNotBegunOpensAfterAReboot` and `OneDiskOfThoseThatAcknowledgedAFollowUpIsEnough` fail without the fix.
+`AFollowUpThatOneDiskAloneHeldIsNotAcknowledgedPastAHiddenErasure` has the case that rules out the first two options.

@@ -11,7 +11,8 @@ The test had a second race. Since runners draw their own tokens, its 400 tokens 
 
 **Fix.** Only the worker that has the blocks is restarted, and the stream has 30,000 tokens. The test compares it with the reference up to 400 tokens past the restore. The test across two releases had the same races, and shares the new steps.
 
-**What is left.** A restarted worker waits 200 ms for its disk's labels, and then lets the rows be computed again. A host that starves its disk thread for that long still fails the test.
+**A third race.** A restarted worker waits 200 ms for its disk's labels, and then lets the rows be computed again, as it should. So the test now freezes the coordinators until the worker's metrics show that it has read them.
+With each file of labels delayed by 400 ms, the old steps failed and the new ones passed. `LostCaches.RestartedWorkersGoOnFromTheirLastCheckpoint` covers the wait itself, on a simulated clock.
 
 **Others of the kind**, found by reading and not seen to fail:
 

@@ -6,7 +6,7 @@ Rank 2, partly fixed.
 
 **Cause.** A stream did not know who had copied it, so every group had to be asked.
 
-**Fix.** A group asks for a mark before it saves a follow-up of another group's streams. A `DELETE` still asks every group, but does without a silent one that no answering group has marked. [The records](../../docs/records.md#follow-ups) have the steps.
+**Fix.** A group asks for a mark before it saves a follow-up of another group's streams. A `DELETE` still asks every group, but does without a silent one that no answering group has marked. [The records](../replication-without-a-leader.md#follow-ups) have the steps.
 
 A first design had each source marked in its own group. A conversation that had ever passed through a dead group would then have stopped, which is worse than the bug. So any group that holds a copy may mark it, and the parent's group, which has just been read, always can.
 

@@ -23,7 +23,7 @@ Two clusters with four hub lanes shared three cores of a crowded host with nine 
 A fourth run of each old program was stopped while its counters stayed below the positions sent. Probably a prompt that moves skips, uncounted, to blocks that its twin has computed. That was not checked.
 
 **What remains.** With the fix the test failed once more, with four tests at a time on three cores of that host: its usher's first answers took over 2 s.
-No wait can tell such an usher from a frozen one, and [the manual](../../docs/caches.md#where-a-request-goes) has requests do without it. So the test now runs alone, with the same limits.
+No wait can tell such an usher from a frozen one, and [the design](../shared-blocks.md#where-a-request-goes) has requests do without it. So the test now runs alone, with the same limits.
 
 **Not taken.** A stream could use a longer prefix than its count, but then `cached_tokens` is no longer exact. Links could insist on X25519, but that would override the host's choice of key exchange.
 

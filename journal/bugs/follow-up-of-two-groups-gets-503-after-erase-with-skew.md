@@ -4,7 +4,7 @@ Rank 3, fixed.
 
 **Found by** a tester, a model. With one group 12 s ahead, it erased a user, made a new response in each group, and referred to both. All 32 such requests got 503. 0.13.0 does the same.
 
-**Cause.** `src/api/sources.cc` took one oldest date from several groups' clocks, so a new source seemed older than the faster group's cut-off.
+**Cause.** `src/api/erasing/sources.cc` took one oldest date from several groups' clocks, so a new source seemed older than the faster group's cut-off.
 
 **Fix.** A follow-up carries an oldest date for each group in which it read a source. Each of those groups checks its own date. The follow-up's group corrects each date by that group's lead, and checks the oldest.
 A lane of 0.13.1 sends one date, which is taken as before.

@@ -1,6 +1,6 @@
 # Background follow-ups that got 503 keep their key's slots
 
-Rank 3, fixed for a restart, and open after a reboot.
+Rank 3, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes: 4 runs of 4. [A fix of ours](hidden-delete-takes-a-later-follow-up.md) caused it.
 
@@ -10,8 +10,11 @@ It ends when the peer is declared lost or the ids in the errors are deleted. Onc
 
 **Cause.** `is_held_up` leaves the record saved but unreported, so its outcome stays unknown. `SlotHold::outlasts_answer` keeps a background request's slot for as long as its stream may yet run.
 
-**Fix.** A restarted member's [disk is proved](../proved-disks.md), so it holds up no follow-up.
+**The first fix.** A restarted member's [disk is proved](../proved-disks.md), so it holds up no follow-up. That left reboots.
 
-**What remains.** It still happens after a reboot. Giving the slot back would let a key exceed its limit when the peer returns. A refusal before anything is saved would avoid both, but changes how a follow-up is admitted.
+**Fix.** Such a follow-up is refused before anything is saved. The question that comes before every save now lists the request's sources, and a member that would hold it up does not answer.
+So the client gets 503 `unavailable`, the slot is free, and no record stands in a later `DELETE`'s way. A member of 0.13.1 ignores the list, and answers as before.
 
-**Tests.** `test_a_background_follow_up_runs_and_gives_its_keys_slot_back`. `test_a_refused_background_follow_up_leaves_its_keys_slot_free` has the reboot, and is expected to fail.
+Giving the slot back after the save would let a key exceed its limit when the peer returns. [The vote on follow-ups](acknowledged-follow-up-waits-for-a-peer.md) does not help here, since it also comes after the save.
+
+**Tests.** `test_a_background_follow_up_runs_and_gives_its_keys_slot_back`. `test_a_refused_background_follow_up_leaves_its_keys_slot_free` has the reboot. It and `AFollowUpThatCannotBeAcknowledgedIsRefusedUnsaved` fail without the fix.

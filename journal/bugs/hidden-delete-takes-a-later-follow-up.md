@@ -12,7 +12,7 @@ Rank 1, fixed.
 The disks of c0 and c2 are just as after an ordinary restart with a peer away. So any rule must refuse older conversations in both cases, or spare the follow-up, which keeps erased text.
 
 **Cost.** While a majority needs a coordinator that has [restarted with a peer away](known-14-restart-with-peer-away.md), its group saves no follow-up with an earlier turn that is older, has a key, is another group's or has gone.
-Such a request gets 503 `outcome_unknown` after 3 s, and is not passed to another group. Its record stays, so it can stand in a plain `DELETE`'s way later, and a background one [keeps its key's slot](held-follow-ups-take-a-keys-slots.md). One that was acknowledged just before the restart, and had not begun, waits too.
+Such a request gets 503. At first its record stayed, and a background one [kept its key's slot](held-follow-ups-take-a-keys-slots.md). One that was acknowledged just before the restart, and had not begun, [waited too](acknowledged-follow-up-waits-for-a-peer.md).
 That lasts until the peer returns or is declared lost. Later conversations without keys go on, also through a gateway. No format or message changes, and a member of 0.13.0 vouches as before.
 
 **Not used.**

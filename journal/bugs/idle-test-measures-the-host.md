@@ -1,6 +1,6 @@
 # The test of an idle cluster measured the host
 
-Rank 3, partly fixed.
+Rank 3, fixed.
 
 **Found by** CI, which refused 0.13.1: an idle coordinator used 104 ms of processor time in 3 s, against a limit of 90.
 
@@ -18,7 +18,7 @@ Heartbeats and timers wake a coordinator about 150 times a second. Each wake-up 
 itself one byte. So the host's price for waking used up most of the limit. The test's single window also began straight after its answers, while hubs were still active and the
 store still flushed and compacted. Since 0.13.0 that flush comes within the window, and adds 2 to 4 ms.
 
-**Fix.** The system is unchanged. The test lets the cluster settle for 2 s, in which a node may use 7.5% of a core, and then takes one total over 10 s. It allows a coordinator 200 wake-ups a second and a worker 40.
+**The first fix** left the system unchanged. The test lets the cluster settle for 2 s, in which a node may use 7.5% of a core, and then takes one total over 10 s. It allows a coordinator 200 wake-ups a second and a worker 40.
 In the same window it measures what a bare wake-up costs on the host, and allows each node one and a half times that for each of its own, and 0.5% of a core, or 1% while its total is under the old limit of 3%.
 
 A first replacement waited for any idle window of 3 s, and its reviewer, a model, showed that bursts got through. Limits of 180 and of the bare cost
@@ -36,5 +36,27 @@ where 3 s could take 90, and a coordinator on a host with costly wake-ups can pa
 The limits on wake-ups and on work stay, so it is stricter than both earlier forms. On a virtual Xeon with 95 us a wake-up, coordinators used 1.5% even beside builds.
 The host in the table above would leave little room. If it fails there, cut the control lane's 140 wake-ups a second: about ten timers each wake it by themselves.
 
-**What remains.** On a virtual AMD Zen 5 host, a wake-up cost 174 us, so 151 a second take 2.6% of a core by themselves. The test failed there in three runs of three, with a coordinator at 3.1 to 3.9%.
-0.13.1 failed in both of its runs too, at 2.9 to 3.9%. The limit stays. The cure is fewer wake-ups in an idle coordinator, and that is not built.
+**It failed again.** On a virtual AMD Zen 5 host, a wake-up cost 174 us, so 151 a second take 2.6% of a core by themselves. The test failed there in three runs of three, with a coordinator at 3.1 to 3.9%.
+0.13.1 failed in both of its runs too, at 2.9 to 3.9%.
+
+**Fix.** Three changes cut the wake-ups. No period grew, so no failure is noticed later.
+
+- Eleven timers of 100 ms to 1 s each counted from their last turn, and so drifted apart. Each now falls on a multiple of its period (`next_beat`), which leaves 12 instants a second.
+- Each worker sent its write counters on a timer of its own, five times a second. It now sends them with its answer to the roll call, and by itself only after 250 ms without a call.
+- The roll was called four nodes at a time. While no stream runs, it is called 32 at a time.
+
+They were measured only together, on that Zen 5 while builds kept it busy, with old and new runs in turn. Each range covers the three coordinators:
+
+| | Before | After |
+|---|---|---|
+| 4 workers, as in the test: wake-ups a second, two runs each | 133 to 157 | 38 to 44 |
+| The same: share of a core in the first 3 s, at 91 to 129 us a wake-up | 1.4 to 2.2% | 0.9 to 1.2% |
+| 15 workers: wake-ups a second, one run each | 186 to 195 | 39 to 42 |
+| The same: share of a core | 3.0 to 3.1% | 1.1% |
+| A worker's wake-ups a second | 24 | 18 |
+
+Nodes on one host share the monotonic clock, so their heartbeats also arrive together. On separate hosts each peer has a phase of its own, which should add about 25 wake-ups a second; that is predicted, not measured.
+Beats by the wall clock would avoid that, but would have all of a busy cluster's coordinators do their chores at once.
+
+The test keeps its 3%, and now allows a coordinator 110 wake-ups a second instead of 200. In three of four seeds the simulator gives each node's clock a random phase, since one shared beat would hide orders of events.
+That found [a wrong 409](retry-gets-409-as-a-group-is-removed.md). It also showed that a unit test of keys had relied on a commit finishing by chance before a restart.

@@ -23,7 +23,7 @@ A stream that 0.7.0 saved has no digest, and neither its key nor its body. It do
 | Try the ids of the former model | Its tokenizer, template and defaults are unknown, so a miss proves nothing |
 | Hash the key with each old request | Exact, but each new keyed request would hash an hour of prompts |
 
-**Cost.** One more round trip among the coordinators before a keyed request is saved, and one more from a gateway. About 100 bytes of memory for each keyed stream, and 8 for every stream. The outages in [scaling](../../docs/scaling.md#idempotency-keys).
+**Cost.** One more round trip among the coordinators before a keyed request is saved, and one more from a gateway. About 100 bytes of memory for each keyed stream, and 8 for every stream. The outages in [scaling](../../docs/reference/scaling.md#idempotency-keys).
 
 If the model changes within `deadline_s` plus `retention_s` of the upgrade, a user whose old keys had no time gets 409 for new keys of that kind too, until then. [What 0.7.0 erased](key-that-0-7-0-erased-runs-again-under-another-model.md) is not covered.
 

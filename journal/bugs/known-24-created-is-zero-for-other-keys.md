@@ -7,7 +7,7 @@ A check by a model got 1970 from all three APIs with a version 4 UUID, the usual
 **Cause.** Two coordinators could save attempts with one key at once, and acknowledge each before the copies met. So every attempt
 had to make the same request, which could tell no time but the key's.
 
-**Fix.** Each attempt tells its own time, and the coordinators [choose one attempt](../../docs/records.md#idempotency-keys) before any is shown or computed.
+**Fix.** Each attempt tells its own time, and the coordinators [choose one attempt](../replication-without-a-leader.md#idempotency-keys) before any is shown or computed.
 The id and the seed still leave the time out. The vote is the one that a record already has for its ending: an attempt is saved together with a first
 promise, and the request goes with the highest acceptance. Nothing new is stored. A stream of an earlier release keeps its 0, since its
 request outranks an attempt that no ballot has proposed.

@@ -11,7 +11,7 @@ front of the lane, and then went to the control lane, the gateway's link and the
 
 - At most four parsed requests of each queue wait for their lanes.
 - A request takes its key's share of `max_readers_mib` for all its choices before any is submitted, or gets 429.
-- An API lane holds large requests back while its link is busy (`api/outbox.h`).
+- An API lane holds large requests back while its link is busy (`api/lane/outbox.h`).
 - A coordinator saves at most 8 MiB of new requests at once.
 
 Sharing one prompt between the choices was not tried, since each record needs its own anyway.

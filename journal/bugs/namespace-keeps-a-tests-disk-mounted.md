@@ -10,3 +10,5 @@ Rank 3, fixed.
 That was inferred, and the new test shows the mechanism.
 
 **Fix.** A test's disk is made read-only before it is unmounted. That flushes it, and holds in every namespace.
+
+**Checked** by a model that did not write the fix. The new test fails without it, and a file that was not synced is still lost with the power, so the remount hides nothing from the tests of power loss.

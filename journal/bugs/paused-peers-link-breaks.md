@@ -4,7 +4,7 @@ Rank 3, fixed.
 
 A review of the code, by a model, found that `TCP_USER_TIMEOUT` also covers a zero window. No failure was seen.
 
-**Fix.** The comment and docs/wire.md were wrong, and now say so. The behaviour stays. Every actor must survive a broken
+**Fix.** The comment and docs/internals/wire.md were wrong, and now say so. The behaviour stays. Every actor must survive a broken
 link anyway, and keeping this one would only queue up to 32 MiB for a peer that has stopped.
 
 **Test.** None, since no code changed. The cluster tests that freeze nodes cover the recovery.

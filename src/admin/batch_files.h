@@ -1,6 +1,6 @@
 #pragma once
 
-// The two files of `moehub batch`, in OpenAI's formats. See docs/batch.md.
+// The two files of `moehub batch`, in OpenAI's formats. See docs/using/batch.md.
 
 #include <filesystem>
 #include <map>

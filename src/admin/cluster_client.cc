@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "load/local_nodes.h"
 #include "node/link_setup.h"
 #include "plan/cluster_config.h"

@@ -8,7 +8,7 @@
 
 #include "admin/certificates.h"
 #include "admin/deploy/remote.h"
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "base/files.h"
 #include "node/link_setup.h"
 #include "plan/planner.h"
@@ -179,7 +179,7 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
     Result<ClusterConfig> lean = lay_out(14);
     if (!roomy || roomy->cut.kind != LayoutKind::kPerLayer) return lean;
     const bool has_rival = lean && lean->cut.kind != LayoutKind::kPerLayer;
-    return has_rival && planned_token_us(*lean, model) < planned_token_us(*roomy, model) ? lean : roomy;
+    return has_rival && (has_large_experts(model) || planned_gain(*roomy, *lean, model) > 1) ? lean : roomy;
   });
 }
 

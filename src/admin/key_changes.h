@@ -6,7 +6,7 @@
 #include <string>
 
 #include "admin/cluster_client.h"
-#include "api/keys.h"
+#include "api/keys/keys.h"
 
 namespace moehub {
 

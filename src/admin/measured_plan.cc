@@ -104,7 +104,8 @@ CoreRates measure_cores(const NodeConfig& node, const ModelConfig& model) {
 }
 
 Finding judge_cut(const ClusterConfig& config, const ModelConfig& model,
-                  const std::map<NodeId, WorkerRates>& workers, const std::string& key_prefix) {
+                  const std::map<NodeId, WorkerRates>& workers, const std::string& cluster_file,
+                  const std::string& key_prefix) {
   std::vector<std::string> measured = settings_from(config, model, workers);
   ClusterConfig present = config;
   const Result<> applied = apply_overrides(present, measured);
@@ -114,7 +115,7 @@ Finding judge_cut(const ClusterConfig& config, const ModelConfig& model,
   if (const auto planned = applied.and_then([&] { return settle_layout(best, model); }); !planned)
     return {Finding::Level::kWarning, "layout", planned.error().message};
 
-  const double gain = planned_token_us(present, model) / planned_token_us(best, model);
+  const double gain = planned_gain(present, best, model);
   if (gain < kClearGain)
     return {Finding::Level::kOk, "layout", "no other is clearly faster on these machines"};
   measured.push_back(fmt::format("{}layout={}", key_prefix, layout_name(best.cut.kind)));
@@ -124,8 +125,8 @@ Finding judge_cut(const ClusterConfig& config, const ModelConfig& model,
   return {
       Finding::Level::kWarning, "layout",
       fmt::format("another should be {:.1f} times as fast on these machines. While no node runs, change the "
-                  "file once and give it to every host: moehub plan --config cluster.toml --write --set {}",
-                  gain, fmt::join(measured, " --set "))};
+                  "file once and give it to every host: moehub plan --config {} --write --set {}",
+                  gain, cluster_file, fmt::join(measured, " --set "))};
 }
 
 }  // namespace moehub

@@ -14,8 +14,9 @@ namespace moehub {
 CoreRates measure_cores(const NodeConfig& node, const ModelConfig& model);
 
 // A warning, with the command that mends it, if another cut is clearly faster on machines like the median of
-// `workers`, which is not empty. `config` is settled.
+// `workers`, which is not empty. `config` is settled, and comes from `cluster_file`.
 Finding judge_cut(const ClusterConfig& config, const ModelConfig& model,
-                  const std::map<NodeId, WorkerRates>& workers, const std::string& key_prefix = {});
+                  const std::map<NodeId, WorkerRates>& workers, const std::string& cluster_file,
+                  const std::string& key_prefix = {});
 
 }  // namespace moehub

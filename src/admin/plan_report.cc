@@ -50,6 +50,20 @@ Json speed_of(const ClusterConfig& config, const ModelConfig& model, const Layou
           {"left_out", left_out}};
 }
 
+// The default rates are a whole, recent core's. The slowest threads that were measured had about half of
+// them. Null once the file has rates of its own.
+Json rate_on_slow_threads(ClusterConfig config, const ModelConfig& model, const Layout& layout) {
+  const Settings& settings = config.settings;
+  if (settings.core_multiply_adds_per_us != Settings().core_multiply_adds_per_us ||
+      settings.core_bytes_per_us != Settings().core_bytes_per_us) {
+    return {};
+  }
+  const std::vector<WorkerSeat> seats = seats_to_predict_for(config, model, layout);
+  for (NodeConfig& node : config.nodes) node.speed = (node.speed + 1) / 2;
+  const uint32_t streams = settings.planned_streams;
+  return streams * kSecond / predict(config, model, layout, seats, streams).token_us;
+}
+
 // What the predictions take the first group's hardware to be.
 Json assumptions_of(const ClusterConfig& config, const ModelConfig& model) {
   const Settings& settings = config.settings;
@@ -74,9 +88,9 @@ Json assumptions_of(const ClusterConfig& config, const ModelConfig& model) {
 }
 
 Json placement_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
-  const std::vector<PartNeed> needs = part_needs(layout, model, config.settings);
   Json workers = Json::array();
   for (const GroupId group : config.groups()) {
+    const std::vector<PartNeed> needs = part_needs(config, group, model, layout);
     const std::vector<WorkerSeat> seats = *place_group(config, group, model, layout);
     for (const WorkerSeat& seat : seats) {
       PartNeed sum;
@@ -94,7 +108,8 @@ Json placement_of(const ClusterConfig& config, const ModelConfig& model, const L
                          {"expert_share", 1.0 * sum.experts / (model.layers * model.experts)},
                          {"weight_bytes", sum.weight_bytes},
                          {"cache_bytes", sum.cache_bytes},
-                         {"memory_bytes", seat.memory}});
+                         {"scratch_bytes", node.memory - seat.memory},
+                         {"memory_bytes", node.memory}});
     }
   }
   return workers;
@@ -122,10 +137,17 @@ std::string describe_assumptions(const Json& report) {
   if (const std::vector<std::string> left_out = report["left_out"]; !left_out.empty())
     text += fmt::format("  that these are removed or made spares, since they would hold the others up: {}\n",
                         fmt::join(left_out, " "));
-  return text + fmt::format(
-                    "A core has core_multiply_adds_per_us={} and core_bytes_per_us={}. `moehub preflight` "
-                    "measures yours.\n",
-                    report.value("core_multiply_adds_per_us", 0), report.value("core_bytes_per_us", 0));
+  text += fmt::format(
+      "A core has core_multiply_adds_per_us={} and core_bytes_per_us={}. `moehub preflight` measures "
+      "yours.\n",
+      report.value("core_multiply_adds_per_us", 0), report.value("core_bytes_per_us", 0));
+  if (const Json& slow = report["tokens_per_second_on_slow_threads"]; !slow.is_null()) {
+    text += fmt::format(
+        "A virtual machine's threads may be half as quick. The chosen layout would then make {:.0f} tokens/s "
+        "in all.\n",
+        slow.get<double>());
+  }
+  return text;
 }
 
 void add_speed_rows(const Json& option, const char* note, std::vector<TableRow>& rows) {
@@ -153,6 +175,7 @@ Result<Json> plan_report(const ClusterConfig& config, const ModelConfig& model) 
     report["assumed"] = assumptions_of(config, model);
     report["core_multiply_adds_per_us"] = config.settings.core_multiply_adds_per_us;
     report["core_bytes_per_us"] = config.settings.core_bytes_per_us;
+    report["tokens_per_second_on_slow_threads"] = rate_on_slow_threads(chosen, model, layout);
     report["coordinator_bytes"] = coordinator_bytes(layout, model, config.settings);
     report["workers"] = placement_of(chosen, model, layout);
     for (const LayoutKind kind : {LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}) {

@@ -14,7 +14,7 @@
 #include "admin/measured_plan.h"
 #include "admin/text_table.h"
 #include "api/http/server_tls.h"
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "base/cgroup.h"
 #include "base/files.h"
 #include "base/parallel.h"
@@ -46,9 +46,10 @@ constexpr Micros kNoticeableSkew = kSecond;
 
 class Preflight {
  public:
-  explicit Preflight(NodeSpec spec) : spec_(std::move(spec)), self_(spec_.self()) {}
+  Preflight(NodeSpec spec, std::string cluster_file)
+      : spec_(std::move(spec)), cluster_file_(std::move(cluster_file)), self_(spec_.self()) {}
 
-  std::vector<Finding> run(const std::string& cluster_file, Micros wait) {
+  std::vector<Finding> run(Micros wait) {
     note("arithmetic", arithmetic_self_test(), "the self-test passes");
     note("kernel", check_kernel(), "it has the system calls that links need");
     const bool planned = check_model(wait);
@@ -62,7 +63,7 @@ class Preflight {
     check_private("secret", spec_.config.secret_file, secret.map([](const std::string&) {}));
     if (self_.role == Role::kCoordinator) {
       check_store();
-      if (const auto takeover = read_takeover(cluster_file, self_.group); !takeover)
+      if (const auto takeover = read_takeover(cluster_file_, self_.group); !takeover)
         note("takeover", takeover, "");
       check_descriptors();
       check_api_files();
@@ -315,7 +316,8 @@ class Preflight {
     workers[self_.id()] = own;
     std::erase_if(workers, [&](const auto& it) { return pool_.find(it.first) == nullptr; });
     const std::string key_prefix = has_own_cut_ ? fmt::format("group{}.", self_.group) : "";
-    if (!pool_.groups().empty()) findings_.push_back(judge_cut(pool_, spec_.model, workers, key_prefix));
+    if (!pool_.groups().empty())
+      findings_.push_back(judge_cut(pool_, spec_.model, workers, cluster_file_, key_prefix));
   }
 
   Finding judge_link(const NodeConfig& peer, const Soundings& soundings) const {
@@ -338,6 +340,7 @@ class Preflight {
   }
 
   NodeSpec spec_;
+  const std::string cluster_file_;
   const NodeConfig self_;
   ClusterConfig pool_ = pool_of(spec_.config, self_.own_group());
   const bool has_own_cut_ = pool_ != pool_of(spec_.config, std::nullopt);
@@ -353,7 +356,7 @@ Result<std::vector<Finding>> run_preflight(const std::string& cluster_file, cons
   return read_cluster_config(cluster_file)
       .and_then([&](const ClusterConfig& config) -> Result<std::vector<Finding>> {
         if (!config.find(name)) return fail(fmt::format("{} has no node called {}", cluster_file, name));
-        return Preflight({.config = config, .name = name}).run(cluster_file, wait);
+        return Preflight({.config = config, .name = name}, cluster_file).run(wait);
       });
 }
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "api/requests/token_sizes.h"
 #include "api/shapes/made_with.h"
-#include "api/token_sizes.h"
 #include "base/request.h"
 #include "model/answer_lines.h"
 #include "model/model_folder.h"

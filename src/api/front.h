@@ -5,12 +5,12 @@
 #include <mutex>
 
 #include "api/catalogue.h"
-#include "api/keyring.h"
-#include "api/metrics.h"
+#include "api/keys/keyring.h"
+#include "api/lane/queue_places.h"
+#include "api/lane/shared_room.h"
+#include "api/monitoring/metrics.h"
 #include "api/options.h"
-#include "api/queue_places.h"
 #include "api/shapes/bodies.h"
-#include "api/shared_room.h"
 
 namespace moehub {
 

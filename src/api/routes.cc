@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 #include <boost/algorithm/string/predicate.hpp>
 
-#include "api/browser_guard.h"
+#include "api/http/browser_guard.h"
 #include "api/server.h"
 
 namespace moehub {

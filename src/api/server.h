@@ -5,9 +5,9 @@
 #include <string>
 #include <unordered_map>
 
-#include "api/readers.h"
-#include "api/usage_queries.h"
-#include "api/zone_queries.h"
+#include "api/lane/readers.h"
+#include "api/monitoring/usage_queries.h"
+#include "api/monitoring/zone_queries.h"
 #include "protocol/closure.h"
 #include "protocol/status.h"
 #include "protocol/stream_list.h"

@@ -9,11 +9,11 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 
-#include "api/gatekeeper.h"
 #include "api/http/listener.h"
+#include "api/keys/gatekeeper.h"
 #include "api/keys/watch.h"
+#include "api/lane/work_queues.h"
 #include "api/server.h"
-#include "api/work_queues.h"
 
 namespace moehub {
 namespace {

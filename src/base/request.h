@@ -49,7 +49,7 @@ struct Framing {
   bool operator==(const Framing&) const = default;
 };
 
-// What few requests ask for, in the same fixed point. docs/sampling.md defines each.
+// What few requests ask for, in the same fixed point. docs/using/sampling.md defines each.
 struct Extras {
   int32_t presence_penalty = 0;
   int32_t frequency_penalty = 0;

@@ -2,7 +2,8 @@
 
 // The encoding of stored values and of most messages: an aggregate is a Protocol Buffers message whose tags
 // are its fields' places, from 1. A reader skips tags that it does not know, and a field that was not written
-// keeps its default. So fields may only be appended. docs/store.md and docs/wire.md have the rules.
+// keeps its default. So fields may only be appended. docs/internals/store.md and docs/internals/wire.md have
+// the rules.
 
 #include <bit>
 #include <cstring>

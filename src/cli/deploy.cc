@@ -35,7 +35,13 @@ void show_plan(const Goal& goal, const Survey& survey, const Plan& plan) {
   for (const auto* warnings : {&goal.warnings, &survey.warnings, &plan.warnings}) {
     for (const std::string& warning : *warnings) fmt::print("Warning: {}\n", warning);
   }
-  fmt::print("{}\n", plan.steps.empty() ? "There is nothing to do." : "The plan:");
+  if (!plan.steps.empty()) {
+    fmt::print("The plan:\n");
+  } else if (survey.hosts.empty()) {
+    fmt::print("There is no plan, since there is no host to deploy to.\n");
+  } else {
+    fmt::print("There is nothing to do{}.\n", survey.missed.empty() ? "" : " on the other hosts");
+  }
   for (size_t index = 0; index < plan.steps.size(); ++index) show_step(plan, index, /*in_full=*/true);
 }
 
@@ -69,14 +75,17 @@ Result<> follow_plan(const DeployArguments& arguments, const Goal& goal, const S
   return {};
 }
 
-Result<> deploy(DeployArguments arguments, const Goal& goal) {
+Result<> deploy(DeployArguments arguments, const Goal& goal, FormerHosts former) {
   for (const std::string& host : arguments.skipped) {
     const auto has_node = [&](const NodeConfig& node) { return node.link.host == host; };
     arguments.wishes.has_skipped_hosts |= std::ranges::any_of(goal.config.nodes, has_node);
   }
   const Ssh ssh(arguments.ssh_options);
   Survey survey = survey_hosts(goal, arguments.skipped, ssh);
-  if (!arguments.wishes.files_only) add_former_hosts(goal, arguments.skipped, ssh, survey);
+  note_former_hosts(goal, survey, former);
+  std::set<std::string> former_in_reach;
+  if (!arguments.wishes.files_only)
+    former_in_reach = add_former_hosts(goal, former, arguments.skipped, ssh, survey);
   const Result<Plan> plan = plan_steps(goal, survey, arguments.wishes);
   if (!plan) return tl::unexpected(plan.error());
   show_plan(goal, survey, *plan);
@@ -84,7 +93,14 @@ Result<> deploy(DeployArguments arguments, const Goal& goal) {
   Result<> done;
   if (!arguments.dry_run) {
     if (plan->interrupts() && !arguments.agreed) done = ask_to_go_on(arguments, goal);
+    // Before the plan replaces the last files that name them.
+    if (done) done = write_former_hosts(arguments.address.config, former);
     if (done) done = follow_plan(arguments, goal, ssh, *plan, missed);
+    // Otherwise the plan has left them their secrets.
+    if (done && missed.empty() && !arguments.wishes.has_skipped_hosts) {
+      for (const std::string& host : former_in_reach) former.erase(host);
+      done = write_former_hosts(arguments.address.config, former);
+    }
   }
   for (const auto& [host, why] : missed) {
     if (!survey.missed.contains(host)) fmt::print("Cannot deploy to {}: {}\n", host, why);
@@ -131,7 +147,9 @@ CommandAction declare(CLI::App& app) {
   app.footer("It logs in to each host with ssh, as root or as a user whose sudo needs no password.");
   return [=] {
     return read_goal(arguments->address.config, arguments->package).and_then([&](const Goal& goal) {
-      return deploy(*arguments, goal);
+      return read_former_hosts(arguments->address.config).and_then([&](FormerHosts former) {
+        return deploy(*arguments, goal, std::move(former));
+      });
     });
   };
 }

@@ -50,7 +50,7 @@ Result<> write_and_try(const ConvertedWeights& weights, const TextFiles& text, c
     fmt::print(
         stderr,
         "rounding to 4 bits moved the experts' weights by {:.1f}%, where 8 bits move them by under 1%; "
-        "docs/trained-models.md says what that costs\n",
+        "docs/operating/trained-models.md says what that costs\n",
         100 * *error);
   }
   const auto progress = once_a_second([](uint64_t done, uint64_t total) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
+#include "base/beat.h"
 
 namespace moehub {
 
@@ -14,6 +14,11 @@ class AwakeClock {
   explicit AwakeClock(const Clock& clock) : clock_(clock) {}
 
   Micros now() const { return std::min(clock_.now() - frozen_, latest_); }
+  // The now() of the lane's next beat.
+  Micros next_beat(Micros period) const {
+    const Micros awake = now();
+    return moehub::next_beat(awake + frozen_, period) - frozen_;
+  }
 
   // Call before each sleep, with the now() at which to wake. Returns that time on the lane's clock.
   Micros sleep_until(Micros awake_time) {

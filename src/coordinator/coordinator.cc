@@ -5,9 +5,10 @@
 
 #include <algorithm>
 
-#include "coordinator/erasure_questions.h"
-#include "coordinator/kept_streams.h"
-#include "coordinator/loss_commands.h"
+#include "base/beat.h"
+#include "coordinator/erasing/erasure_questions.h"
+#include "coordinator/hosting/kept_streams.h"
+#include "coordinator/upkeep/loss_commands.h"
 #include "plan/cost_model.h"
 #include "protocol/groups.h"
 
@@ -99,7 +100,7 @@ bool Coordinator::relies_on_other_groups(bool peer_has_workers) {
 }
 
 void Coordinator::assess() {
-  next_assessment_ = clock_.now() + kAssessmentInterval;
+  next_assessment_ = next_beat(clock_.now(), kAssessmentInterval);
   covered_ = membership_.missing_coverage().empty();
   draining_ = membership_.draining();
   lags_ = !membership_.lag().empty();

@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
-#include "coordinator/census_keeper.h"
-#include "coordinator/stream_service.h"
+#include "coordinator/serving/stream_service.h"
+#include "coordinator/upkeep/census_keeper.h"
 #include "membership/membership.h"
 #include "model/config.h"
 #include "plan/cluster_config.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/stream.h"
+#include "coordinator/serving/stream.h"
 #include "plan/settings.h"
 #include "plan/smoothing.h"
 #include "protocol/time_limits.h"

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <random>
 
 #include "engine/cache/checkpoint_disk.h"
 #include "engine/executor.h"
+#include "engine/tuning/model_tuning.h"
 #include "model/config.h"
 #include "plan/layout.h"
 #include "plan/settings.h"
@@ -38,6 +40,11 @@ struct EngineContext {
   uint64_t model_fingerprint = 0;
   uint32_t hubs = 1;              // the hub lanes of all the group's coordinators
   SampleTray* samples = nullptr;  // or its work is not audited
+  Tuning tuning{config, layout};
+
+  Address control_lane() const { return Address::of(transport.self().node()); }
+  // For a count that must not meet the numbers of an earlier boot.
+  uint64_t first_serial() const { return std::mt19937_64(seed)() >> 1; }
 };
 
 }  // namespace moehub

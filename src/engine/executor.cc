@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/check.h"
+
 namespace moehub {
 
 bool Job::interrupts(const Job& running) const {
@@ -13,15 +15,14 @@ bool Job::interrupts(const Job& running) const {
 void JobQueue::add(Job& job) {
   job.is_done = false;
   std::deque<Job*>& waiting = kind_of(job).waiting;
+  MOEHUB_CHECK(std::ranges::count(waiting, &job) == 0);
   waiting.insert(take_place_in(waiting, job.ranking.rank, &Job::ranking), &job);
   ++kind_of(job).unfinished;
 }
 
-Job* JobQueue::take() {
-  const bool background_first = background_credit_ > 0;
-  for (Kind* kind :
-       {&first_, background_first ? &background_ : &urgent_, background_first ? &urgent_ : &background_}) {
-    const auto found = std::ranges::find_if(kind->waiting, [this](const Job* job) { return can_run(job); });
+Job* JobQueue::take_first(std::initializer_list<Kind*> kinds, const auto& suits) {
+  for (Kind* kind : kinds) {
+    const auto found = std::ranges::find_if(kind->waiting, suits);
     if (found == kind->waiting.end()) continue;
     Job* job = *found;
     kind->waiting.erase(found);
@@ -31,20 +32,18 @@ Job* JobQueue::take() {
   return nullptr;
 }
 
+Job* JobQueue::take() {
+  const auto is_free = [this](const Job* job) { return can_run(job); };
+  return background_credit_ > 0 ? take_first({&first_, &background_, &urgent_}, is_free)
+                                : take_first({&first_, &urgent_, &background_}, is_free);
+}
+
 Job* JobQueue::take_interrupting(const Job& running) {
-  for (Kind* kind : {&first_, &urgent_}) {
-    const auto found =
-        std::ranges::find_if(kind->waiting, [&](const Job* job) { return job->interrupts(running); });
-    if (found == kind->waiting.end()) continue;
-    Job* job = *found;
-    kind->waiting.erase(found);
-    ++team_takers_;
-    return job;
-  }
-  return nullptr;
+  return take_first({&first_, &urgent_}, [&](const Job* job) { return job->interrupts(running); });
 }
 
 void JobQueue::give_back(Job& job, Micros took, bool is_done) {
+  MOEHUB_CHECK(team_takers_ >= job.takes_team && kind_of(job).unfinished > 0);
   team_takers_ -= job.takes_team;
   // Neither credit nor debt outlasts a slice or two, so that shares hold over any short time.
   if (job.is_urgent && background_.unfinished > 0) {

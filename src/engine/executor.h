@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "engine/ranks.h"
+#include "protocol/scheduling.h"
 
 namespace moehub {
 
@@ -58,13 +59,14 @@ class JobQueue {
   };
 
   Kind& kind_of(const Job& job) { return job.goes_first ? first_ : job.is_urgent ? urgent_ : background_; }
+  Job* take_first(std::initializer_list<Kind*> kinds, const auto& suits);
   bool can_run(const Job* job) const { return !job->takes_team || team_takers_ == 0; }
 
   Kind first_;
   Kind urgent_;
   Kind background_;
   uint32_t team_takers_ = 0;  // more than one only by interruptions
-  uint32_t share_ = 33;
+  uint32_t share_ = kUsualPromptShare;
   Micros background_credit_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/beat.h"
 #include "base/probe.h"
 #include "groups/chooser.h"
 #include "plan/offers.h"
@@ -266,7 +267,7 @@ Micros Gossiper::poll() {
   if (strangers_.empty() && heard_.empty()) return kNever;
   const Micros now = clock_.now();
   if (now < next_round_) return next_round_;
-  next_round_ = now + kGossipInterval;
+  next_round_ = next_beat(now, kGossipInterval);
   own_ = observe();
   if (own_.news.keys) last_keys_[home_] = {*own_.news.keys, now};
   std::erase_if(heard_, [&](const auto& entry) { return now - entry.second.seen_at > kForgetAfter; });

@@ -73,6 +73,13 @@ bool Relay::awaits_census(const Trip& trip) const {
 std::string Relay::why_out_of_reach(const Trip& trip) const {
   if (awaits_census(trip)) return kGroupsUnknown;
   const GroupNews* row = chooser_.find(trip.group());
+  // The last to be tried is often one that is down, after those that are up have refused.
+  if (row != nullptr && row->fresh() && !row->coordinators.empty()) {
+    const bool lacks_layers =
+        !row->serving && row->min_copies == 0 && (trip.has<Submit>() || trip.has<Attach>());
+    return fmt::format("each coordinator of group {} has refused or is out of reach; {}", trip.group(),
+                       lacks_layers ? "no live worker holds some of its layers" : "`moehub status` says why");
+  }
   if (row == nullptr || !row->coordinators.empty())
     return fmt::format("no coordinator of group {} can be reached from here", trip.group());
   return file_lacks_group(trip.group());
@@ -492,8 +499,13 @@ Micros Relay::poll() {
       Trip* trip = find(reader);
       if (trip == nullptr || trip->round_.control != 0) continue;
       trip->round_.tried.clear();
-      // Its whole group may have restarted, and lost its claim.
-      if (trip->rests_on_a_claim()) trip->begin_search(chooser_, now, random_());
+      // Its whole group may have restarted, and lost its claim. Or it waits for a new group, which a gateway
+      // can know from its file before any coordinator has said that it has no keys.
+      const bool waits_in_vain =
+          trip->stage() == kSearching &&
+          std::ranges::count(chooser_.groups_to_search(trip->id(), trip->unopened()->key.epoch),
+                             trip->group()) == 0;
+      if (trip->rests_on_a_claim() || waits_in_vain) trip->begin_search(chooser_, now, random_());
       send_or_strand(*trip);
     }
   }

@@ -1,7 +1,8 @@
 #pragma once
 
-// The real numbers of a latent layer's attention in the folder's form. docs/latent-attention.md lists the
-// changes. Each of these tensors depends on several of the checkpoint's, so a layer is converted at once.
+// The real numbers of a latent layer's attention in the folder's form. docs/reference/latent-attention.md
+// lists the changes. Each of these tensors depends on several of the checkpoint's, so a layer is converted at
+// once.
 
 #include <cstdint>
 #include <map>

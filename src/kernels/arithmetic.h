@@ -4,8 +4,8 @@
 
 namespace moehub {
 
-// The versions of docs/model.md and docs/arithmetic-4.md. The presets are narrow. Trained models need the
-// wide one's ranges, and 4-bit experts need products that add up a whole row.
+// The versions of docs/reference/model.md and docs/reference/arithmetic-4.md. The presets are narrow. Trained
+// models need the wide one's ranges, and 4-bit experts need products that add up a whole row.
 enum class Arithmetic : uint8_t { kNarrow = 1, kWide = 2, kWholeRow = 4 };
 
 struct Ranges {

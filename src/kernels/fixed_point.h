@@ -1,6 +1,6 @@
 #pragma once
 
-// The constants, scalar functions and tables of docs/model.md. Plain and vector kernels share them.
+// The constants, scalar functions and tables of docs/reference/model.md. Plain and vector kernels share them.
 
 #include <algorithm>
 #include <array>

@@ -34,7 +34,8 @@ constexpr uint32_t gates_in_a_run(uint32_t outputs) {
   return outputs % PackedMatrix::kPanelOutputs == 0 ? PackedMatrix::kPanelOutputs / 2 : kTile;
 }
 
-// What version 4 makes of one chunk for one query, beside its sums. docs/arithmetic-4.md defines these.
+// What version 4 makes of one chunk for one query, beside its sums. docs/reference/arithmetic-4.md defines
+// these.
 struct ChunkTotal {
   int32_t total;
   int32_t top;

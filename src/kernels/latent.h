@@ -1,6 +1,6 @@
 #pragma once
 
-// The steps of docs/latent-attention.md as obvious loops.
+// The steps of docs/reference/latent-attention.md as obvious loops.
 
 #include <cstdint>
 #include <span>

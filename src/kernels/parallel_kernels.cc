@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/divide_up.h"
 #include "base/wiping.h"
 #include "kernels/attention_parts.h"
 #include "kernels/packed_outputs.h"
@@ -27,8 +28,6 @@ constexpr size_t kTasksPerThread = 12;
 constexpr size_t kRowsInAGroup = 48;
 constexpr size_t kGroupsPerThread = 3;
 constexpr size_t kRowsInAPass = 12;
-
-constexpr size_t divide_up(size_t value, size_t parts) { return (value + parts - 1) / parts; }
 
 size_t work_of(const PackedMatrix& matrix, size_t rows) {
   return matrix.bytes() * kWorkPerByte + size_t{matrix.outputs} * matrix.inputs * rows;

@@ -1,6 +1,7 @@
 #pragma once
 
-// Parity is the XOR of some memory, so any one flipped bit changes it. docs/kernels.md says what has one.
+// Parity is the XOR of some memory, so any one flipped bit changes it. docs/internals/kernels.md says what
+// has one.
 
 #include <cstddef>
 #include <cstdint>

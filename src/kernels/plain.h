@@ -1,7 +1,7 @@
 #pragma once
 
-// Each step of docs/model.md as obvious loops. The reference is made of these, and every vector kernel is
-// tested against its twin here.
+// Each step of docs/reference/model.md as obvious loops. The reference is made of these, and every vector
+// kernel is tested against its twin here.
 
 #include <cstdint>
 #include <cstdlib>

@@ -1,6 +1,6 @@
 #pragma once
 
-// Where a worker's threads run and its weights lie. docs/threads.md gives the rules.
+// Where a worker's threads run and its weights lie. journal/one-schedule.md gives the rules.
 
 #include <cstddef>
 #include <span>

@@ -1,6 +1,7 @@
 #pragma once
 
-// Each step of docs/arithmetic-4.md as obvious loops, but for those that it shares with the wide arithmetic.
+// Each step of docs/reference/arithmetic-4.md as obvious loops, but for those that it shares with the wide
+// arithmetic.
 
 #include <cmath>
 #include <cstdint>

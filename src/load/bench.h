@@ -10,7 +10,7 @@
 
 namespace moehub {
 
-// The command line of `moehub bench`; docs/bench.md explains each.
+// The command line of `moehub bench`; docs/reference/bench.md explains each.
 struct BenchOptions {
   std::filesystem::path dir;
   bool through_gateway = false;

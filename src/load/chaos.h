@@ -10,7 +10,7 @@
 
 namespace moehub {
 
-// The command line of `moehub chaos`; docs/bench.md explains each.
+// The command line of `moehub chaos`; docs/reference/bench.md explains each.
 struct ChaosOptions {
   std::filesystem::path dir;
   std::vector<std::string> up_arguments;

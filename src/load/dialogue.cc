@@ -11,7 +11,7 @@
 
 namespace moehub {
 
-// docs/bench.md lists these for users.
+// docs/reference/bench.md lists these for users.
 struct DialogueHabits {
   // Medians, as shares of TrafficMix's prompt_tokens, max_tokens and pause.
   double system_prompt;

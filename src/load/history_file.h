@@ -1,6 +1,6 @@
 #pragma once
 
-// A history on disk, as JSON Lines; docs/bench.md has the format.
+// A history on disk, as JSON Lines; docs/reference/bench.md has the format.
 
 #include <filesystem>
 

@@ -19,7 +19,7 @@ struct BenchReport {
 };
 
 std::string report_table(const BenchReport& report);
-// One line; docs/bench.md lists the fields.
+// One line; docs/reference/bench.md lists the fields.
 std::string report_json(const BenchReport& report);
 // Adds up the reports of generators that ran at the same time.
 Result<BenchReport> merge_reports(const std::vector<std::filesystem::path>& files);

@@ -271,6 +271,8 @@ asio::awaitable<void> StreamClient::cancel(Transcript& transcript) {
     record.outcome = connection.status() == 404 ? Outcome::kNotFound : Outcome::kRefused;
   }
   transcript.exchanges.push_back(record);
+  // The loop hangs up at the run's end and on a frozen coordinator. Neither must leave the stream running.
+  if (!answered && connection.failure() == ClientConnection::Failure::kHungUp) co_await cancel(transcript);
 }
 
 void StreamClient::note_failed_connection(Exchange& record) {

@@ -8,7 +8,7 @@
 
 namespace moehub {
 
-// The status's `budget`, as docs/scheduling.md describes it.
+// The status's `budget`, as journal/one-budget.md describes it.
 inline nlohmann::ordered_json budget_json(const SchedulingState& state) {
   using Json = nlohmann::ordered_json;
   const HubLoad& hubs = state.group.hubs;

@@ -3,10 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "protocol/groups.h"
 #include "protocol/membership.h"
 
 namespace moehub {
 namespace {
+
+// While it waits for its group's time.
+constexpr Micros kDatingRetry = 100 * kMillisecond;
 
 bool has(const Convictions& convictions, const Conviction& one) {
   return std::ranges::any_of(convictions.all, [&](const Conviction& it) { return it.is_same_as(one); });
@@ -16,7 +20,7 @@ bool has(const Convictions& convictions, const Conviction& one) {
 
 ConvictionBook::ConvictionBook(const ClusterConfig& config, const ConvictionHost& host,
                                std::function<void()> drain, const Clock& clock, Transport& transport,
-                               uint64_t boot, std::function<Micros()> group_wall)
+                               uint64_t boot, GroupWall group_wall)
     : config_(config),
       host_(host),
       drain_(std::move(drain)),
@@ -37,6 +41,14 @@ void ConvictionBook::on_message(const Envelope& envelope) {
     if (!kept_.all.empty()) transport_.send(from, kept_);
     if (!own_.all.empty() && !have_saved_.contains(caller_)) transport_.send(from, own_);
   }
+  if (envelope.kind == Gossip::kKind) {
+    Convictions proved;
+    std::ranges::copy_if(kept_.all, std::back_inserter(proved.all), &Conviction::is_proved);
+    if (!proved.all.empty()) transport_.send(from, proved);
+  }
+  envelope.handle<TokensChecked>([&](const TokensChecked& checked) {
+    from.node() == self_.node() ? tell_peers(checked) : tell_hubs(checked);
+  });
   envelope.handle<Confession>([&](const Confession& confession) { on_confession(confession); });
   if (from == self_) return;
   envelope.handle<Convictions>([&](const Convictions& heard) {
@@ -65,16 +77,32 @@ void ConvictionBook::on_confession(const Confession& confession) {
 }
 
 void ConvictionBook::keep(const Convictions& heard) {
-  const size_t before = kept_.all.size();
+  bool has_changed = false;
   for (const Conviction& conviction : heard.all) {
-    if (has(kept_, conviction)) continue;
-    // Only streams from before this time are checked, so one slow clock must not decide it.
-    kept_.all.emplace_back(conviction).heard_wall =
-        std::max({clock_.wall(), group_wall_(), conviction.found_wall});
+    const auto known = std::ranges::find_if(kept_.all, std::bind_front(&Conviction::is_same_as, &conviction));
+    if (known == kept_.all.end()) {
+      kept_.all.emplace_back(conviction).is_dated = false;
+    } else if (conviction.heard_wall > known->heard_wall) {
+      known->heard_wall = conviction.heard_wall;
+    } else {
+      continue;
+    }
+    has_changed = true;
   }
-  if (kept_.all.size() == before) return;
+  if (!date() && !has_changed) return;
   host_.save(kept_);
   has_news_ = true;
+}
+
+// Streams that are made later are not checked, so no single clock may decide that time.
+bool ConvictionBook::date() {
+  const std::optional<Micros> wall = is_all_dated() ? std::nullopt : group_wall_();
+  if (!wall) return false;
+  for (Conviction& conviction : kept_.all) {
+    if (!std::exchange(conviction.is_dated, true))
+      conviction.heard_wall = std::max(conviction.heard_wall, *wall);
+  }
+  return true;
 }
 
 void ConvictionBook::tell_hubs(const auto& message) {
@@ -82,21 +110,30 @@ void ConvictionBook::tell_hubs(const auto& message) {
     transport_.send(Address::of(self_.node(), kFirstHubLane + lane), message);
 }
 
+void ConvictionBook::tell_peers(const TokensChecked& checked) {
+  for (const NodeConfig* peer : config_.coordinators(config_.find(self_.node())->group)) {
+    if (peer->id() != self_.node()) transport_.send(Address::of(peer->id()), checked);
+  }
+}
+
 // A spare's group is that of its callers.
 bool ConvictionBook::most_have_saved() const {
   const NodeConfig* member = config_.find(is_coordinator_ ? self_.node() : caller_);
-  return !have_saved_.empty() &&
-         (!member || 2 * have_saved_.size() > config_.coordinators(member->group).size());
+  if (!member) return !have_saved_.empty();
+  const std::vector<const NodeConfig*> all = config_.coordinators(member->group);
+  const auto has_saved = [this](const NodeConfig* it) { return have_saved_.contains(it->id()); };
+  return 2 * std::ranges::count_if(all, has_saved) > std::ssize(all);
 }
 
 Micros ConvictionBook::poll() {
+  if (!is_all_dated()) keep({});
   if (std::exchange(has_news_, false)) {
     tell_hubs(kept_);
     transport_.send(self_, kept_);
   }
   const auto proved = std::ranges::find_if(own_.all, &Conviction::is_proved);
   if (proved != own_.all.end() && most_have_saved()) host_.stop(*proved);
-  return kNever;
+  return is_all_dated() ? kNever : clock_.now() + kDatingRetry;
 }
 
 }  // namespace moehub

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "plan/cluster_config.h"
@@ -16,16 +18,17 @@ struct ConvictionHost {
   std::function<void(const Conviction&)> stop = [](const Conviction&) {};
 };
 
-// On every control lane, before the actors that report to others. Coordinators keep their group's
-// convictions, and tell each other and their own lanes. A node that has confessed drains, and stops once most
-// of its coordinators have saved that, since otherwise its rows could stay in use.
+// On every control lane, before the actors that report to others. Coordinators keep the convictions of every
+// group, since workers and streams move between groups, and tell each other and their own lanes. A node that
+// has confessed drains, and stops once most of its coordinators have saved that, since otherwise its rows
+// could stay in use.
 class ConvictionBook final : public Actor {
  public:
+  using GroupWall = std::function<std::optional<Micros>()>;  // none while the coordinators' clocks disagree
+
   // `config` lists transport.self(). `boot` differs at each start.
-  ConvictionBook(
-      const ClusterConfig& config, const ConvictionHost& host, std::function<void()> drain,
-      const Clock& clock, Transport& transport, uint64_t boot,
-      std::function<Micros()> group_wall = [] { return Micros{0}; });
+  ConvictionBook(const ClusterConfig& config, const ConvictionHost& host, std::function<void()> drain,
+                 const Clock& clock, Transport& transport, uint64_t boot, GroupWall group_wall = {});
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
@@ -33,13 +36,17 @@ class ConvictionBook final : public Actor {
  private:
   void on_confession(const Confession& confession);
   void keep(const Convictions& heard);
+  bool is_all_dated() const { return std::ranges::all_of(kept_.all, &Conviction::is_dated); }
+  // True if that has changed anything.
+  bool date();
   void tell_hubs(const auto& message);
+  void tell_peers(const TokensChecked& checked);
   bool most_have_saved() const;
 
   const ClusterConfig& config_;
   const ConvictionHost& host_;
   std::function<void()> drain_;
-  const std::function<Micros()> group_wall_;  // 0 if unknown
+  const GroupWall group_wall_;
   const Clock& clock_;
   Transport& transport_;
   const Address self_;

@@ -9,7 +9,10 @@ constexpr Micros kDay = 86'400 * kSecond;
 
 std::string utc(Micros wall) { return fmt::format("{:%F %T}", fmt::gmtime(std::time_t{wall / kSecond})); }
 
-std::string name_of(const Member* member) { return member ? member->config.name : "a former node"; }
+std::string name_of(NodeId node, const GroupView& view) {
+  const NodeConfig* config = view.config().find(node);
+  return config ? config->name : "a former node";
+}
 
 }  // namespace
 
@@ -26,15 +29,15 @@ std::vector<std::string> tell_of_convictions(const GroupView& view) {
   std::vector<std::string> lines;
   for (const Conviction& it : view.convictions) {
     const Member* member = view.find(it.node);
-    if (view.self().report.wall - it.heard_wall > kDay && (!member || member->live)) continue;
+    if (it.is_dated && view.self().report.wall - it.heard_wall > kDay && (!member || member->live)) continue;
     if (!it.is_proved()) {
       lines.push_back(fmt::format("{} or {} miscomputes {}, and no third holder can say which: test both",
-                                  name_of(member), name_of(view.find(it.rival)), it.work));
+                                  name_of(it.node, view), name_of(it.rival, view), it.work));
       continue;
     }
     lines.push_back(fmt::format(
-        "{} miscomputed {} and was stopped; answers that this group finished from {} to {} UTC may be wrong",
-        name_of(member), it.work, utc(it.started_wall), utc(it.found_wall)));
+        "{} miscomputed {} and was stopped; answers that were finished from {} to {} UTC may be wrong",
+        name_of(it.node, view), it.work, utc(it.started_wall), utc(std::max(it.found_wall, it.heard_wall))));
   }
   return lines;
 }

@@ -169,8 +169,8 @@ std::vector<std::string> find_pending_changes(const GroupView& view) {
   };
   if (const std::string names = names_of(view, other_keys); !names.empty()) {
     changes.push_back(
-        fmt::format("the keys file of {} differs from that of {}, so a revoked key may still work", names,
-                    view.self().config.name));
+        fmt::format("the keys file of {} differs from that of {}, so a new key may work only at some nodes",
+                    names, view.self().config.name));
   }
   versions.erase(own.version);
   for (const std::string& version : versions) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/beat.h"
 #include "base/probe.h"
 #include "groups/gossiper.h"
 #include "membership/coverage_watch.h"
@@ -33,8 +34,9 @@ constexpr Micros kCutPatience = 5 * kRollCallInterval;
 constexpr Micros kStatusLife = 100 * kMillisecond;
 // Of each roll call in the group's token rate, which so covers about a second.
 constexpr double kRateWeight = 0.2;
-// Each wake-up costs an idle node more than the calls do.
+// Each wake-up costs more than the calls do.
 constexpr size_t kCallsTogether = 4;
+constexpr size_t kIdleCallsTogether = 32;
 
 }  // namespace
 
@@ -98,7 +100,7 @@ class Membership::Impl {
 
   Micros poll() {
     const Micros now = clock.now();
-    const bool due = now >= last_tick_ + kRollCallInterval;
+    const bool due = now >= next_tick_;
     if (due) tick(now);
     judge_own_lag(now);
     publish(due);
@@ -106,8 +108,8 @@ class Membership::Impl {
     if (!queries_.empty()) answer_queries(now);
     commands_.answer(now);
     gossiper.set_draining(drain.is_on());
-    return std::min({last_tick_ + kRollCallInterval, call_the_roll(now), own_lag.next_call(), gossiper.poll(),
-                     delays.poll(), coverage.next_look()});
+    return std::min({next_tick_, call_the_roll(now), own_lag.next_call(), gossiper.poll(), delays.poll(),
+                     coverage.next_look()});
   }
 
   void set_draining(bool draining) {
@@ -201,7 +203,7 @@ class Membership::Impl {
 
   void tick(Micros now) {
     const Micros elapsed = now - std::exchange(last_tick_, now);
-    const Micros overslept = elapsed - kRollCallInterval;
+    const Micros overslept = now - std::exchange(next_tick_, next_beat(now, kRollCallInterval));
     if (overslept > view.config().settings.silence_timeout) MOEHUB_PROBE("membership.woke_from_pause");
     view.tick(now, overslept);
     if (!view.is_outreached()) reached_most_at_ = now;
@@ -210,10 +212,14 @@ class Membership::Impl {
     own_lag.tick(std::llround(ledger_.mean_gap()), now);
     note_link_faults(view, bad_links_, ledger_.mean_gap(), now);
     const uint64_t tokens = ledger_.totals().hubs.tokens;
-    const double rate =
-        static_cast<double>(tokens - std::exchange(tokens_at_tick_, tokens)) * kSecond / elapsed;
-    token_rate_ += (rate - token_rate_) * kRateWeight;
+    const uint64_t new_tokens = tokens - std::exchange(tokens_at_tick_, tokens);
+    const double rate = static_cast<double>(new_tokens) * kSecond / elapsed;
+    token_rate_ +=
+        (rate - token_rate_) * kRateWeight * std::min(elapsed, kRollCallInterval) / kRollCallInterval;
+    // A late tick leaves its round less than the interval.
+    if (called_ > 0) call_the_roll(kNever);
     called_ = 0;
+    calls_together_ = new_tokens == 0 && state.streams == 0 ? kIdleCallsTogether : kCallsTogether;
     if (now >= ballast_at_) send_ballast(now);
     if (view.self().heard) return record_self();
     // A first, unasked report makes the peers call us at once.
@@ -234,7 +240,7 @@ class Membership::Impl {
     const std::vector<Member>& members = view.members();
     for (; called_ < members.size(); ++called_) {
       const Micros due =
-          last_tick_ + kRollCallInterval / 2 * (called_ - called_ % kCallsTogether) / members.size();
+          last_tick_ + kRollCallInterval / 2 * (called_ - called_ % calls_together_) / members.size();
       if (due > now) return due;
       if (&members[called_] != &view.self()) call(members[called_]);
     }
@@ -301,9 +307,11 @@ class Membership::Impl {
   DrainCommands commands_;
   const Micros started_;
   Micros last_tick_;
+  Micros next_tick_ = started_;
   Micros reached_most_at_ = started_;
   bool is_cut_off_ = false;  // from workers that a peer reaches
   size_t called_ = 0;        // members, since the last tick
+  size_t calls_together_ = kCallsTogether;
   std::map<Lane, HubReport> lane_reports_;
   uint64_t tokens_at_tick_ = 0;
   double token_rate_ = 0;

@@ -20,11 +20,14 @@ constexpr Micros kClaimTimeout = 400 * kMillisecond;
 constexpr Micros kRestAfterAskingEverySpare = 5 * kSecond;
 constexpr uint64_t kCoordinatorSlots = 8;
 
+std::vector<PartNeed> needs_in(const GroupView& view) {
+  return part_needs(view.config(), view.group(), view.model(), view.layout());
+}
+
 // For one part, on the slowest disk that is still of use.
 Micros load_patience(const GroupView& view) {
   constexpr uint64_t kSlowBytesPerSecond = 20'000'000;
-  const std::vector<PartNeed> needs = part_needs(view.layout(), view.model(), view.config().settings);
-  const uint64_t largest = std::ranges::max(needs, {}, &PartNeed::weight_bytes).weight_bytes;
+  const uint64_t largest = std::ranges::max(needs_in(view), {}, &PartNeed::weight_bytes).weight_bytes;
   return static_cast<Micros>(20 + largest / kSlowBytesPerSecond) * kSecond;
 }
 
@@ -184,7 +187,8 @@ std::vector<WorkerSeat> Proposer::current_seats() {
     if (!counts(member)) continue;
     WorkerSeat seat = seat_for(member.config, view_.model().layers * view_.model().experts);
     seat.machine = member.failure_domain;
-    if (member.heard) seat.memory = member.report.worker.memory;
+    seat.memory = memory_for_parts(member.heard ? member.report.worker.memory : seat.memory,
+                                   member.config.threads, view_.model());
     seat.barred = member.report.worker.unloadable;
     seat.parts = intended_parts(member);
     std::erase_if(seat.parts, [&](PartId part) { return holds(seat.barred, part); });
@@ -214,7 +218,7 @@ std::vector<WorkerSeat> Proposer::set_aside(std::vector<WorkerSeat>& seats, int 
 }
 
 void Proposer::complete(std::vector<WorkerSeat>& seats, const std::vector<WorkerSeat>& aside) const {
-  const auto needs = [this] { return part_needs(view_.layout(), view_.model(), view_.config().settings); };
+  const auto needs = [this] { return needs_in(view_); };
   for (const WorkerSeat& seat : aside) {
     seats.push_back(seat);
     if (view_.find(seat.node)->config.spare && !seat.parts.empty()) continue;
@@ -246,7 +250,7 @@ void Proposer::improve(std::vector<WorkerSeat>& seats, bool settled) {
     measured_loads_ = ledger_.part_loads();
     measured_at_ = now;
   }
-  std::vector<PartNeed> needs = part_needs(view_.layout(), view_.model(), settings);
+  std::vector<PartNeed> needs = needs_in(view_);
   const bool measured = !measured_loads_.empty() && now - measured_at_ < kMeasurementLife;
   if (measured) {
     // The model's estimate, far smaller than any measurement, orders the parts that have done no work.

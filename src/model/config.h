@@ -22,7 +22,7 @@ constexpr std::array<int8_t, 16> kMxfp4Codes{0, 1, 2, 3, 4, 6, 8, 12, 0, -1, -2,
 // For experts whose inputs are not mixed. journal/arithmetic-4.md has what fewer or more would give.
 constexpr uint32_t outliers_for(uint32_t hidden) { return (hidden + 127) / 128; }
 
-// Of docs/latent-attention.md. All are 0 in a model with ordinary attention.
+// Of docs/reference/latent-attention.md. All are 0 in a model with ordinary attention.
 struct LatentSizes {
   uint32_t query = 0;      // of the latent from which a row's queries are made
   uint32_t cached = 0;     // of the latent that stands for all keys and values of a position

@@ -1,7 +1,7 @@
 #pragma once
 
 // The parts of a latent layer's two wide rows, and the small steps on them that the reference and the fast
-// path share. docs/latent-attention.md defines them.
+// path share. docs/reference/latent-attention.md defines them.
 
 #include <cstdint>
 #include <vector>

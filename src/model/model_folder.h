@@ -14,7 +14,7 @@
 
 namespace moehub {
 
-// An opened model folder (docs/model-folder.md). Cheap to copy, and thread-safe.
+// An opened model folder (docs/reference/model-folder.md). Cheap to copy, and thread-safe.
 struct ModelFolder {
   ModelConfig config;
   // Covers the configuration, tokenizer, weights and arithmetic version. A weightless folder has the same

@@ -1,6 +1,7 @@
 #pragma once
 
-// Which tensors a model has. docs/model.md and docs/arithmetic-4.md say what their numbers mean.
+// Which tensors a model has. docs/reference/model.md and docs/reference/arithmetic-4.md say what their
+// numbers mean.
 
 #include <cstddef>
 #include <cstdint>

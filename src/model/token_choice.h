@@ -1,7 +1,8 @@
 #pragma once
 
-// Biases, penalties, masks and logprobs, as docs/sampling.md defines them. They depend on nothing but the
-// logits and the stream, so a new driver needs no more than the saved tokens. Each works on any range of ids.
+// Biases, penalties, masks and logprobs, as docs/using/sampling.md defines them. They depend on nothing but
+// the logits and the stream, so a new driver needs no more than the saved tokens. Each works on any range of
+// ids.
 
 #include <cstdint>
 #include <functional>

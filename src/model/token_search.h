@@ -21,8 +21,8 @@ struct Draw {
 // For each of so many slices behind links. A trained model's likely tokens are mostly in the first.
 constexpr uint32_t most_listed_by(uint32_t slices) { return std::max(1024U, 8192 / slices); }
 
-// Finds the token and the scores that docs/model.md defines, without sorting the logits or even having them.
-// It asks the slices of the row, be there one or many:
+// Finds the token and the scores that docs/reference/model.md defines, without sorting the logits or even
+// having them. It asks the slices of the row, be there one or many:
 //   1. for their best logits, which all weights depend on, and a sketch that shows about where the cutoff is;
 //   2. for their exact masses, and their logits in a window round that place;
 //   3. which token the drawn point falls in. Only one slice is asked that.

@@ -2,7 +2,7 @@
 
 // Weights packed for the fast path. All are immutable once loaded, cheap to copy (copies share the memory)
 // and usable from any thread. Loading blocks on the source, and may run on many threads at once. Whatever
-// uses them reports a flipped bit before it returns (docs/kernels.md).
+// uses them reports a flipped bit before it returns (docs/internals/kernels.md).
 
 #include <cstddef>
 #include <cstdint>

@@ -1,6 +1,7 @@
 #pragma once
 
-// Inside a link's encryption: frames of a 32-bit body size, a 16-bit kind and the body. See docs/wire.md.
+// Inside a link's encryption: frames of a 32-bit body size, a 16-bit kind and the body. See
+// docs/internals/wire.md.
 
 #include <cstddef>
 #include <memory>

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/audit/auditor.h"
+#include "plan/part_needs.h"
 
 namespace moehub {
 namespace {
@@ -29,7 +30,8 @@ EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& tran
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
-  uint64_t bytes = HeadShare::bytes_for(model, weights.head.ids());
+  uint64_t bytes =
+      HeadShare::bytes_for(model, weights.drawing ? IdRange{0, model.vocabulary} : weights.head.ids());
   for (const LayerWeights& layer : weights.layers) bytes += LayerWeights::bytes_for(model, layer.layer(), 1);
   for (const ExpertWeights& experts : weights.experts)
     bytes += ExpertWeights::bytes_for(model, experts.count());
@@ -37,7 +39,8 @@ uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
 }
 
 uint64_t memory_beyond(const NodeSpec& spec, uint64_t weight_bytes) {
-  return spec.self().memory - std::min(spec.self().memory, weight_bytes);
+  const uint64_t memory = memory_for_parts(spec.self().memory, spec.self().threads, spec.model);
+  return memory - std::min(memory, weight_bytes);
 }
 
 // A few workers of each group are enough, and a thousand would keep its coordinators busy.
@@ -157,6 +160,8 @@ ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& tran
                    seed_for(spec, transport, 2), spec.takeover, spec.newest_format),
       book_(
           spec.config, spec.convictions, [this] { membership_.drain(); }, clock, transport, spec.seed,
-          [this] { return coordinator_.streams().replica().wall(); }) {}
+          [&replica = coordinator_.streams().replica()] {
+            return replica.health().time_unknown ? std::nullopt : std::optional(replica.wall());
+          }) {}
 
 }  // namespace moehub

@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
-#include "engine/tuning.h"
+#include "engine/tuning/model_tuning.h"
 #include "node/trial_pass.h"
 
 namespace moehub {
@@ -77,7 +77,7 @@ Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   });
   // Each loading thread's arena would otherwise keep its read buffers.
   malloc_trim(0);
-  if (loaded && is_paced(config(), layout_))
+  if (loaded && Tuning(config(), layout_).is_paced)
     (*loaded)->trial_expert_ns = run_trial_pass(config(), **loaded, compute_threads_);
   return loaded;
 }

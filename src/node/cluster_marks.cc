@@ -5,7 +5,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "base/files.h"
 
 namespace moehub {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "base/files.h"
 #include "node/roles.h"
 

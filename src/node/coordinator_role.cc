@@ -6,7 +6,7 @@
 #include "api/service.h"
 #include "base/files.h"
 #include "base/parallel.h"
-#include "coordinator/usage_desk.h"
+#include "coordinator/upkeep/usage_desk.h"
 #include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"

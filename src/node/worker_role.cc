@@ -1,7 +1,7 @@
 #include <future>
 #include <optional>
 
-#include "api/monitor.h"
+#include "api/monitoring/monitor.h"
 #include "base/probe.h"
 #include "base/wiping.h"
 #include "kernels/topology.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-// The one TOML file that describes a cluster; docs/configuration.md lists its keys.
+// The one TOML file that describes a cluster; docs/reference/configuration.md lists its keys.
 
 #include <cstdint>
 #include <optional>

@@ -289,13 +289,18 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
     prediction.bottleneck = bottleneck(prediction.wire_us, hubs, workers);
   }
   prediction.token_us = high;
-  // A prompt's pieces follow each other through the spans.
+  // A prompt's pieces follow each other through the spans, a few at a time. They share their threads with
+  // streams for as much of the time as a stream waits for the others.
+  double lone_us = prediction.wire_us;
+  for (const Server& server : network.servers) lone_us += server.token_us(0);
+  const double contested = std::max(0.0, 1 - lone_us / high);
+  const double spans = layout.spans.size();
   const double prompt = planned_prompt_rows(config.settings, model);
   const double pieces = std::ceil(prompt / prompt_rows_in_a_pass(model));
   const double row_us = part_work_us(costs_of(config.settings), {.spans = {{0, model.layers}}}, 0, model) /
                         cores_of(*config.find(seats.front().node));
-  prediction.first_token_us =
-      high + prompt * row_us * (pieces + layout.spans.size() - 1) / (pieces * layout.spans.size());
+  prediction.first_token_us = high * std::ceil(pieces / (spans + 2)) +
+                              (1 + contested) * prompt * row_us * (pieces + spans - 1) / (pieces * spans);
   return prediction;
 }
 

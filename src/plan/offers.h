@@ -41,8 +41,8 @@ struct NameMap {
 // While the top-level model is out of service, the default model is the one that has this name of its.
 std::string top_level_name(const ClusterConfig& config, const OwnNames& own);
 
-// The one rule for where names lead, for nodes and commands alike; docs/several-models.md states it. `own`
-// must have the top-level model, and every one with workers.
+// The one rule for where names lead, for nodes and commands alike; docs/operating/several-models.md states
+// it. `own` must have the top-level model, and every one with workers.
 NameMap names_in(const ClusterConfig& config, const OwnNames& own);
 
 // Changes whenever a name may go to another model. It does not depend on where the folders lie.

@@ -8,8 +8,6 @@
 
 #include "base/check.h"
 #include "model/head_share.h"
-#include "model/span_cache.h"
-#include "model/weights.h"
 #include "plan/cost_model.h"
 
 namespace moehub {
@@ -17,13 +15,10 @@ namespace {
 
 // A finer cut must promise this much more speed: the cost model is not sharper than that.
 constexpr double kWorthwhileGain = 1.05;
+// A shorter p99 gap is not worth a usual gap that is over this many times as long.
+constexpr double kMostSlowdown = 1.5;
 // Past the coarsest cuts that fit, finer ones only add round trips.
 constexpr uint32_t kCutsCompared = 6;
-// Unless they keep in step, the runners of a mixed layout stay few, since each has links to every shard's
-// holders.
-constexpr uint32_t kMixedSpanCopies = 4;
-// Owners can even out a loss among three holders. More would only take memory and time to load.
-constexpr uint32_t kMostCopiesInStep = 3;
 constexpr uint32_t kLayersInAMixedSpan = 8;
 constexpr uint32_t kMostShardsInALayer = 32;
 
@@ -112,6 +107,7 @@ std::vector<WorkerSeat> empty_seats(const ClusterConfig& config, GroupId group, 
   std::vector<WorkerSeat> seats;
   for (const NodeConfig* worker : config.workers(group)) {
     seats.push_back(seat_for(*worker, model.layers * model.experts));
+    seats.back().memory = memory_for_parts(worker->memory, worker->threads, model);
     seats.back().machine = config.failure_domain(*worker, group);
   }
   return seats;
@@ -124,8 +120,10 @@ struct Shortfall {
 
 Shortfall coordinators_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
                                  const Layout& layout) {
-  const uint64_t hub_bytes = coordinator_bytes(layout, model, config.settings);
   for (const NodeConfig* node : config.coordinators(group)) {
+    const uint64_t hub_bytes =
+        coordinator_bytes(layout, model, config.settings) +
+        (layout.kind == LayoutKind::kPerLayer ? scratch_bytes(model, node->threads) : 0);
     if (node->memory >= hub_bytes) continue;
     const uint64_t bytes = hub_bytes - node->memory;
     return {bytes, fmt::format("coordinator {} is short of {} bytes of memory: the {} layout needs {} there",
@@ -137,7 +135,7 @@ Shortfall coordinators_shortfall(const ClusterConfig& config, GroupId group, con
 // Places the required copies in `seats`.
 Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
                          const Layout& layout, Moves moves, std::vector<WorkerSeat>& seats) {
-  const std::vector<PartNeed> needs = part_needs(layout, model, config.settings);
+  const std::vector<PartNeed> needs = part_needs(config, group, model, layout);
   const std::vector<uint32_t> missing = place_required_copies(needs, seats, moves);
   uint64_t bytes = 0;
   for (PartId part = 0; part < needs.size(); ++part) bytes += missing[part] * needs[part].bytes();
@@ -151,50 +149,78 @@ Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const Model
                   layout_name(layout.kind))};
 }
 
-// Lower is better. With large experts a piece of a prompt can take several times as long as a token, so the
-// slowest gaps count.
-double badness_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
+// At the planned load, in the first group.
+struct Gaps {
+  double usual_us = 0;
+  // With large experts a piece of a prompt can take several times as long as a token, so the slowest count.
+  double judged_us = 0;
+};
+
+Gaps gaps_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
   const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
   const Prediction planned = predict(config, model, layout, seats, config.settings.planned_streams);
-  return has_large_experts(model) ? planned.slow_token_us : planned.token_us;
+  return {planned.token_us, has_large_experts(model) ? planned.slow_token_us : planned.token_us};
 }
 
-// The predicted fastest cut that fits every group, or else the smallest shortfall.
-Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model, Moves moves) {
+// The cuts of one kind that fit every group, coarsest first. Lowers `least` to the smallest shortfall.
+std::vector<Cut> cuts_that_fit(const ClusterConfig& config, const ModelConfig& model, LayoutKind kind,
+                               Moves moves, Shortfall& least) {
   const std::vector<GroupId> groups = config.groups();
-  std::optional<Cut> best;
-  double best_us = std::numeric_limits<double>::infinity();
-  Shortfall least{std::numeric_limits<uint64_t>::max()};
-  for (const LayoutKind kind : {LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}) {
-    if (config.cut.kind.value_or(kind) != kind) continue;
-    uint32_t compared = 0;
-    const std::vector<Cut> cuts =
-        candidate_cuts(config.cut, kind, model, config.workers(groups.front()).size());
-    for (const Cut& cut : cuts) {
-      const Layout layout = make_layout(cut, model);
-      Shortfall shortfall;
-      for (size_t i = 0; i < groups.size() && shortfall.bytes == 0; ++i) {
-        std::vector<WorkerSeat> seats = empty_seats(config, groups[i], model);
-        shortfall = find_shortfall(config, groups[i], model, layout, moves, seats);
-      }
-      if (shortfall.bytes > 0) {
-        // per-layer keeps every cache at one coordinator, which is no advice for those who did not ask for
-        // it.
-        const bool is_advice = config.cut.kind || kind != LayoutKind::kPerLayer;
-        if (is_advice && shortfall.bytes < least.bytes) least = shortfall;
-        continue;
-      }
-      if (config.cut.kind && cuts.size() == 1) return cut;
-      const double token_us = badness_of(config, model, layout);
-      if (token_us * kWorthwhileGain < best_us) {
-        best = cut;
-        best_us = token_us;
-      }
-      if (++compared == kCutsCompared) break;
+  std::vector<Cut> fitting;
+  for (const Cut& cut : candidate_cuts(config.cut, kind, model, config.workers(groups.front()).size())) {
+    const Layout layout = make_layout(cut, model);
+    Shortfall shortfall;
+    for (size_t i = 0; i < groups.size() && shortfall.bytes == 0; ++i) {
+      std::vector<WorkerSeat> seats = empty_seats(config, groups[i], model);
+      shortfall = find_shortfall(config, groups[i], model, layout, moves, seats);
     }
+    // per-layer keeps every cache at one coordinator, which is no advice for those who did not ask for it.
+    const bool is_advice = config.cut.kind || kind != LayoutKind::kPerLayer;
+    if (is_advice && shortfall.bytes > 0 && shortfall.bytes < least.bytes) least = shortfall;
+    if (shortfall.bytes == 0) fitting.push_back(cut);
+    if (fitting.size() == kCutsCompared) break;
   }
-  if (!best) return fail(least.message);
-  return *best;
+  return fitting;
+}
+
+Cut best_of(const std::vector<Cut>& cuts, const ClusterConfig& config, const ModelConfig& model) {
+  if (cuts.size() == 1) return cuts.front();
+  std::vector<Gaps> gaps;
+  gaps.reserve(cuts.size());
+  for (const Cut& cut : cuts) gaps.push_back(gaps_of(config, model, make_layout(cut, model)));
+  const double slowest_us = kMostSlowdown * std::ranges::min(gaps, {}, &Gaps::usual_us).usual_us;
+  Cut best;
+  double best_us = std::numeric_limits<double>::infinity();
+  for (size_t i = 0; i < cuts.size(); ++i) {
+    if (gaps[i].usual_us > slowest_us || gaps[i].judged_us * kWorthwhileGain >= best_us) continue;
+    best = cuts[i];
+    best_us = gaps[i].judged_us;
+  }
+  return best;
+}
+
+// With large experts some kinds make a lone stream slower, and gain too little for it.
+bool is_last_resort(LayoutKind kind, const ClusterConfig& config, const ModelConfig& model) {
+  if (!has_large_experts(model)) return false;
+  // per-layer could gain only by computing on the coordinators' cores, which also serve the clients and save
+  // every token. A single worker has nobody to share its reading with.
+  return kind == LayoutKind::kPerLayer ||
+         (kind == LayoutKind::kMixed && config.workers(config.groups().front()).size() == 1);
+}
+
+// The best cut that fits every group, or else the smallest shortfall.
+Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model, Moves moves) {
+  Shortfall least{std::numeric_limits<uint64_t>::max()};
+  for (const bool last_resorts : {false, true}) {
+    std::vector<Cut> cuts;
+    for (const LayoutKind kind : {LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}) {
+      if (config.cut.kind.value_or(kind) != kind || is_last_resort(kind, config, model) != last_resorts)
+        continue;
+      std::ranges::copy(cuts_that_fit(config, model, kind, moves, least), std::back_inserter(cuts));
+    }
+    if (!cuts.empty()) return best_of(cuts, config, model);
+  }
+  return fail(least.message);
 }
 
 // With two copies on a plain ring, only two neighbours can take a dead or busy worker's experts.
@@ -284,72 +310,20 @@ Layout make_layout(const Cut& cut, const ModelConfig& model) {
   return layout;
 }
 
-std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model, const Settings& settings) {
-  const uint32_t context = std::min(settings.planned_context, model.context_limit);
-  const std::vector<std::vector<PartId>> shards = shards_by_layer(layout);
-  std::vector<PartNeed> needs;
-  for (PartId part = 0; part < layout.part_count(); ++part) {
-    PartNeed need{.load = part_work_us(costs_of(settings), layout, part, model),
-                  .min_copies = settings.min_copies,
-                  .max_copies = std::numeric_limits<uint32_t>::max()};
-    if (!layout.is_span(part)) {
-      const Shard& shard = layout.shard(part);
-      need.weight_bytes = shard.layer_count * ExpertWeights::bytes_for(model, shard.expert_count);
-      need.experts = shard.layer_count * shard.expert_count;
-      if (layout.in_step) {
-        need.team = layout.span_of(shard.first_layer);
-        const std::vector<PartId>& in_layer = shards[shard.first_layer];
-        const size_t index = std::ranges::find(in_layer, part) - in_layer.begin();
-        need.ring_place = (index + 0.5) / in_layer.size();
-        need.ring_width = 1.0 / in_layer.size();
-        need.ring_turns = shard.first_layer;
-        need.max_copies = std::max(kMostCopiesInStep, settings.min_copies);
-      }
-    } else {
-      const Span& span = layout.spans[part];
-      need.weight_bytes = LayerWeights::bytes_for(model, span.first_layer, span.layer_count);
-      if (layout.splits_head)
-        need.weight_bytes += HeadShare::bytes_for(model, HeadShare::ids_of(model, part, layout.spans.size()));
-      const auto lease = [&](uint32_t positions) {
-        return SpanCache::bytes_for(model, span.first_layer, span.layer_count, positions);
-      };
-      // However few streams are planned, the longest request must fit on each runner.
-      const uint32_t runners =
-          layout.kind == LayoutKind::kPerLayer ? hub_lanes_for(settings, layout.kind, model) : 1;
-      need.cache_bytes =
-          std::max(settings.planned_streams * lease(context), runners * lease(model.context_limit));
-      if (layout.kind == LayoutKind::kSpans) {
-        need.weight_bytes += span.layer_count * ExpertWeights::bytes_for(model, model.experts);
-        need.experts = span.layer_count * model.experts;
-      } else if (layout.kind == LayoutKind::kMixed) {
-        if (layout.in_step) need.team = part;
-        if (!layout.in_step) need.max_copies = std::max(kMixedSpanCopies, settings.min_copies);
-      } else {
-        need.min_copies = need.max_copies = 0;
-      }
-    }
-    needs.push_back(need);
-  }
-  return needs;
-}
-
-uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const Settings& settings) {
-  const bool runs_the_span = layout.kind == LayoutKind::kPerLayer;
-  return HeadWeights::bytes_for(model, layout.splits_head) +
-         (runs_the_span ? part_needs(layout, model, settings)[0].bytes() : 0);
-}
-
 Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,
                                             const ModelConfig& model, const Layout& layout) {
   std::vector<WorkerSeat> seats = empty_seats(config, group, model);
   const Shortfall shortfall = find_shortfall(config, group, model, layout, Moves::kAny, seats);
   if (shortfall.bytes > 0) return fail(shortfall.message);
-  place_extra_copies(part_needs(layout, model, config.settings), seats);
+  place_extra_copies(part_needs(config, group, model, layout), seats);
   return seats;
 }
 
-double planned_token_us(const ClusterConfig& config, const ModelConfig& model) {
-  return badness_of(config, model, make_layout(config.cut, model));
+double planned_gain(const ClusterConfig& from, const ClusterConfig& to, const ModelConfig& model) {
+  const Gaps before = gaps_of(from, model, make_layout(from.cut, model));
+  const Gaps after = gaps_of(to, model, make_layout(to.cut, model));
+  const double in_rate = before.usual_us / after.usual_us;
+  return std::max(in_rate, 1 / in_rate) > kMostSlowdown ? in_rate : before.judged_us / after.judged_us;
 }
 
 Share stand_in_expert_share(const ModelConfig& model, uint32_t workers) {

@@ -11,6 +11,7 @@
 #include "model/config.h"
 #include "plan/cluster_config.h"
 #include "plan/layout.h"
+#include "plan/part_needs.h"
 #include "plan/placement.h"
 
 namespace moehub {
@@ -27,18 +28,13 @@ uint32_t most_spans(const ModelConfig& model);
 // `cut` leaves nothing open.
 Layout make_layout(const Cut& cut, const ModelConfig& model);
 
-std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model, const Settings& settings);
-
-// The weights and planned caches that each coordinator holds.
-uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const Settings& settings);
-
 // Where a group's parts go when all its workers start empty, or the shortfall.
 Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,
                                             const ModelConfig& model, const Layout& layout);
 
-// The predicted time between a stream's tokens in the first group, by which cuts are compared. The cut must
-// fit.
-double planned_token_us(const ClusterConfig& config, const ModelConfig& model);
+// How many times better the cut of `to` should be, judged as settle_layout() judges: by the gap between a
+// stream's tokens in the first group. Both cuts must fit.
+double planned_gain(const ClusterConfig& from, const ClusterConfig& to, const ModelConfig& model);
 
 // A cap for workers that stand in for small machines: 10/48 of the experts in whole layers, or as much more
 // as a group of `workers` needs to hold two copies.

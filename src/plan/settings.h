@@ -6,7 +6,7 @@
 #include "base/clock.h"
 
 // The cluster file's [settings] table: name, default, least, most. One line here adds a setting; describe it
-// in docs/configuration.md too. A DURATION is written in seconds, under its name plus "_s".
+// in docs/reference/configuration.md too. A DURATION is written in seconds, under its name plus "_s".
 // clang-format off
 #define MOEHUB_SETTINGS(COUNT, DURATION)                                                               \
   /* Threads of each coordinator. 0 hub lanes leaves the number to the planner. */                     \

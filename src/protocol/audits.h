@@ -1,6 +1,6 @@
 #pragma once
 
-// Holders repeat samples of each other's work, to find a machine that miscomputes (docs/audits.md).
+// Holders repeat samples of each other's work, to find a machine that miscomputes (docs/operating/audits.md).
 
 #include <cstdint>
 #include <optional>

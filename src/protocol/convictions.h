@@ -1,8 +1,9 @@
 #pragma once
 
-// What a group does about a machine that has miscomputed (docs/audits.md).
+// What a cluster does about a machine that has miscomputed (docs/operating/audits.md).
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,8 @@ struct Conviction {
   std::string work;
   Micros started_wall = 0;  // of that process
   Micros found_wall = 0;
-  Micros heard_wall = 0;  // by the coordinator that keeps this copy
+  Micros heard_wall = 0;  // the latest time at which a coordinator is known to have heard of it
+  bool is_dated = false;  // that counts the coordinator that keeps this copy, whose group has known the time
 
   bool is_proved() const { return rival == 0; }
   bool is_same_as(const Conviction& other) const {
@@ -39,18 +41,32 @@ struct Convictions {
   bool wants_answer = false;
 };
 
+// From a hub, through the control lanes, to the hubs of its group's other coordinators. Otherwise each change
+// of a stream's driver would begin its check again.
+struct TokensChecked {
+  static constexpr MessageKind kKind = 0x05e2;
+  struct Stream {
+    StreamId id;
+    uint32_t count = 0;  // its first tokens, which have been made in that era
+    uint64_t digest = 0;
+    std::optional<Micros> differed_for;  // since the next one first came out otherwise
+  };
+  uint64_t era = 0;
+  std::vector<Stream> streams;
+};
+
 // Each conviction begins an era. Hubs mix its number into the names of caches and blocks, so that no row of
 // an earlier era is found again, in any runner's memory or on any disk.
 struct CacheEra {
   uint64_t number = 0;
-  Micros began_wall = 0;
+  Micros began_wall = 0;  // no stream that was made later has rows of an earlier one
 
   static CacheEra after(const Convictions& convictions) {
     CacheEra era;
     for (const Conviction& conviction : convictions.all) {
       if (!conviction.is_proved()) continue;
       era.number += conviction.boot | 1;
-      era.began_wall = std::max(era.began_wall, conviction.heard_wall);
+      era.began_wall = std::max(era.began_wall, conviction.is_dated ? conviction.heard_wall : kNever);
     }
     return era;
   }

@@ -3,7 +3,7 @@
 // In step every layer waits for the runner with the most rows, so a *crew* of runners shares each slice of a
 // prompt. Its *lead* is the stream's primary, and the others are *aides*. Each takes a run of the positions
 // through all layers, and sends the others their keys and values. Whatever goes wrong, the lead computes that
-// slice again. See docs/full-model.md.
+// slice again. See docs/internals/round.md.
 
 #include <cstdint>
 #include <vector>

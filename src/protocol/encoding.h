@@ -1,7 +1,7 @@
 #pragma once
 
-// How a message becomes bytes. Neighbouring releases serve together, so docs/wire.md limits how one may
-// change.
+// How a message becomes bytes. Neighbouring releases serve together, so docs/internals/wire.md limits how one
+// may change.
 
 #include <concepts>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Speculative decoding: see docs/speculation.md.
+// Speculative decoding: see docs/using/speculation.md.
 
 #include <cstdint>
 #include <vector>

@@ -55,7 +55,11 @@ Micros Laggards::quickest(const std::vector<Verdict>& holders, Measure measure) 
 bool Laggards::judge_all() {
   judged_version_ = delays_.version();
   readings_.clear();
-  for (const Address peer : peers_) readings_.push_back(delays_.read(peer));
+  for (const Address peer : peers_) {
+    Reading& reading = readings_.emplace_back(delays_.read(peer));
+    // When all links slow down, one's echoes come first, and the others must not seem quick until theirs do.
+    reading.lately = std::max(reading.lately, delays_.awaited_for(peer));
+  }
   // Nobody is held to less, or a holder on this very machine would get all the work.
   const Micros usual = delays_.usual(peers_, &Reading::as_a_rule).value_or(0);
   const Micros usual_at_worst = delays_.usual(peers_, &Reading::at_worst).value_or(0);

@@ -1,7 +1,7 @@
 #pragma once
 
-// The rows of a group's ledger, and the messages that spread them; docs/ledger.md explains both. The messages
-// are sent in sessions, like those of protocol/records.h.
+// The rows of a group's ledger, and the messages that spread them; journal/ledger.md explains both.
+// The messages are sent in sessions, like those of protocol/records.h.
 
 #include <compare>
 #include <cstdint>

@@ -25,6 +25,12 @@ LinkDelays::Reading LinkDelays::read(Address peer) const {
           std::max(link.delay.second_longest(), link.delay.latest()), link.silence};
 }
 
+Micros LinkDelays::awaited_for(Address peer) const {
+  const auto found = links_.find(peer);
+  if (found == links_.end() || found->second.unanswered == 0) return 0;
+  return clock_.now() - found->second.awaited_since;
+}
+
 std::optional<Micros> LinkDelays::usual(std::span<const Address> peers, Measure measure) const {
   std::vector<Micros> known;
   for (const Address peer : peers) {

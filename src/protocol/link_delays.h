@@ -49,6 +49,8 @@ class LinkDelays final : public Actor {
   Reading read(Address peer) const;
   // The steady round trip, or 0.
   Micros of(Address peer) const { return read(peer).steady; }
+  // The age of its oldest probe without an echo, or 0. That echo's sample will be longer still.
+  Micros awaited_for(Address peer) const;
   // The lower quartile of those that are known: the delay of this site, and not of this machine.
   std::optional<Micros> usual(std::span<const Address> peers, Measure measure) const;
   // Whether the link between two other lanes is far slower than their links to this one, as `from` last told

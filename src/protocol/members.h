@@ -1,6 +1,6 @@
 #pragma once
 
-// What the coordinators of one group tell each other about themselves; docs/records.md explains it.
+// What the coordinators of one group tell each other about themselves; docs/internals/records.md explains it.
 
 #include <cstdint>
 #include <optional>

@@ -1,7 +1,7 @@
 #pragma once
 
-// Between the control lanes of one group's coordinators; docs/records.md explains the protocol. Every message
-// but MemberStatus is preceded by the 64-bit session that its receiver gave to its sender.
+// Between the control lanes of one group's coordinators; docs/internals/records.md explains the protocol.
+// Every message but MemberStatus is preceded by the 64-bit session that its receiver gave to its sender.
 
 #include <algorithm>
 #include <cstdint>
@@ -203,6 +203,7 @@ struct RecordQuestion {
   bool may_be_older = false;   // so the receiver says that it lacks it only if it cannot have forgotten it
   bool rests_on_time = false;  // in an answer: that erasure would not count if the sender's time fell back
   Micros copies_from_wall = kNever;  // the request copies a stream that was created then
+  std::vector<StreamId> sources;     // of that request, which the receiver must be able to acknowledge
 };
 
 // Answered by DiskReports, unless the receiver cannot be trusted to say. A question with a number may be

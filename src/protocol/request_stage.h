@@ -1,8 +1,8 @@
 #pragma once
 
 // The one state machine of a request, from its parsing to its last byte. Its API lane keeps the stage in a
-// Trip. While that says kSent or kReading, a coordinator keeps it too, in a Reader. docs/requests.md has the
-// picture.
+// Trip. While that says kSent or kReading, a coordinator keeps it too, in a Reader.
+// journal/request-stages.md has the picture.
 
 #include <algorithm>
 #include <cstdint>

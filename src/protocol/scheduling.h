@@ -1,7 +1,8 @@
 #pragma once
 
 // Hubs tell their coordinator what they compute, the coordinators of a group tell each other, and each gives
-// its hubs their part of the group's budget. A lost message is mended by the next. See docs/scheduling.md.
+// its hubs their part of the group's budget. A lost message is mended by the next. See
+// docs/internals/scheduling.md.
 
 #include <array>
 #include <cstdint>

@@ -36,7 +36,7 @@ struct StatusQuery {
 //  "running_streams": 400, "waiting_streams": 0, "queued_requests": 0 (for admission, here alone),
 //  "guest_streams": 0 (of other groups, computed here), "streams_away": 0 (the reverse),
 //  "unfinished_streams": {"16 digits": 3} | null (saved here, by model, parked ones too),
-//  "budget": {...} | null (see docs/scheduling.md),
+//  "budget": {...} | null (see journal/one-budget.md),
 //  "nodes": [{"name": "w0", "role": "worker" | "coordinator", "machine": "m1", "site": "north" | null,
 //             "url": "..." | null,
 //             "spare": false, "state": "up" | "loading" | "draining" | "drained" | "failed" | "down",

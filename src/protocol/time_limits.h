@@ -1,6 +1,7 @@
 #pragma once
 
-// The time limits of a request that more than one node or lane goes by. docs/requests.md has them all.
+// The time limits of a request that more than one node or lane goes by. journal/request-stages.md has them
+// all.
 
 #include "base/clock.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // Between a stream's keeper, which is the coordinator that drives and saves it, and its host in another
-// group, whose hubs compute it as a guest. See docs/guests.md.
+// group, whose hubs compute it as a guest. See journal/guests.md.
 
 #include <cstdint>
 

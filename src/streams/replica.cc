@@ -89,7 +89,8 @@ class Replica::Parts final : private RecordTable::Observer {
             driver,
             record.active_at,
             record.dropped,
-            progress.wanted != Finish::kNone && !record.sealed() && !lacking,
+            (progress.wanted != Finish::kNone && !record.sealed() && !lacking) ||
+                (record.diverged && !record.ended()),
             lacking};
   }
 

@@ -148,9 +148,9 @@ struct ReplicaHealth {
   uint32_t format = 0;  // of its store, once that has been read
 };
 
-// One coordinator's share of the group's stream records; docs/records.md has the protocol. It lives on the
-// control lane and retries everything by itself. Calls only queue work, so poll() must follow them before the
-// lane sleeps. It polls the store.
+// One coordinator's share of the group's stream records; docs/internals/records.md has the protocol. It lives
+// on the control lane and retries everything by itself. Calls only queue work, so poll() must follow them
+// before the lane sleeps. It polls the store.
 class Replica : public Actor {
  public:
   // `seed` must differ at each start. The references must outlive the replica, and nobody else may poll

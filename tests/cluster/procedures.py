@@ -1,4 +1,4 @@
-"""Runs the commands of a page under docs/ as written, with every host being this machine."""
+"""Runs the commands of a page in docs/operating as written, with every host being this machine."""
 
 import os
 import re
@@ -45,7 +45,7 @@ SIGNALS["disable --now"] = SIGNALS["stop"]
 
 def commands_of(page, section=None):
     """The text of each shell block."""
-    text = (REPOSITORY / "docs" / page).read_text()
+    text = (REPOSITORY / "docs/operating" / page).read_text()
     if section:
         text = text.split(f"\n## {section}\n")[1].partition("\n## ")[0]
     return re.findall(r"```sh\n(.*?) *```", text, flags=re.S)

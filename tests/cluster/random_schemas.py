@@ -1,4 +1,4 @@
-"""Seeded random JSON schemas, within what docs/schemas.md supports."""
+"""Seeded random JSON schemas, within what docs/using/schemas.md supports."""
 
 import json
 

@@ -9,11 +9,17 @@
 
 #include "base/check.h"
 #include "text/answer_parts.h"
-
+#include "text/custom_input.h"
 #include "text/utf8.h"
 
 namespace moehub {
 namespace {
+
+void check_as_custom_input(const std::string& text) {
+  const std::string input = CustomInput().read(text);
+  MOEHUB_CHECK(valid_utf8(input) == input);
+  MOEHUB_CHECK(CustomInput().read(arguments_for_input(text)) == text);
+}
 
 void check_answer(CallSyntax calls, uint8_t choice, AnswerFormat::Slips slips, std::string_view answer) {
   AnswerFormat format{calls, (choice & 8) != 0, static_cast<AnswerFormat::Start>(choice / 16 % 3),
@@ -70,5 +76,6 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     moehub::check_answer(static_cast<moehub::CallSyntax>(static_cast<uint8_t>(data[0]) % 5), data[0], slips,
                          {data + 1, size - 1});
   moehub::check_answer(moehub::CallSyntax::kXml, data[0], kAwaited, {data + 1, size - 1});
+  moehub::check_as_custom_input(moehub::valid_utf8({data + 1, size - 1}));
   return 0;
 }

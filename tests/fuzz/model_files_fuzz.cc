@@ -9,6 +9,7 @@
 #include "model/manifest.h"
 #include "model/presets.h"
 #include "model/safetensors.h"
+#include "supply/packed_description.h"
 #include "support/temp_dir.h"
 
 namespace moehub {
@@ -27,6 +28,15 @@ void check_manifest(std::string_view text) {
   if (!manifest) return;
   MOEHUB_CHECK(manifest_from_json(manifest_to_json(*manifest)).value().fingerprint(config) ==
                manifest->fingerprint(config));
+}
+
+// As a peer sends it.
+void check_description(ByteView packed) {
+  const Result<ModelDescription> description = describe_files("model", unpack(packed));
+  if (!description) return;
+  MOEHUB_CHECK(describe_files("model", unpack(pack(description->files))).value().fingerprint ==
+               description->fingerprint);
+  for (const auto& [name, contents] : description->files) MOEHUB_CHECK(name.find('/') == name.npos);
 }
 
 void check_safetensors(std::string_view header) {
@@ -51,6 +61,7 @@ void check_safetensors(std::string_view header) {
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   moehub::check_config({data, size});
   moehub::check_manifest({data, size});
+  moehub::check_description({reinterpret_cast<const uint8_t*>(data), size});
   moehub::check_safetensors({data, size});
   return 0;
 }

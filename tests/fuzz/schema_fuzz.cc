@@ -35,10 +35,9 @@ std::vector<Token> random_answer(const Demands& demands, const AnswerFormat& for
   return {};
 }
 
-void check_as_pairs(const jinja::Value& schema, const Tokenizer& tokenizer, std::mt19937& dice) {
+void check_as_bare_values(const jinja::Value& schema, AnswerFormat format, const Tokenizer& tokenizer,
+                          std::mt19937& dice) {
   const jinja::Value tool = jinja::Fields{{"function", jinja::Fields{{"name", "f"}, {"parameters", schema}}}};
-  // Token 0 has no text.
-  AnswerFormat format{.calls = CallSyntax::kPairs, .markers = {{0, "</arg_value>"}}};
   const Demands demands{.tools = {{"f", {"tools", schema}}}, .needs_call = true};
   add_parameter_types({tool}, demands, format);
   const std::vector<Token> answer = random_answer(demands, format, tokenizer, dice);
@@ -61,7 +60,10 @@ void check_schema(std::string_view text) {
   const std::vector<Token> answer =
       random_answer({.text = Demands::Schema{"schema", schema}}, {}, *tokenizer, dice);
   MOEHUB_CHECK(answer.empty() || nlohmann::json::accept(tokenizer->decode(answer)));
-  check_as_pairs(schema, *tokenizer, dice);
+  // Token 0 has no text.
+  check_as_bare_values(schema, {.calls = CallSyntax::kPairs, .markers = {{0, "</arg_value>"}}}, *tokenizer,
+                       dice);
+  check_as_bare_values(schema, {.calls = CallSyntax::kXml}, *tokenizer, dice);
 }
 
 }  // namespace

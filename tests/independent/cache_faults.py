@@ -31,6 +31,7 @@ CACHE_FAULTS = (
 )
 ERASURE_LIMIT_S = 300
 MARK_BYTES = 64  # several rows, since one row of the first layer depends on its token alone
+LATENT_MARK_BYTES = 800  # its rows are longer
 
 
 class CacheFaults(Faults):
@@ -82,6 +83,8 @@ class CacheFaults(Faults):
 
     async def plant_documents(self, count: int) -> None:
         """In an idle cluster, whatever is new on the disks is the latest prompt's. That needs no format."""
+        is_latent = "latent_size" in Path(self.cluster.model, "config.json").read_text()
+        size = LATENT_MARK_BYTES if is_latent else MARK_BYTES
         for _ in range(count):
             before, marks = self.on_disks(), set()
             stream = await self.ask_about(self.users.prompts.ids(520))
@@ -89,9 +92,7 @@ class CacheFaults(Faults):
                 while not marks:
                     await asyncio.sleep(1)
                     after = self.on_disks()
-                    pieces = (
-                        after[at : at + MARK_BYTES] for at in range(0, len(after), len(after) // 200 + 1)
-                    )
+                    pieces = (after[at : at + size] for at in range(0, len(after), len(after) // 200 + 1))
                     marks = {p for p in pieces if len(set(p)) > MARK_BYTES * 0.6 and p not in before}
             self.documents.append((stream, marks))
 

@@ -1,4 +1,4 @@
-"""The promises of docs/caches.md. The rule on `cached_tokens` is in usage_rules.py."""
+"""The promises of docs/internals/caches.md. The rule on `cached_tokens` is in usage_rules.py."""
 
 from .cache_faults import ERASURE_LIMIT_S
 from .history import History

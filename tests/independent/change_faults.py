@@ -1,4 +1,4 @@
-"""The steps of docs/changing-the-model.md, which should go unnoticed, and faults in the middle of them."""
+"""The steps of docs/operating/changing-the-model.md, which should go unnoticed, and faults amid them."""
 
 import asyncio
 import os

@@ -7,6 +7,7 @@ import itertools
 import json
 import os
 import random
+import shutil
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -14,7 +15,7 @@ from pathlib import Path
 from .damage import HARMS, damage, files_in
 from .history import reach
 from .nodes import Node, until
-from .prompts import RESPONSES
+from .prompts import COMPLETIONS, RESPONSES
 from .reading import COMPLETE, read
 from .record import Exchange, Period
 from .users import Stream, Users
@@ -270,6 +271,19 @@ class Faults:
         """Every worker restarts at once, so every stream must be computed again from its prompt."""
         await self.strike(self.cluster.workers, "dead")
 
+    async def forced_replay(self) -> None:
+        """A long answer is under way when every cache is lost, on disk too."""
+        prompts, nodes = self.users.prompts, list(self.cluster.nodes.values())
+        request = prompts.request(COMPLETIONS, endless=True)
+        request.body |= {"prompt": prompts.ids(1100), "max_tokens": 300}
+        async with asyncio.timeout(2 * self.patience_s):
+            stream, _ = await self.users.post(request, 1)
+            await self.strike(nodes, "dead")
+            for folder in (folder for node in nodes for folder in list(node.data_dir.glob("checkpoints*"))):
+                shutil.rmtree(folder)
+            await self.heal()
+            await self.users.follow(stream, 0, 100)
+
     async def long_outage(self) -> None:
         """Outlasts the stall timeout, so that readers are owed an error."""
         if self.rng.random() < 0.5:
@@ -392,6 +406,35 @@ class Faults:
                 if other.fault and self.rng.random() < 0.35:
                     other.revive()
             await asyncio.sleep(self.rng.uniform(0, 0.25))
+
+    async def frozen_team(self) -> None:
+        """Every stream turns to the one worker that is left, and then the others return with its rows."""
+        workers = self.cluster.workers
+        await self.freeze_for(self.rng.choice([0.5, 1.5]), self.rng.sample(workers, len(workers) - 1))
+
+    async def overlapping_faults(self) -> None:
+        """Several nodes, each struck in its own way and for its own time. Then all is quiet for a while."""
+        rng, cluster = self.rng, self.cluster
+
+        async def blow(node: Node, kind: str, seconds: float) -> None:
+            if kind == "cut":
+                node.cut_off(["nodes"])
+            else:
+                node.strike("dead" if kind == "wiped" else kind)
+            await asyncio.sleep(seconds)
+            if kind == "wiped" and node in cluster.workers and await until(node.exited, self.patience_s):
+                node.lose_disk(roll_back=False)
+            node.revive()
+
+        async with asyncio.TaskGroup() as blows:
+            for _ in range(rng.randint(3, 7)):
+                role = cluster.workers if rng.random() < 0.7 else cluster.coordinators
+                kind = rng.choice(["dead", "dead", "wiped", "frozen", "frozen", "draining", "cut", "cut"])
+                seconds = rng.choice([0.02, 0.1, 0.3, 1, 2, 4, 7]) * rng.uniform(0.7, 1.2)
+                for node in rng.sample(role, rng.choice([1, 1, 1, 1, 2, 2, 3, len(role)])):
+                    if not node.fault:
+                        blows.create_task(blow(node, kind, seconds))
+                await asyncio.sleep(0.01 + rng.expovariate(1.5))
 
     @unnoticed
     async def drain(self) -> None:

@@ -1,4 +1,4 @@
-"""What docs/api.md promises about erasing a turn that has follow-ups."""
+"""What docs/using/api.md promises about erasing a turn that has follow-ups."""
 
 from collections import defaultdict
 from math import inf

@@ -1,4 +1,4 @@
-"""The promises of docs/keys.md."""
+"""The promises of docs/operating/keys.md."""
 
 import json
 from itertools import pairwise

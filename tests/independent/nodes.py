@@ -16,6 +16,8 @@ from pathlib import Path
 
 from .record import Period, Record
 
+SIGNALS = {"dead": signal.SIGKILL, "frozen": signal.SIGSTOP, "draining": signal.SIGTERM}
+
 
 async def until(condition: Callable[[], object], patience_s: float) -> bool:
     limit = time.monotonic() + patience_s
@@ -35,12 +37,14 @@ def add_key(program: Path, folder: Path, name: str, *terms: str) -> str:
 
 
 def environment_with(pages: Path) -> dict[str, str]:
-    return os.environ | {"MOEHUB_RUNTIME_DIR": str(pages)}
+    """Without core dumps, only root could flip a bit in a node's memory."""
+    return os.environ | {"MOEHUB_RUNTIME_DIR": str(pages), "MOEHUB_ALLOW_CORE_DUMPS": "1"}
 
 
 class Node:
     def __init__(self, entry: dict, record: Record, program: Path, pages: Path):
         self.name, self.argv, self.url = entry["name"], [program, *entry["argv"][1:]], entry.get("url")
+        self.metrics_url = self.url or entry.get("metrics_url")
         self.data_dir, self.log = Path(entry["data_dir"]), Path(entry["log"])
         self.carriers: dict[str, list[subprocess.Popen]] = {"nodes": [], "gateway": []}  # see links.py
         self.old_copy = self.data_dir.with_suffix(".old")
@@ -89,11 +93,15 @@ class Node:
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(self.handle, number)
 
-    def strike(self, kind: str) -> None:
+    def strike(self, kind: str, number: int | None = None) -> None:
         self.note_crash()
         if not self.exited():
             self._enter(kind)
-            self._signal({"dead": signal.SIGKILL, "frozen": signal.SIGSTOP, "draining": signal.SIGTERM}[kind])
+            self._signal(number or SIGNALS[kind])
+
+    def doom(self) -> None:
+        """It may exit from now on, and revive() restarts it in any case."""
+        self._enter("dead")
 
     def cut_off(self, sides: list[str]) -> None:
         self._enter("cut")
@@ -228,3 +236,5 @@ async def running_cluster(first: Path, program: Path, folder: Path, options: lis
         yield cluster
         for node in cluster.processes:
             node.note_crash()
+            if b"broken invariant" in node.log.read_bytes():  # a blow may have hidden that exit
+                record.periods.append(Period("crashed", time.monotonic(), node=node.name))

@@ -46,9 +46,13 @@ async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
 
 
 def reference_answers(program: Path, model: Path, requests: dict[str, dict]) -> dict[str, dict]:
-    lines = "".join(json.dumps(request) + "\n" for request in requests.values())
-    output = subprocess.check_output([program, "reference", "--model", model], input=lines.encode())
-    return dict(zip(requests, map(json.loads, output.splitlines()), strict=True))
+    lines = {stream: json.dumps(request) + "\n" for stream, request in requests.items()}
+    distinct = list(dict.fromkeys(lines.values()))
+    output = subprocess.check_output(
+        [program, "reference", "--model", model], input="".join(distinct).encode()
+    )
+    answers = dict(zip(distinct, map(json.loads, output.splitlines()), strict=True))
+    return {stream: answers[line] for stream, line in lines.items()}
 
 
 def split_by_model(record: Record, requests: dict[str, dict]) -> dict[str, dict[str, dict]]:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from .reading import PROMPT_PATHS, Token
 
 COMPLETIONS, CHAT, RESPONSES = PROMPT_PATHS
+END_TOKEN = 2
 WORDS = ["revenue", "fell", "in", "the", "third", "quarter", "naïve", "東京", "🙂", "\n", '"', "data:", "12%"]
 STOPS = ["t s", "ea", "n th", "ou", " the ", "t  ", "\ufffd"]  # some straddle tokens, some only nearly match
 ADJUSTMENTS = {
@@ -62,6 +63,7 @@ class Prompts:
             dict, ...
         ] = ()  # of FORMAT, CHOICE and CALL. With any come more kinds of draws
         self.models: tuple[str, ...] = ()
+        self.repeats = False  # whether most answers wander among a few tokens, and so can be guessed
         self.shared_ids = self.ids(longest_prompt)
         self.shared_text = self.text(150)
 
@@ -103,6 +105,8 @@ class Prompts:
             body["model"] = rng.choice([None, *self.models, *self.models])
         if self.constraints:
             self._vary_draws(path, body, endless)
+        if self.repeats and rng.random() < 0.8:
+            self._narrow_draws(path, body)
         text = rng.choice(["", self.shared_text]) + self.text(rng.randint(1, 12))
         if path == COMPLETIONS:
             body["prompt"] = text if rng.random() < 0.3 else self._token_prompt()
@@ -127,6 +131,15 @@ class Prompts:
             and path in ((CHAT,) if constraint is CALL else (CHAT, COMPLETIONS))
         ):
             body |= constraint | {"ignore_eos": False, "stop": None}
+
+    def _narrow_draws(self, path: str, body: dict) -> None:
+        """The rarer tokens spoil guesses, and the end token or a stop string may fall in mid-guess."""
+        rng = self.rng
+        usual, *rare = self.ids(rng.randint(1, 4))
+        biases = {token: rng.randint(93, 99) for token in rare} | {END_TOKEN: rng.choice([0, 94]), usual: 100}
+        body["logit_bias"] = {str(token): bias for token, bias in biases.items()}
+        if path == COMPLETIONS:
+            body["logprobs"] = rng.choice([None, 1, 5])
 
     def key(self) -> str:
         """An Idempotency-Key: any text, or a UUID of version 4 or 7. Some clients' clocks are a day slow."""

@@ -1,4 +1,4 @@
-"""The promises of docs/scheduling.md about a key's line."""
+"""The promises of docs/internals/scheduling.md about a key's line."""
 
 from itertools import pairwise
 

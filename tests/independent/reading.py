@@ -1,4 +1,4 @@
-"""What an exchange means, by docs/api.md."""
+"""What an exchange means, by docs/using/api.md."""
 
 import json
 from dataclasses import dataclass, field, replace

@@ -53,6 +53,19 @@ class Exchange:
 
 
 @dataclass
+class Command:
+    """One of an admin's, with `name` "streams", "cancel" or "trace"."""
+
+    name: str
+    start: float
+    end: float
+    status: int | None  # None if it had to be killed
+    output: str
+    complaint: str = ""
+    stream: str | None = None  # the one that it was about
+
+
+@dataclass
 class Period:
     """A time for which a node was "dead", "frozen", "draining" or "cut", or the cluster was in one of these:
 
@@ -77,6 +90,7 @@ class Period:
     starved                  flex or queued requests still waited, long after everybody else had left
     unstarted                the cluster file has a new group, which does not serve yet
     removed                  the coordinator `node` has been taken out of the cluster file
+    wrong-weights            the model folder of `node` had the file `note`, with other contents
     crashed                  `node` exited unasked
     """
 
@@ -105,9 +119,15 @@ class Record:
     answers: dict = field(default_factory=dict)  # stream id -> the output of `moehub reference`
     groups: dict = field(default_factory=dict)  # coordinator -> its group
     must_judge: list[str] = field(default_factory=list)  # the rules that the trial is meant for
+    commands: list[Command] = field(default_factory=list)
+    mechanisms: dict = field(default_factory=dict)  # how often each ran, see mechanisms.py
+    must_run: list[str] = field(default_factory=list)  # those that the trial is meant for
 
     def periods_of(self, *kinds: str, node: str | None = None) -> list[Period]:
         return [p for p in self.periods if p.kind in kinds and node in (None, p.node)]
+
+    def count(self, mechanism: str, times: int = 1) -> None:
+        self.mechanisms[mechanism] = self.mechanisms.get(mechanism, 0) + times
 
     def save(self, path: Path) -> None:
         path.write_bytes(gzip.compress(json.dumps(self, default=vars).encode(), compresslevel=1))
@@ -117,4 +137,5 @@ class Record:
         record = Record(**json.loads(gzip.decompress(path.read_bytes())))
         record.exchanges = [Exchange(**fields) for fields in record.exchanges]
         record.periods = [Period(**fields) for fields in record.periods]
+        record.commands = [Command(**fields) for fields in record.commands]
         return record

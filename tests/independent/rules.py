@@ -7,6 +7,7 @@ from itertools import pairwise
 
 from .cache_rules import reused, wiped
 from .calls import calls
+from .command_rules import commands
 from .follow_up_rules import follow_ups
 from .history import ARRIVAL_S, STATUS_OF_CODE, History, group_of, reach, watched_s
 from .key_rules import limits, revoked
@@ -453,6 +454,12 @@ def no_crash(history: History):
         yield f"{period.node} had exited unasked by {period.start:.3f}"
 
 
+def fetched(history: History):
+    """A file that a node has fetched gets its name only with the model's own contents."""
+    for period in history.record.periods_of("wrong-weights"):
+        yield f"{period.node} had a wrong {period.note} at {period.start:.3f}"
+
+
 RULES = (
     order,
     reference,
@@ -479,6 +486,8 @@ RULES = (
     refusals,
     ownership,
     no_crash,
+    fetched,
+    commands,
     usage,
     cached,
     reused,

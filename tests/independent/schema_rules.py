@@ -1,4 +1,4 @@
-"""The promise of docs/tools.md that a constrained answer fits its schema."""
+"""The promise of docs/using/tools.md that a constrained answer fits its schema."""
 
 import json
 

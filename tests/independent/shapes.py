@@ -1,4 +1,4 @@
-"""Models and layouts that nobody tuned the engine to, within the limits of docs/model.md."""
+"""Models and layouts that nobody tuned the engine to, within the limits of docs/reference/model.md."""
 
 import random
 from dataclasses import replace

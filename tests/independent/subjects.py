@@ -47,6 +47,9 @@ SUBJECTS = {
     "priority": lambda h: sum(bool(r.tokens) for r in h.by_user[RANKED]) > 2,
     "follow_ups": lambda h: {200, 404} <= _statuses(h, "family"),
     "limits": lambda h: 429 in _statuses(h, "slow") and 200 in _statuses(h, "narrow"),
+    "commands": lambda h: (
+        {c.name for c in h.record.commands if c.status == 0} == {"streams", "cancel", "trace"}
+    ),
     "revoked": lambda h: any(
         r.exchange.sent > p.start for p in h.record.periods_of("revoked") for r in h.by_user[p.note]
     ),
@@ -54,7 +57,10 @@ SUBJECTS = {
 
 
 def exercised(history: History):
-    """Each rule that the trial is meant for had something to judge."""
+    """Each rule that the trial is meant for had something to judge, and each mechanism ran."""
+    yield from (
+        f"{name} never ran" for name in history.record.must_run if not history.record.mechanisms.get(name)
+    )
     yield from (
         f"`{rule}` judged nothing" for rule in history.record.must_judge if not SUBJECTS[rule](history)
     )

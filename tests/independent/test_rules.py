@@ -2,7 +2,7 @@
 
 import pytest
 
-from .record import Exchange, Period, Record
+from .record import Command, Exchange, Period, Record
 from .rules import RULES, History, violations
 from .stories import IDS, chunk, data, exchange
 from .test_cache_rules import CASES
@@ -211,6 +211,9 @@ DOCTORINGS = [
     ("refusals", "unreadable", lambda s: s.reread("id: 1\n" + chunk(0))),
     ("ownership", "stranger", lambda s: s.add("GET", "/v1/streams/0000s", 20, [chunk(0)], stranger=True)),
     ("no_crash", "exited", lambda s: s.during("crashed", 20, node="w0")),
+    ("fetched", "wrong", lambda s: s.during("wrong-weights", 20, node="w0")),
+    ("commands", "hung", lambda s: s.record.commands.append(Command("trace", 20, 80, None, ""))),
+    ("exercised", "never ran", lambda s: s.record.must_run.append("accepted_tokens")),
 ]
 
 

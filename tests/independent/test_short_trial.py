@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from .catalogue import IN_STEP, ONE_STAGE
 from .rules import History, violations
 from .tenants import MAX_STREAMS
 from .trial import Trial
@@ -93,3 +94,19 @@ def test_shared_rows_stay_right_and_private_and_leave_with_their_streams(tmp_pat
     assert_no_violation(record, tmp_path)
     assert record.periods_of("rows-kept")
     assert any(cached for r in History(record).readings if r.exchange.user for _, cached in r.prompts)
+
+
+def test_guesses_in_step_hold_while_an_admin_lists_cancels_and_traces(tmp_path):
+    trial = replace(
+        SHORT,
+        options=f"{ONE_STAGE} --rtt-ms 2",
+        shape=IN_STEP["shape"],
+        users=4,
+        longest_answer=40,
+        repeats=True,
+        regulars=("watched", "tracing"),
+        faults=("one_worker", "succession", "storm"),
+    )
+    record = trial.run(PROGRAM, tmp_path, seed=1)
+    assert_no_violation(record, tmp_path)
+    assert {command.name for command in record.commands} == {"streams", "cancel", "trace"}

@@ -15,6 +15,7 @@ from .change_faults import MODELS, ChangeFaults
 from .dialogues import Dialogues
 from .faults import FAULTS, Faults
 from .links import Links
+from .mechanisms import watch_mechanisms
 from .nodes import running_cluster, until
 from .oracle import reference_answers, reference_requests, split_by_model
 from .place_faults import PlaceFaults
@@ -22,9 +23,11 @@ from .prompts import CALL, Prompts, Request
 from .reading import read_choices
 from .record import Period, Record
 from .recorder import Recorder
+from .regulars import Regulars
 from .tenants import Tenants
 from .upgrade_faults import UpgradeFaults
 from .users import Stream, Users
+from .weight_faults import WeightFaults
 
 # Each second is another date. The reference gets the prompt of the stream's `created`, by way of `now`.
 DATED_TEMPLATE = (
@@ -39,7 +42,7 @@ TOOLS_TEMPLATE = (
 )
 
 
-class AllFaults(ChangeFaults, PlaceFaults, UpgradeFaults):
+class AllFaults(ChangeFaults, PlaceFaults, UpgradeFaults, WeightFaults):
     pass
 
 
@@ -69,6 +72,9 @@ class Trial:
     carries_workers: bool = False  # whether workers' links can be cut and slowed too
     reboots: bool = False  # whether a node that starts again has lost its page, as after a reboot
     has_models: bool = False  # whether the groups take those of change_faults.py in turn
+    repeats: bool = False  # whether answers repeat themselves
+    regulars: tuple[str, ...] = ()  # the habits of further users, from regulars.py
+    mechanisms: tuple[str, ...] = ()  # of mechanisms.py, which must have run
     successor: Path | None = None  # the release to which upgrades go
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
     referee: Path | None = None  # a release that only gives the reference's answers
@@ -92,6 +98,7 @@ class Trial:
         record = Record(
             settings, self.slack_s, self.patience_s, must_judge=self._purposes() if seconds else []
         )
+        record.must_run = list(self.mechanisms)
         model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
         for name, own in (split_by_model(record, requests) if self.has_models else {model: requests}).items():
             record.answers |= reference_answers(self.earlier or self.referee or program, folder / name, own)
@@ -110,6 +117,7 @@ class Trial:
             "cached": self.talkers or self.tenants,
             "queues": self.waiters,
             "priority": self.waiters >= 8,
+            "commands": "watched" in self.regulars,
             "follow_ups limits revoked": self.tenants,
         }
         return [rule for names, is_meant in rules.items() if is_meant for rule in names.split()]
@@ -132,7 +140,7 @@ class Trial:
             urls = {node.name: node.url for node in cluster.entrances + cluster.gateways}
             rng = random.Random(f"users {seed}")
             prompts = Prompts(rng, self.longest_prompt, self.longest_answer, adjusts=not self.earlier)
-            prompts.constraints = self.constraints
+            prompts.constraints, prompts.repeats = self.constraints, self.repeats
             users = Users(cluster, Recorder(record, urls, cluster.key, cluster.strangers_key), prompts, rng)
             faults = AllFaults(users, random.Random(f"faults {seed}"), self.patience_s)
             cleanup.callback(asyncio.create_task(self._note_own_stalls(record)).cancel)
@@ -143,6 +151,10 @@ class Trial:
             habits = tenants.move_in() if self.tenants else [tenants.auditing] * (not self.earlier)
             dialogues = Dialogues(users, random.Random(f"dialogues {seed}"))
             talks = dialogues.move_in(self.talkers, self.waiters, 4 * (CALL in self.constraints))
+            regulars = Regulars(users, random.Random(f"regulars {seed}"), folder)
+            talks += regulars.move_in(self.regulars)
+            if self.mechanisms:
+                await cleanup.enter_async_context(watch_mechanisms(cluster))
             for node, name in zip(cluster.nodes.values(), itertools.cycle(self.instruction_sets)):
                 node.environment["MOEHUB_ISA"] = name
             for node in cluster.entrances:
@@ -152,6 +164,8 @@ class Trial:
                 carried = list(cluster.nodes.values()) if self.carries_workers else cluster.entrances
                 Links(cluster, cluster.config, cleanup).reroute(carried)
                 await faults.heal()
+            if "emptied_worker" in self.faults:
+                await faults.part_the_folders()
             if {"erased_rows", "lost_workers"} <= set(self.faults):
                 await faults.plant_documents_abroad(1)
             elif "erased_rows" in self.faults or "expired_rows" in self.opening:

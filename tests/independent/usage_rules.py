@@ -1,4 +1,4 @@
-"""The promises of docs/usage.md, and those about `cached_tokens`."""
+"""The promises of docs/operating/usage.md, and those about `cached_tokens`."""
 
 import json
 import os

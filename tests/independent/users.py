@@ -1,4 +1,4 @@
-"""The clients: each habit is one way to use a stream. All but the SDK's resume as docs/api.md says."""
+"""The clients: each habit is one way to use a stream. All but the SDK's resume as docs/using/api.md says."""
 
 import asyncio
 import random

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "api/erase_steps.h"
+#include "api/erasing/erase_steps.h"
 #include "api/keys/counter.h"
 #include "base/probe.h"
 #include "protocol/gateway.h"

@@ -5,8 +5,8 @@
 #include <map>
 #include <memory>
 
-#include "api/deletion.h"
-#include "api/readers.h"
+#include "api/erasing/deletion.h"
+#include "api/lane/readers.h"
 #include "sim/cluster.h"
 #include "sim/own_group_only.h"
 

@@ -10,6 +10,11 @@ namespace {
 // In which it spoils something. Each has several samples.
 constexpr uint32_t kMostBursts = 100;
 constexpr uint32_t kMostIdleBursts = 10;
+// Too rare for those, so that some computations come through and others do not.
+constexpr uint32_t kRarely = 60;
+constexpr Micros kNewsLimit = 10 * kSecond;
+// Of a stream once the cores are mended: one that was spoiled and two that agree, for each of two drivers.
+constexpr size_t kMostComputations = 6;
 
 std::vector<SampleKind> kinds_of_work(const Layout& layout) {
   std::vector kinds{SampleKind::kLayer};
@@ -23,113 +28,204 @@ std::vector<SampleKind> kinds_of_work(const Layout& layout) {
 
 BadCore::BadCore(SimCluster& cluster, bool is_there)
     : cluster_(cluster), dice_(is_there ? cluster.dice.bits() : 0) {
-  cluster.observers.emplace_back([this](Address, const Envelope& envelope) { on_sent(envelope); });
+  cluster.observers.emplace_back(std::bind_front(&BadCore::on_sent, this));
   if (!is_there) return;
-  const Layout& layout = cluster.scenario.layout;
-  const std::vector<SampleKind> kinds = kinds_of_work(layout);
-  kind_ = dice_.pick(kinds);
-  one_in_ = dice_.pick({0, 1, 3});
-  const bool is_at_a_hub = layout.kind == LayoutKind::kPerLayer && kind_ == SampleKind::kLayer;
-  std::vector<SimNode*> candidates = is_at_a_hub ? cluster.coordinators : cluster.workers_of(kHomeGroup);
-  // Another group may claim it.
-  std::erase_if(candidates, [&](const SimNode* it) { return cluster.scenario.config.find(it->name)->spare; });
-  node_ = dice_.pick(candidates);
-  cluster.note("{} spoils work of kind {}, one batch in {}", node_->name, static_cast<int>(kind_), one_in_);
   cluster.has_spoiled_rows = true;
   cluster.miscompute = [](TokenMade&) {};
-  node_->tampering = [this](SampleKind kind, uint32_t batches, size_t rows, const auto& output_of) {
-    if (kind == kind_ && !is_mended_) spoil(batches, rows, output_of);
+  const Layout& layout = cluster.scenario.layout;
+  const bool has_layers_at_hubs = layout.kind == LayoutKind::kPerLayer;
+  const std::vector<SampleKind> kinds = kinds_of_work(layout);
+  const SampleKind kind = dice_.pick(kinds);
+  SimNode& first =
+      *dice_.pick(has_layers_at_hubs && kind == SampleKind::kLayer ? cluster.coordinators : cluster.workers);
+  add_core({.node = first, .kind = kind, .one_in = dice_.pick({0U, 1U, 3U})});
+  if (!dice_.one_in(3)) return;
+  std::vector<SimNode*> others = cluster.workers_of(first.group);
+  std::erase(others, &first);
+  const bool spoils_experts = has_layers_at_hubs || (!layout.shards.empty() && dice_.one_in(2));
+  add_core({.node = *dice_.pick(others),
+            .kind = spoils_experts ? SampleKind::kExperts : SampleKind::kLayer,
+            .one_in = dice_.pick({3U, kRarely}),
+            .never_errs_alike = true,
+            .awaits_a_conviction = !dice_.one_in(3)});
+}
+
+void BadCore::add_core(Core added) {
+  Core& core = cores_.emplace_back(added);
+  cluster_.note("{} spoils work of kind {}, one batch in {}", core.node.name, static_cast<int>(core.kind),
+                core.one_in);
+  core.node.tampering = [this, &core](SampleKind kind, uint32_t batches, size_t rows, const auto& output_of) {
+    if (kind == core.kind && !core.is_mended && (!core.awaits_a_conviction || !era_began_at_.empty()))
+      spoil(core, batches, rows, output_of);
   };
-  node_->convictions.stop = [this](const Conviction&) {
-    if (!std::exchange(is_stopped_, true)) cluster_.network.after(0, [this] { replace_the_machine(); });
+  core.node.convictions.stop = [this, &core](const Conviction&) {
+    if (!std::exchange(core.is_stopped, true))
+      cluster_.network.after(0, [this, &core] { replace_the_machine(core); });
   };
 }
 
-void BadCore::spoil(uint32_t batches, size_t rows, const std::function<ByteView(size_t)>& output_of) {
-  if (one_in_ > 0 && dice_.between(1, one_in_) > batches) return;
+void BadCore::spoil(Core& core, uint32_t batches, size_t rows,
+                    const std::function<ByteView(size_t)>& output_of) {
+  if (core.one_in > 0 && dice_.between(1, core.one_in) > batches) return;
   MOEHUB_PROBE("fault.batch_spoiled");
-  has_spoiled_ = true;
-  const size_t only = dice_.between(0, rows - 1);
-  for (size_t row = 0; row < rows; ++row) {
-    if (one_in_ == 0 || row == only) spoil_row(kind_, output_of(row), one_in_ == 0 ? 0 : dice_.bits());
+  if (!core.has_confessed()) core.spoiled_at = cluster_.network.now();
+  if (core.one_in == 0) {
+    for (size_t row = 0; row < rows; ++row) spoil_row(core.kind, output_of(row), 0);
+    return;
   }
+  const ByteView output = output_of(dice_.between(0, rows - 1));
+  for (int flips = core.never_errs_alike ? 15 : 1; flips > 0; --flips)
+    spoil_row(core.kind, output, dice_.bits());
 }
 
 // It comes back with the disk that it had.
-void BadCore::replace_the_machine() {
+void BadCore::replace_the_machine(Core& core) {
   MOEHUB_PROBE("sim.bad_core_stopped");
-  cluster_.crash(*node_);
-  is_mended_ = true;
-  cluster_.network.after(dice_.duration(kMillisecond, kSecond), [this] { cluster_.start(*node_); });
+  cluster_.crash(core.node);
+  core.is_mended = true;
+  cluster_.network.after(dice_.duration(kMillisecond, kSecond), [this, &core] { cluster_.start(core.node); });
 }
 
-void BadCore::on_sent(const Envelope& envelope) {
+void BadCore::on_sent(Address to, const Envelope& envelope) {
   const NodeId from = envelope.from.node();
-  envelope.handle<Confession>([&](const Confession& confession) {
-    if (!node_ || (node_->id != from && node_->id != confession.rival))
-      cluster_.violation(fmt::format("audit: {} is sound, but was blamed", cluster_.node(from).name));
-    is_disputed_ |= confession.rival != 0;
+  envelope.handle<Confession>([&](const Confession& confession) { on_confession(from, confession); });
+  if (cores_.empty()) return;
+  envelope.handle<Convictions>([&](const Convictions& told) {
+    const uint64_t number = CacheEra::after(told).number;
+    if (to.lane() != kFirstHubLane || number == eras_[from].number) return;
+    eras_[from] = {number, cluster_.network.now()};
+    era_began_at_.try_emplace(number, cluster_.network.now());
   });
-  if (!is_stopped_) return;
-  envelope.handle<StartStream>([&](const StartStream& start) {
-    const SimNode& host = cluster_.node(from);
-    if (host.group != kHomeGroup || start.id.group() != kHomeGroup || !cluster_.neighbours.empty() ||
-        CacheEra::after({host.convictions.saved}).number == 0)
-      return;
-    const auto& samples = cluster_.workload.samples();
-    const std::vector<Token>& right =
-        std::ranges::find(samples, start.generation, &Workload::Sample::generation)->answer.tokens;
-    is_wrong_[{start.id, start.driver}] =
-        std::ranges::mismatch(start.tokens, right).in1 != start.tokens.end();
-  });
+  envelope.handle<StartStream>([&](const StartStream& order) { on_start(from, order); });
   envelope.handle<TokensMade>([&](const TokensMade& made) {
-    for (const TokenMade& token : made.tokens) {
-      const auto start = is_wrong_.find({token.id, token.driver});
-      if (start == is_wrong_.end() || start->second == (token.finish == Finish::kDiverged)) continue;
-      cluster_.violation(
-          fmt::format("audit: stream {} {}", token.id.to_string(),
-                      start->second ? "went on after a wrong token" : "diverged though right"));
-    }
+    for (const TokenMade& token : made.tokens) on_token(token);
+  });
+  envelope.handle<BatchDone>([&](const BatchDone& done) {
+    for (const Step& step : done.steps) on_step(step);
   });
 }
 
-// Some other running node has each of its parts.
-bool BadCore::has_witnesses() const {
-  const auto runs = [](const SimNode* node) { return !!node->process; };
-  if (!runs(node_)) return false;
-  if (node_->is_coordinator) return std::ranges::count_if(cluster_.coordinators, runs) > 1;
-  for (PartId part = 0; part < cluster_.scenario.layout.part_count(); ++part) {
-    const auto has_it = [&](const SimNode* node) {
-      return runs(node) && node->process->worker->holdings().holds(part) &&
-             node->process->worker->agent().group() == kHomeGroup;
-    };
-    if (has_it(node_) && std::ranges::count_if(cluster_.workers, has_it) == 1) return false;
+void BadCore::on_confession(NodeId from, const Confession& confession) {
+  bool is_deserved = false;
+  for (Core& core : cores_) {
+    if (core.spoiled_at < 0 || (core.node.id != from && core.node.id != confession.rival)) continue;
+    is_deserved = true;
+    core.is_disputed |= confession.rival != 0;
+    if (confession.rival == 0) core.confessed_in_start = core.node.starts;
   }
-  return true;
+  if (!is_deserved)
+    cluster_.violation(fmt::format("audit: {} is sound, but was blamed", cluster_.node(from).name));
+}
+
+void BadCore::on_start(NodeId host, const StartStream& order) {
+  const auto& samples = cluster_.workload.samples();
+  const std::vector<Token>& right =
+      std::ranges::find(samples, order.generation, &Workload::Sample::generation)->answer.tokens;
+  if (eras_[host].number != 0 && !order.tokens.empty())
+    cluster_.note("{} starts {} after {} tokens, as driver {}", cluster_.node(host).name,
+                  order.id.to_string(), order.tokens.size(), order.driver);
+  first_started_at_.try_emplace(order.id, cluster_.network.now());
+  starts_[{order.id, order.driver}] = {&right, order.generation.prompt.size() + order.tokens.size(),
+                                       std::ranges::mismatch(order.tokens, right).in1 != order.tokens.end(),
+                                       eras_[host]};
+}
+
+void BadCore::on_token(const TokenMade& made) {
+  const Start& start = starts_.at({made.id, made.driver});
+  const bool is_ended = made.finish == Finish::kDiverged;
+  has_made_a_wrong_token_ |=
+      !is_ended && (made.index >= start.right->size() || made.token != (*start.right)[made.index]);
+  if (start.is_wrong == is_ended) return;
+  if (is_ended) {
+    // Two computations agree on a wrong result only if a core repeats its error.
+    const auto may_have_misled = [&](const Core& core) {
+      return !core.never_errs_alike && core.spoiled_at >= era_began_at_.at(start.era.number);
+    };
+    if (start.era.number == 0 || std::ranges::none_of(cores_, may_have_misled))
+      cluster_.violation(fmt::format("audit: stream {} diverged though right", made.id.to_string()));
+    return;
+  }
+  // A later stream may have been spoiled where the news came late, and is checked once that is known.
+  if (start.era.number == 0 || (first_started_at_.at(made.id) > start.era.since && !has_news_settled_))
+    return;
+  const auto is_unfound = [&](const Core& core) {
+    return core.spoiled_at >= era_began_at_.at(start.era.number);
+  };
+  if (std::ranges::none_of(cores_, is_unfound))
+    cluster_.violation(fmt::format("audit: stream {} went on after a wrong token", made.id.to_string()));
+}
+
+void BadCore::on_step(const Step& step) {
+  const auto start = starts_.find({step.id, step.stamp.driver});
+  const uint32_t end = step.position + step.count;
+  if (start == starts_.end() || start->second.era.number == 0 || end >= start->second.saved_until) return;
+  auto& computations = computations_[step.id];
+  uint32_t& furthest = computations[{step.stamp.driver, step.generation_hash}];
+  const bool is_furthest_yet =
+      std::ranges::all_of(computations, [end](const auto& it) { return it.second < end; });
+  if (is_furthest_yet || (end > furthest && computations.size() <= kMostComputations))
+    check_progress_at_ = cluster_.network.now();
+  furthest = std::max(furthest, end);
+}
+
+// Of any of its parts, among the running nodes of its group. It counts itself.
+size_t BadCore::fewest_holders(const SimNode& node) const {
+  const auto runs = [](const SimNode* it) { return !!it->process; };
+  if (!runs(&node)) return 0;
+  if (node.is_coordinator) return std::ranges::count_if(cluster_.coordinators, runs);
+  size_t fewest = cluster_.workers.size();
+  for (PartId part = 0; part < cluster_.scenario.layout.part_count(); ++part) {
+    const auto has_it = [&](const SimNode* it) {
+      return runs(it) && it->process->worker->holdings().holds(part) &&
+             it->process->worker->agent().group() == node.process->worker->agent().group();
+    };
+    if (has_it(&node)) fewest = std::min<size_t>(fewest, std::ranges::count_if(cluster_.workers, has_it));
+  }
+  return fewest;
 }
 
 bool BadCore::is_known_to_all() const {
-  return std::ranges::all_of(cluster_.coordinators, [](const SimNode* node) {
-    return !node->process || CacheEra::after({node->convictions.saved}).number != 0;
+  return std::ranges::all_of(cluster_.nodes, [&](const SimNode& node) {
+    const auto knows_of = [&](const Core& core) {
+      return !core.is_stopped || std::ranges::any_of(node.convictions.saved, [&](const Conviction& it) {
+        return it.node == core.node.id && it.is_proved();
+      });
+    };
+    return !node.is_coordinator || !node.process || std::ranges::all_of(cores_, knows_of);
   });
 }
 
-void BadCore::demand_conviction(const std::function<void()>& run_burst) {
-  if (!node_) return;
-  uint32_t bursts = 0;
-  for (uint32_t idle = 0; !is_stopped_ && !is_disputed_ && idle < kMostIdleBursts;) {
-    has_spoiled_ = false;
+void BadCore::await_finding(Core& core, const std::function<void()>& run_burst) {
+  const auto is_undecidable = [&] { return core.is_disputed && fewest_holders(core.node) <= 2; };
+  core.is_disputed = false;
+  for (uint32_t bursts = 0, idle = 0;
+       !core.is_stopped && !core.has_confessed() && !is_undecidable() && idle < kMostIdleBursts;) {
+    const Micros began = cluster_.network.now();
     run_burst();
-    ++(has_spoiled_ && has_witnesses() ? bursts : idle);
-    if (bursts > kMostBursts) return cluster_.violation(fmt::format("audit: {} was not found", node_->name));
+    ++(core.spoiled_at >= began && core.one_in != kRarely && fewest_holders(core.node) > 1 ? bursts : idle);
+    if (bursts > kMostBursts)
+      return cluster_.violation(fmt::format("audit: {} was not found", core.node.name));
   }
-  is_mended_ = true;
-  if (is_disputed_) MOEHUB_PROBE("sim.bad_core_disputed");
-  if (!is_stopped_) return;
-  if (!cluster_.network.run_until([this] { return is_known_to_all(); }, 10 * kSecond))
+  if (is_undecidable()) MOEHUB_PROBE("sim.bad_core_disputed");
+}
+
+void BadCore::demand_conviction(const std::function<void()>& run_burst) {
+  if (cores_.empty()) return;
+  SimNetwork& network = cluster_.network;
+  for (Core& core : cores_) await_finding(core, run_burst);
+  for (Core& core : cores_) core.is_mended = true;
+  computations_.clear();
+  const auto should_stop = [](const Core& core) { return core.has_confessed() && !core.is_stopped; };
+  if (!network.run_until([&] { return std::ranges::none_of(cores_, should_stop); }, kNewsLimit))
+    return cluster_.violation("audit: a node that has confessed did not stop");
+  if (!network.run_until([this] { return is_known_to_all(); }, kNewsLimit))
     return cluster_.violation("audit: a coordinator has not heard of a conviction");
+  const auto is_wiped_out = [&](const Core& core) { return core.is_stopped || core.spoiled_at < 0; };
+  if (!std::ranges::all_of(cores_, is_wiped_out)) return;
+  MOEHUB_PROBE("sim.spoiled_rows_given_up");
   // From here on every new stream must be right, whatever blocks it finds.
   cluster_.has_spoiled_rows = false;
+  network.after(kNewsLimit, [this] { has_news_settled_ = true; });
   for (uint32_t more = 0; more < 3; ++more) run_burst();
 }
 

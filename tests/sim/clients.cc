@@ -174,27 +174,14 @@ void Clients::insist(User& user, Verb verb, SimNode* coordinator) {
 
 bool Clients::only_votes_are_awaited() const {
   const Scenario& scenario = cluster_.scenario;
-  std::set<StreamId> driven;
-  for (const SimNode* node : cluster_.coordinators) {
-    if (!node->process) continue;
-    node->process->control->coordinator().streams().replica().for_each_unfinished(
-        [&](const RecordView& record) {
-          if (record.driver_number != 0) driven.insert(record.id);
-        });
-  }
   return std::ranges::all_of(users_, [&](const auto& entry) {
     const User& user = entry.second;
     // Its erasure says nothing of a retry since, so the 404 must be saved like that for an unknown id.
     // That holds too for one that an order's cut-off covers but that its list lacked.
     const bool erased_unclaimed = user.idempotent && history_.erasures.contains(user.id) &&
                                   (was_told_nothing(user) || user.owner == kLeavingOwner);
-    // journal/bugs/acknowledged-follow-up-waits-for-a-peer.md
-    const bool shows_no_beginning =
-        user.tokens_made == 0 || (user.tokens_saved == 0 && !driven.contains(user.id));
-    const bool is_unbegun_follow_up =
-        !user.sources.empty() && shows_no_beginning && !cluster_.has_proved_majority();
-    return !user.audit_pending || is_unbegun_follow_up || user.cancel_sent || user.miscomputed ||
-           scenario.short_deadline || scenario.short_retention || erased_unclaimed;
+    return !user.audit_pending || user.cancel_sent || user.miscomputed || scenario.short_deadline ||
+           scenario.short_retention || erased_unclaimed;
   });
 }
 

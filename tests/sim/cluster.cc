@@ -60,11 +60,15 @@ SimCluster::SimCluster(Workload& shared, uint64_t seed, ScenarioOptions options,
     for (const Workload::Sample& sample : shared.samples())
       guesses_->add(sample.generation.prompt, sample.answer.tokens);
   }
+  // The other seeds have one clock, as nodes on one host do.
+  if (!Dice(seed + 2).one_in(4))
+    network.head_start = [seed](NodeId node) { return Micros(Dice(seed + node).bits() % kSecond); };
   network.set_delay(scenario.delay);
   network.link_timeout = scenario.link_timeout;
   network.turn_time = dice.duration(5, 2 * scenario.delay.least);
   network.on_send = [this](Address to, const Envelope& envelope) {
-    guess_checks_.observe(envelope);
+    guess_checks_.observe(envelope, workload.model());
+    round_checks_.observe(to, envelope);
     for (const auto& observe : observers) observe(to, envelope);
   };
   for (const NodeConfig& config : scenario.config.nodes) add_node(config);
@@ -146,6 +150,7 @@ void SimCluster::crash(SimNode& node) {
   note("crash {}", node.name);
   refresh_disk_states();
   network.crash(node.id);
+  round_checks_.note_crash(node.id);
   node.process.reset();
   node.paused = false;
   end_suspension(node);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sim/guess_checks.h"
+#include "sim/round_checks.h"
 #include "sim/scenario.h"
 #include "sim/workload.h"
 #include "support/known_answers.h"
@@ -178,6 +179,7 @@ class SimCluster {
 
   std::unique_ptr<KnownAnswers> guesses_;
   GuessChecks guess_checks_{std::bind_front(&SimCluster::violation, this)};
+  RoundChecks round_checks_{scenario, std::bind_front(&SimCluster::violation, this)};
   Dice boot_dice_;
   const uint32_t reboot_percent_;  // of the coordinators' crashes
   const bool verbose_;

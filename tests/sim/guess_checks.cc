@@ -2,13 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "base/probe.h"
 #include "kernels/layouts.h"
 #include "protocol/driving.h"
 #include "protocol/steps.h"
 
 namespace moehub {
 
-void GuessChecks::observe(const Envelope& envelope) {
+void GuessChecks::observe(const Envelope& envelope, const ModelConfig& model) {
   envelope.handle<StartStream>([this](const StartStream& start) {
     texts_[start.id].prompt_length = start.generation.prompt.size();
     note_length(start.id, start.generation.prompt.size() + start.tokens.size());
@@ -17,7 +18,10 @@ void GuessChecks::observe(const Envelope& envelope) {
     for (const TokenMade& token : made.tokens)
       note_length(token.id, texts_[token.id].prompt_length + token.index + 1);
   });
-  envelope.handle<BatchDone>([this](const BatchDone& done) {
+  envelope.handle<BatchDone>([&](const BatchDone& done) {
+    const auto builds_on_a_guess = [](const Guess& it) { return !it.borne_out.empty(); };
+    if (model.is_latent() && std::ranges::any_of(done.guesses, builds_on_a_guess))
+      MOEHUB_PROBE("sim.latent_guess_borne_out");
     for (size_t index = 0; index < done.drawn.size(); ++index) {
       const Step& step = done.steps[index];
       if (const size_t drawn = done.drawn[index].entry.size(); drawn > 0)

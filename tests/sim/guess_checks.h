@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "model/config.h"
 #include "protocol/actor.h"
 
 namespace moehub {
@@ -15,7 +16,7 @@ class GuessChecks {
  public:
   explicit GuessChecks(std::function<void(std::string)> violation) : violation_(std::move(violation)) {}
 
-  void observe(const Envelope& envelope);
+  void observe(const Envelope& envelope, const ModelConfig& model);
 
  private:
   struct Text {

@@ -25,7 +25,7 @@ uint64_t hash_of(Numbers... numbers) {
 }  // namespace
 
 KeyedUsers::Door::Door(KeyedUsers& users, SimLane& lane, GroupTable table)
-    : users(users), relay(std::move(table), lane, lane, *this, users.dice_.bits()) {
+    : users(users), clock(lane), relay(std::move(table), lane, lane, *this, users.dice_.bits()) {
   lane.add(relay);
 }
 
@@ -37,14 +37,22 @@ const Workload::Sample& KeyedUsers::sample_of(const Key& key) const {
   return cluster_.workload.samples()[key.hash % Workload::kFirstLongSample];
 }
 
+// A table stands for a lease, so it may lack a group that is younger. That must then hold nothing to erase.
+bool KeyedUsers::is_new_and_empty(GroupId group) const {
+  const auto added = added_at_.find(group);
+  if (added == added_at_.end() || network_.now() >= added->second + kCensusLease) return false;
+  return std::ranges::none_of(cluster_.nodes, [group](const SimNode& node) {
+    const auto first = node.disk.contents.lower_bound(key_of(KeyKind::kOrigin));
+    return node.group == group && first != node.disk.contents.end() &&
+           first->first.starts_with(key_of(KeyKind::kOrigin));
+  });
+}
+
 // An erasure goes to the groups of a table that is whole.
 KeyedUsers::Door& KeyedUsers::any_door() {
   auto& [node, door] = *std::next(doors_.begin(), dice_.between(0, doors_.size() - 1));
-  const GroupTable& table = door.relay.table();
   for (const GroupId group : groups_) {
-    // A table stands for so long, since no new group has a stream sooner.
-    if (added_at_.contains(group) && network_.now() < added_at_.at(group) + kCensusLease) continue;
-    if (table.is_whole_for(network_.now()) && table.find(group) == nullptr)
+    if (door.knows_all_groups() && door.relay.table().find(group) == nullptr && !is_new_and_empty(group))
       cluster_.violation(fmt::format("groups: node {} would leave group {} out of an erasure", node, group));
   }
   return door;
@@ -122,7 +130,7 @@ void KeyedUsers::read_every_attempt(Key& key) {
 
 void KeyedUsers::erase(Key& key) {
   Door& door = any_door();
-  if (key.given_up || !door.relay.table().is_whole_for(network_.now())) return;
+  if (key.given_up || !door.knows_all_groups()) return;
   std::vector<GroupId> groups;
   for (const GroupNews& news : door.relay.table().groups) groups.push_back(news.group);
   const SendErase send = [this, &key, &door](Erase order, TakeErasure take) {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "api/deletion.h"
+#include "api/erasing/deletion.h"
 #include "groups/relay.h"
 #include "protocol/usage.h"
 #include "sim/cluster.h"
@@ -77,6 +77,8 @@ class KeyedUsers {
   struct Door final : RelayListener {
     Door(KeyedUsers& users, SimLane& lane, GroupTable table);
 
+    bool knows_all_groups() const { return relay.table().is_whole_for(clock.now()); }
+
     void on_moved(ReaderId /*reader*/, const StreamId& /*id*/) override {}
     void on_opened(Opened opened, Micros /*as_of*/) override {
       users.on_shown(calls.at(opened.reader), opened);
@@ -91,11 +93,13 @@ class KeyedUsers {
     void on_refused(const Refused& refused) override { users.on_refused(calls.at(refused.reader), refused); }
 
     KeyedUsers& users;
+    const Clock& clock;
     std::map<ReaderId, Call> calls;
     Relay relay;
   };
 
   const Workload::Sample& sample_of(const Key& key) const;
+  bool is_new_and_empty(GroupId group) const;
   Door& any_door();
   void add_key();
   static StreamId id_of(const Key& key, const Variant& variant);

@@ -58,15 +58,24 @@ T& shared_zeroed() {
   return *static_cast<T*>(memory);
 }
 
+std::string flags_of(const SimOptions& sim) {
+  std::string flags = sim.scenario.groups > 0 ? fmt::format("--groups {} ", sim.scenario.groups) : "";
+  for (const auto& [is_set, flag] : {std::pair(sim.bad_core, "--bad-core "),
+                                     {sim.changing_groups, "--changing-groups "},
+                                     {sim.scenario.is_healthy, "--healthy "},
+                                     {sim.scenario.has_large_experts, "--large-experts "},
+                                     {sim.long_faults, "--long-faults "},
+                                     {sim.scenario.has_long_prompts, "--long-prompts "},
+                                     {sim.scenario.has_room_to_spare, "--pauses "},
+                                     {sim.scenario.has_a_wide_team, "--wide-teams "}}) {
+    if (is_set) flags += flag;
+  }
+  return flags;
+}
+
 void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& what) {
   ++progress.failures;
-  fmt::print("FAILED moehub_sim {}{}{}{}{}{}{}--replay {}: {}\n", options.sim.bad_core ? "--bad-core " : "",
-             options.sim.changing_groups ? "--changing-groups " : "",
-             options.sim.scenario.is_healthy ? "--healthy " : "",
-             options.sim.scenario.has_large_experts ? "--large-experts " : "",
-             options.sim.long_faults ? "--long-faults " : "",
-             options.sim.scenario.groups > 0 ? fmt::format("--groups {} ", options.sim.scenario.groups) : "",
-             options.sim.scenario.has_room_to_spare ? "--pauses " : "", seed, what);
+  fmt::print("FAILED moehub_sim {}--replay {}: {}\n", flags_of(options.sim), seed, what);
   MOEHUB_CHECK(std::fflush(stdout) == 0);
 }
 
@@ -150,6 +159,10 @@ int run(int argc, char** argv) {
                "Also suspend machines, jump monotonic clocks and use a key twice");
   app.add_flag("--large-experts", options.sim.scenario.has_large_experts,
                "Schedule every seed as for large experts; default one in six");
+  app.add_flag("--long-prompts", options.sim.scenario.has_long_prompts,
+               "Also send prompts of thousands of tokens, which are read in slices");
+  app.add_flag("--wide-teams", options.sim.scenario.has_a_wide_team,
+               "Have over 20 workers keep in step, with large experts");
   app.add_flag("--bad-core", options.sim.bad_core, "Also give one node a core that miscomputes");
   app.add_flag("--changing-groups", options.sim.changing_groups,
                "Instead add, switch and remove groups, with a cluster file for each node");
@@ -166,7 +179,9 @@ int run(int argc, char** argv) {
 
   spdlog::set_pattern("            %v");
   spdlog::set_level(replayed ? spdlog::level::info : spdlog::level::off);
+  options.sim.scenario.has_large_experts |= options.sim.scenario.has_a_wide_team;
   Workloads workloads;
+  if (options.sim.scenario.has_long_prompts) workloads.long_prompts.emplace(Workload::with_long_prompts());
   return replayed ? replay(*replayed, workloads, options.sim) : run_seeds(options, workloads);
 }
 

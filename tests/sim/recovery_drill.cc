@@ -1,7 +1,7 @@
 #include "sim/recovery_drill.h"
 
 #include "base/probe.h"
-#include "coordinator/bar_settler.h"
+#include "coordinator/erasing/bar_settler.h"
 #include "streams/erasure/bars.h"
 #include "streams/replica.h"
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.h"
+#include "engine/tuning/rounds.h"
 #include "model/head_share.h"
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
@@ -48,6 +49,12 @@ void crowd(Scenario& scenario, Dice& dice) {
   scenario.tight_memory = dice.one_in(2);
 }
 
+void mix_long_and_short(Scenario& scenario, Dice& dice) {
+  scenario.long_prompt_one_in = dice.pick({2, 3});
+  scenario.most_users_in_a_burst = dice.pick({4, 10});
+  scenario.config.settings.max_running_streams = 100;
+}
+
 // The least that the planner accepts.
 void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
   const auto give = [&](uint64_t bytes) {
@@ -86,6 +93,7 @@ void count_regime(const Layout& layout) {
 Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions options) {
   Scenario scenario;
   scenario.has_large_experts = moehub::has_large_experts(model);
+  scenario.has_a_wide_team = options.has_a_wide_team;
   scenario.delay.least = dice.duration(20, 15 * kMillisecond);
   scenario.delay.jitter = scenario.delay.least * dice.pick({0, 1, 1, 4});
   scenario.link_timeout = dice.duration(300 * kMillisecond, 5 * kSecond);
@@ -107,8 +115,11 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
 
   ClusterConfig& config = scenario.config;
   add_nodes(config, Role::kCoordinator, 'c', dice.pick({1, 3, 3, 3, 3, 3, 3, 3, 5, 5}));
-  add_nodes(config, Role::kWorker, 'w', dice.between(2, 5));
+  // A few losses make a wide team narrow again.
+  const uint32_t more_workers = options.has_a_wide_team ? kMostRunnersWithoutSpokesman - 1 : 0;
+  add_nodes(config, Role::kWorker, 'w', more_workers + dice.between(2, 5));
   add_nodes(config, Role::kWorker, 's', dice.one_in(6) ? 1 : 0);
+  if (options.has_a_wide_team && options.groups == 0) options.groups = 1;
   const uint32_t groups = options.groups > 0 ? options.groups : dice.one_in(4) ? dice.pick({2, 2, 3}) : 1;
   for (uint32_t group = 1; group < groups; ++group) add_neighbour(config, group, dice.pick({1, 3}));
   config.cut.kind =
@@ -116,7 +127,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
   config.cut.spans = dice.between(1, most_spans(model));
   config.cut.shards_per_layer = dice.between(1, 2);
   // The real job's layout, with its ring of shards.
-  if (scenario.has_large_experts && dice.one_in(2))
+  if (options.has_a_wide_team || (options.has_long_prompts && dice.one_in(2)) ||
+      (scenario.has_large_experts && dice.one_in(2)))
     config.cut = {LayoutKind::kMixed, 1, dice.between(1, model.experts)};
 
   Settings& settings = config.settings;
@@ -137,7 +149,11 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model, ScenarioOptions op
   settings.kept_tokens_per_s = dice.pick({0, 32, 32, 5000});
   settings.token_log_commits = dice.pick({4, 64, 4096});
   settings.max_unfinished_mib = 5;
-  if (options.is_healthy) crowd(scenario, dice);
+  if (options.has_long_prompts) mix_long_and_short(scenario, dice);
+  const bool is_special = options.has_long_prompts || options.has_a_wide_team;
+  if (options.is_healthy || (is_special && dice.one_in(8))) crowd(scenario, dice);
+  // Or too few of them would have room for the span.
+  if (options.has_a_wide_team) scenario.tight_memory = false;
   if (options.has_room_to_spare) give_room_to_spare(scenario);
   if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);
   if (scenario.short_retention) settings.retention = kShortRetention;

@@ -22,6 +22,8 @@ struct ScenarioOptions {
   bool has_room_to_spare = false;
   bool is_healthy = false;
   bool has_large_experts = false;  // or as the seed decides
+  bool has_long_prompts = false;   // of thousands of tokens, beside short streams
+  bool has_a_wide_team = false;    // with more runners than can do without a spokesman
 };
 
 // The cluster that one seed runs.
@@ -39,6 +41,7 @@ struct Scenario {
   uint32_t most_users_in_a_burst = 0;
   bool is_healthy = false;  // it has crowds instead of faults
   bool has_large_experts = false;
+  bool has_a_wide_team = false;
   bool has_flex_users = false;
   bool tight_memory = false;
   bool has_room_to_spare = false;  // in every group, for the streams of all

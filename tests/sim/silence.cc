@@ -1,5 +1,5 @@
 // The rules that a live node neither leaves its client waiting without cause, nor gives it up without one.
-// The limits are those of docs/requests.md.
+// The limits are those of journal/request-stages.md.
 
 #include "protocol/key_search.h"
 #include "protocol/steps.h"

@@ -10,7 +10,7 @@
 namespace moehub {
 namespace {
 
-// Without a new token or ending for any audited stream.
+// Without a new token or ending for any audited stream, or a step of a check after a conviction.
 constexpr Micros kRecoveryLimit = 30 * kSecond;
 // A cache whose release was lost is freed after a minute.
 constexpr Micros kCacheIdleLimit = 70 * kSecond;
@@ -135,8 +135,8 @@ class Simulation {
           return node->process && node->disk_new;
         });
     // Only the absent disk can say which of two versions of a miscomputed stream was saved.
-    const bool needs_nobody =
-        cluster_.has_proved_majority() && cluster_.scenario.broken_machines == 0 && !bad_core_.is_there();
+    const bool needs_nobody = cluster_.has_proved_majority() && cluster_.scenario.broken_machines == 0 &&
+                              !bad_core_.has_made_a_wrong_token();
     if (!all_up && !needs_nobody && (!all_intact || clients_.only_votes_are_awaited())) {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
       clients_.note_declared_loss();
@@ -149,9 +149,8 @@ class Simulation {
   // Meanwhile the operator repeats `action` for each node that it suits.
   bool await_audits(AdminAction action) {
     const Micros began = network_.now();
-    // A stream that is checked pauses for about as long as it had run, which is at most the time so far.
-    const auto limit = [&] { return kRecoveryLimit + (bad_core_.is_convicted() ? began : 0); };
-    while (network_.now() - std::max(began, clients_.last_news_at()) < limit()) {
+    while (network_.now() - std::max({began, clients_.last_news_at(), bad_core_.last_check_progress_at()}) <
+           kRecoveryLimit) {
       for (const SimNode& node : cluster_.nodes) {
         if ((action == AdminAction::kUndrain) != !!node.process) continue;
         clients_.send_admin_command(cluster_.any_coordinator_of(node.group), action, node);

@@ -5,7 +5,7 @@
 #include "model/presets.h"
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
-#include "sim/dice.h"
+#include "protocol/scheduling.h"
 #include "support/cold_rows.h"
 
 namespace moehub {
@@ -43,17 +43,38 @@ Workload Workload::with_latent_attention() {
   return Workload(moehub::with_latent_attention(model, {64, 64, 64, 64}, {1, 12, {0, 2}}));
 }
 
+Workload Workload::with_long_prompts() {
+  ModelConfig model = micro_model(/*heavy=*/true, 64);
+  model.name = "long";
+  model.context_limit = 4096;
+  Workload workload(model);
+  Dice dice(2);
+  constexpr uint32_t kLength = std::max(kLongContext, kShortPromptRows) + 600;
+  workload.add_sample({}, kLength, 20, dice);
+  const std::vector<Token> first = workload.samples_.back().generation.prompt;
+  // The last shares so much that it is long only in its context.
+  for (const uint32_t shared : {0U, 300U, kLength - 400})
+    workload.add_sample({first.begin(), first.begin() + shared}, kLength - shared + dice.between(1, 200), 20,
+                        dice);
+  // These decode for as long as such a prompt is read.
+  for (int count = 0; count < 8; ++count) workload.add_sample({}, dice.between(1, 40), 200, dice);
+  return workload;
+}
+
+void Workload::add_sample(std::vector<Token> prompt, uint32_t new_tokens, uint32_t max_tokens, Dice& dice) {
+  while (new_tokens-- > 0) prompt.push_back(dice.between(0, model().vocabulary - 1));
+  const Generation generation{.prompt = std::move(prompt),
+                              .sampling = {.seed = dice.bits()},
+                              .max_tokens = max_tokens,
+                              .ignore_eos = !dice.one_in(3)};
+  const Answer answer = reference_answer(ReferenceModel(source_), nullptr, generation).value();
+  samples_.push_back({generation, {answer.tokens, answer.finish}, answer.checksums});
+}
+
 Workload::Workload(const ModelConfig& config) : source_(config) {
-  const ReferenceModel reference(source_);
   Dice dice(1);
   const auto add = [&](std::vector<Token> prompt, uint32_t new_tokens, uint32_t max_tokens) {
-    while (new_tokens-- > 0) prompt.push_back(dice.between(0, model().vocabulary - 1));
-    const Generation generation{.prompt = std::move(prompt),
-                                .sampling = {.seed = dice.bits()},
-                                .max_tokens = max_tokens,
-                                .ignore_eos = !dice.one_in(3)};
-    const Answer answer = reference_answer(reference, nullptr, generation).value();
-    samples_.push_back({generation, {answer.tokens, answer.finish}, answer.checksums});
+    add_sample(std::move(prompt), new_tokens, max_tokens, dice);
   };
   while (samples_.size() < kFirstLongSample) {
     const uint32_t longest = dice.pick({2U, 12U, 40U, 40U, 2 * kRunAhead + 20});

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <tuple>
 #include <vector>
 
 #include "load/history.h"
 #include "model/synthetic.h"
 #include "node/assembly.h"
+#include "sim/dice.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
@@ -28,6 +30,8 @@ class Workload {
   // The engine schedules and checkpoints a heavy model differently. A head of over 64 ids is split.
   explicit Workload(bool heavy, uint32_t vocabulary = 64);
   static Workload with_latent_attention();
+  // Some of its prompts count as long, by the engine's own limits.
+  static Workload with_long_prompts();
 
   const ModelConfig& model() const { return model_; }
   // The answers stay the same, so only the engine's choices change.
@@ -43,6 +47,7 @@ class Workload {
 
  private:
   explicit Workload(const ModelConfig& config);
+  void add_sample(std::vector<Token> prompt, uint32_t new_tokens, uint32_t max_tokens, Dice& dice);
 
   SyntheticWeights source_;
   ModelConfig model_ = source_.config();
@@ -58,8 +63,10 @@ struct Workloads {
   Workload light_split{false, 700};
   Workload heavy_split{true, 700};
   Workload latent = Workload::with_latent_attention();
+  std::optional<Workload> long_prompts;  // takes the place of the others
 
   Workload& for_seed(uint64_t seed, bool wants_large_experts) {
+    if (long_prompts) return long_prompts->with_large_experts(wants_large_experts || seed % 4 != 0);
     // The checks that always run the first seeds keep their models.
     const bool is_pinned = seed <= 1000;
     const bool are_large = wants_large_experts || (!is_pinned && seed % 2 == 0);

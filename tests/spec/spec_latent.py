@@ -1,4 +1,4 @@
-"""docs/latent-attention.md in NumPy. It shares no code with the C++."""
+"""docs/reference/latent-attention.md in NumPy. It shares no code with the C++."""
 
 from typing import Any
 

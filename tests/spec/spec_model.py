@@ -1,4 +1,4 @@
-"""docs/model.md in NumPy, section by section. It shares no code with the C++."""
+"""docs/reference/model.md in NumPy, section by section. It shares no code with the C++."""
 
 import json
 from dataclasses import dataclass

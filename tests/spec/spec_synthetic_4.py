@@ -1,4 +1,4 @@
-"""The synthetic weights of docs/arithmetic-4-weights.md."""
+"""The synthetic weights of docs/reference/arithmetic-4.md."""
 
 from functools import cache
 from math import isqrt

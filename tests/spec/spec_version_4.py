@@ -1,4 +1,4 @@
-"""docs/arithmetic-4.md in NumPy, section by section. It shares no code with the C++.
+"""docs/reference/arithmetic-4.md in NumPy, section by section. It shares no code with the C++.
 
 A step takes any number of rows, along the first axes.
 """

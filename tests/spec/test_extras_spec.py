@@ -1,4 +1,4 @@
-"""The reference against a second implementation of docs/sampling.md."""
+"""The reference against a second implementation of docs/using/sampling.md."""
 
 import json
 from collections import Counter

@@ -1,4 +1,4 @@
-"""The binary against a second implementation of docs/model.md."""
+"""The binary against a second implementation of docs/reference/model.md."""
 
 import json
 

@@ -96,6 +96,7 @@ class SimLane final : public Transport, public Clock {
   Micros slowness_ = 0;
   Micros wall_skew_ = 0;
   uint64_t times_set_ = 0;
+  Micros head_start_ = 0;
   Micros jumped_ = 0;
   mutable Micros backdating_ = 0;
   Micros suspended_at_ = kNever;
@@ -112,11 +113,17 @@ class SimNetwork {
   Micros turn_time = 10;
   // A message that a partition has held for this long breaks its link.
   Micros link_timeout = 2 * kSecond;
+  // How far a node's monotonic clock is ahead of the network's, so that nodes need not keep one beat.
+  std::function<Micros(NodeId)> head_start;
   // Sees every message as it is sent.
   std::function<void(Address to, const Envelope&)> on_send;
 
   // Made on first use. A lane without actors refuses links.
-  SimLane& lane(Address address) { return lanes_.try_emplace(address, *this, address).first->second; }
+  SimLane& lane(Address address) {
+    const auto [found, is_new] = lanes_.try_emplace(address, *this, address);
+    if (is_new && head_start) found->second.jumped_ = found->second.head_start_ = head_start(address.node());
+    return found->second;
+  }
 
   Micros now() const { return now_; }
   std::mt19937_64& random() { return random_; }
@@ -232,7 +239,8 @@ class SimNetwork {
   }
   // The same, but from the true time, whatever jumps and suspensions the node has had.
   void set_wall_error(NodeId node, Micros error) {
-    for_lanes_of(node, [&](SimLane& lane) { lane.set_wall_skew(error + now_ - lane.now()); });
+    for_lanes_of(node,
+                 [&](SimLane& lane) { lane.set_wall_skew(error + now_ + lane.head_start_ - lane.now()); });
   }
   // Both of its clocks go ahead at once, which to the node is like a pause.
   void jump_clocks(NodeId node, Micros by) {
@@ -441,7 +449,7 @@ inline void SimLane::run_on() {
 inline Micros SimLane::now() const {
   return std::min(network_.now_, suspended_at_) + jumped_ - std::exchange(backdating_, 0);
 }
-inline Micros SimLane::wall() const { return SimNetwork::kWallAtStart + now() + wall_skew_; }
+inline Micros SimLane::wall() const { return SimNetwork::kWallAtStart + now() - head_start_ + wall_skew_; }
 
 // Stands in for the far end of a protocol: keeps every message that its lane receives.
 class Mailbox final : public Actor {

@@ -9,7 +9,7 @@
 #include "admin/certificates.h"
 #include "admin/deploy/remote.h"
 #include "admin/deployment.h"
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "base/files.h"
 #include "base/version.h"
 #include "model/manifest.h"

@@ -98,6 +98,9 @@ Result<> preflight(const Rollout& rollout, const Step& step) {
     for (std::string line; std::getline(lines, line);) {
       const auto are_spaces = [](char one, char other) { return one == ' ' && other == ' '; };
       line.erase(std::ranges::unique(line, are_spaces).begin(), line.end());
+      // The next deploy would overwrite an edit of the host's copy.
+      boost::replace_all(line, fmt::format("--config {}", kClusterFileOnHosts),
+                         "--config " + rollout.address.config);
       if (outcomes[i] ? line.starts_with("warning ") : !line.starts_with("ok "))
         nodes_by_finding[line].push_back(step.units[i].node);
     }

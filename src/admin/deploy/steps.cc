@@ -15,7 +15,7 @@ namespace {
 using Kind = Step::Kind;
 using Units = std::vector<Unit>;
 
-// docs/upgrading.md. The first goes with kOldestProtocolVersion, the second with
+// docs/operating/upgrading.md. The first goes with kOldestProtocolVersion, the second with
 // kOldestProtocolVersionInStep.
 constexpr Release kOldestReleaseThatRolls{0, 13, 1};
 constexpr Release kOldestReleaseInStep{0, 14, 0};
@@ -181,7 +181,9 @@ class Planner {
   bool may_be_needed(const Unit& stray) const {
     const std::optional<ClusterConfig>& before = stray.host->units.at(stray.service()).started_with.config;
     const NodeConfig* node = before ? before->find(stray.node) : nullptr;
-    if (node == nullptr) return false;
+    // A drain goes by name, and would fall on the node that has taken its place.
+    const auto has_its_name = [&](const Due& due) { return due.runs && due.unit.node == stray.node; };
+    if (node == nullptr || std::ranges::any_of(due_, has_its_name)) return false;
     if (node->spare) return true;
     return !(node->role == Role::kWorker ? config_.workers(node->group) : config_.coordinators(node->group))
                 .empty();

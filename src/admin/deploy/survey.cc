@@ -43,10 +43,11 @@ std::vector<const FolderState*> folders_of(const HostState& host) {
   return folders;
 }
 
+// Enough of its hash to tell it from another cluster's.
 std::string secret_in(const FolderState& folder) {
   if (!folder.config) return "";
   const auto found = folder.hashes.find(std::filesystem::path(folder.config->secret_file).filename());
-  return found == folder.hashes.end() ? "" : found->second;
+  return found == folder.hashes.end() ? "" : found->second.substr(0, 16);
 }
 
 }  // namespace
@@ -100,29 +101,46 @@ Survey survey_hosts(const Goal& goal, const std::set<std::string>& skipped, cons
   return survey;
 }
 
-void add_former_hosts(const Goal& goal, std::set<std::string> seen, const Ssh& ssh, Survey& survey) {
-  for (const NodeConfig& node : goal.config.nodes) seen.insert(node.link.host);
-  for (const std::string& gateway : goal.gateways) seen.insert(host_in(gateway));
-  std::vector<std::string> destinations;
-  std::set<std::string> our_secrets;
+void note_former_hosts(const Goal& goal, const Survey& survey, FormerHosts& former) {
   for (const HostState& host : survey.hosts) {
     for (const FolderState* folder : folders_of(host)) {
-      if (secret_in(*folder).empty()) continue;
-      our_secrets.insert(secret_in(*folder));
-      for (const NodeConfig& node : folder->config->nodes) {
-        if (seen.insert(node.link.host).second) destinations.push_back(node.link.host);
-      }
+      const std::string secret = secret_in(*folder);
+      if (secret.empty()) continue;
+      for (const NodeConfig& node : folder->config->nodes) former[node.link.host].secrets.insert(secret);
     }
   }
-  const auto is_ours = [&](const FolderState* folder) { return our_secrets.contains(secret_in(*folder)); };
-  for (size_t i = 0; Result<HostState> & state : ask(destinations, goal, ssh)) {
-    // With another secret, it has gone to another cluster.
-    if (state && std::ranges::any_of(folders_of(*state), is_ours)) add_host(std::move(*state), survey);
-    if (!state)
-      survey.warnings.push_back(fmt::format("{} has left the cluster file, and may still run its nodes: {}",
-                                            destinations[i], state.error().message));
-    ++i;
+  for (const NodeConfig& node : goal.config.nodes) former.erase(node.link.host);
+  for (const std::string& gateway : goal.gateways) former.erase(host_in(gateway));
+}
+
+std::set<std::string> add_former_hosts(const Goal& goal, const FormerHosts& former,
+                                       const std::set<std::string>& skipped, const Ssh& ssh, Survey& survey) {
+  std::vector<std::string> destinations;
+  std::set<std::string> our_secrets;
+  for (const auto& [name, host] : former) {
+    our_secrets.insert(host.secrets.begin(), host.secrets.end());
+    if (!host.is_given_up && !skipped.contains(name)) destinations.push_back(name);
   }
+  for (const HostState& host : survey.hosts) {
+    for (const FolderState* folder : folders_of(host)) our_secrets.insert(secret_in(*folder));
+  }
+  our_secrets.erase("");
+  const auto is_ours = [&](const FolderState* folder) { return our_secrets.contains(secret_in(*folder)); };
+  std::set<std::string> answered;
+  for (size_t i = 0; Result<HostState> & state : ask(destinations, goal, ssh)) {
+    const std::string& name = destinations[i++];
+    if (!state) {
+      survey.warnings.push_back(
+          fmt::format("{} has left the cluster file, and may still run its nodes: {}\n"
+                      "If it is gone for good, put a # before its line in {}, beside the cluster file",
+                      name, state.error().message, kFormerHostsFile));
+      continue;
+    }
+    answered.insert(name);
+    // With another secret, it has gone to another cluster.
+    if (std::ranges::any_of(folders_of(*state), is_ours)) add_host(std::move(*state), survey);
+  }
+  return answered;
 }
 
 }  // namespace moehub::deploy

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/deploy/former_hosts.h"
 #include "admin/deploy/goal.h"
 #include "admin/deploy/remote.h"
 
@@ -51,7 +52,10 @@ struct Survey {
 Result<HostState> parse_host_state(const std::string& said);
 
 Survey survey_hosts(const Goal& goal, const std::set<std::string>& skipped, const Ssh& ssh);
-// Those that the goal lacks, but that a cluster file on the others still lists. `seen` are not asked.
-void add_former_hosts(const Goal& goal, std::set<std::string> seen, const Ssh& ssh, Survey& survey);
+// Adds those that a cluster file on the hosts still lists, and drops those that the goal has.
+void note_former_hosts(const Goal& goal, const Survey& survey, FormerHosts& former);
+// Asks them, and adds those that are still this cluster's to `survey`. Returns all that answered.
+std::set<std::string> add_former_hosts(const Goal& goal, const FormerHosts& former,
+                                       const std::set<std::string>& skipped, const Ssh& ssh, Survey& survey);
 
 }  // namespace moehub::deploy

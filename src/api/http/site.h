@@ -4,8 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "api/lane/shared_room.h"
 #include "api/options.h"
-#include "api/shared_room.h"
 
 namespace boost::asio::ssl {
 class context;

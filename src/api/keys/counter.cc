@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/beat.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -194,7 +195,7 @@ void UseCounter::save_debts() {
 Micros UseCounter::poll() {
   const Micros now = clock_.now();
   if (now < next_sweep_) return next_sweep_;
-  next_sweep_ = now + Awake::kPeriod;
+  next_sweep_ = next_beat(now, Awake::kPeriod);
   const bool has_listened = is_warm();
   if (book_ != nullptr && !accounts_.empty() && now >= next_save_ && book_->is_ready()) save_debts();
   for (auto at = accounts_.begin(); at != accounts_.end();) {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "protocol/key_facts.h"
 
 namespace moehub {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/beat.h"
+
 namespace moehub {
 namespace {
 
@@ -145,7 +147,7 @@ void KeyKeeper::note_former_names(bool at_once) {
 Micros KeyKeeper::poll() {
   const Micros now = clock_.now();
   if (now >= next_assessment_) {
-    next_assessment_ = now + Awake::kPeriod;
+    next_assessment_ = next_beat(now, Awake::kPeriod);
     assess();
   }
   // At once, so that a name is saved no later than its first stream.

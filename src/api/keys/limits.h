@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "api/keyring.h"
+#include "api/keys/keyring.h"
 #include "protocol/groups.h"
 #include "protocol/key_limits.h"
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/beat.h"
+
 namespace moehub {
 namespace {
 
@@ -142,7 +144,7 @@ Micros KeyWatch::poll() {
   if (now >= awake_.since() + kTimeToAnswer) known_.asked_around_at = now;
   for (const NodeId member : members_) ask(member);
   const bool users_wait = known_.complete_at == 0 || now - known_.complete_at >= kKeyLease;
-  return next_round_ = now + (users_wait ? kHurriedRound : Awake::kPeriod);
+  return next_round_ = users_wait ? now + kHurriedRound : next_beat(now, Awake::kPeriod);
 }
 
 }  // namespace moehub

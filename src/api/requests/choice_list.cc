@@ -4,7 +4,7 @@
 
 #include <fmt/core.h>
 
-#include "api/merged_choices.h"
+#include "api/requests/merged_choices.h"
 #include "base/probe.h"
 #include "protocol/time_limits.h"
 

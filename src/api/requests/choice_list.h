@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "api/merged_choices.h"
 #include "api/requests/choice_line.h"
+#include "api/requests/merged_choices.h"
 #include "api/requests/open_request.h"
 
 namespace moehub {

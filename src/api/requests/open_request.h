@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "api/offload.h"
+#include "api/lane/offload.h"
 #include "api/requests/lease.h"
 #include "api/requests/slot_hold.h"
 

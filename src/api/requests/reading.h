@@ -5,10 +5,10 @@
 #include <string>
 
 #include "api/keys/limits.h"
+#include "api/lane/shared_room.h"
 #include "api/requests/origin.h"
 #include "api/shapes/conversation.h"
 #include "api/shapes/wording.h"
-#include "api/shared_room.h"
 #include "protocol/reading.h"
 
 namespace moehub {

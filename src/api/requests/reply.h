@@ -6,8 +6,8 @@
 #include <variant>
 #include <vector>
 
-#include "api/pacer.h"
 #include "api/requests/draft.h"
+#include "api/requests/pacer.h"
 
 namespace moehub {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "api/erasure_watch.h"
+#include "api/erasing/erasure_watch.h"
 #include "api/requests/reply.h"
 #include "groups/relay.h"
 

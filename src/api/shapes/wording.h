@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "api/http/error.h"
+#include "api/requests/token_sizes.h"
 #include "api/shapes/presentation.h"
-#include "api/token_sizes.h"
 #include "base/json_text.h"
 #include "base/request.h"
 #include "text/answer_parts.h"

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/probe.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
@@ -38,6 +39,7 @@ BlockDisk::BlockDisk(const EngineContext& context, BlockStore& store, Claims& cl
 }
 
 void BlockDisk::start(std::unique_ptr<DiskJob> job, Micros now) {
+  MOEHUB_CHECK(!job_);
   job_ = std::move(job);
   job_since_ = now;
   last_job_was_a_wipe_ = false;
@@ -161,7 +163,7 @@ void BlockDisk::collect_freed_slots() {
 
 // A sixteenth is for the file system's own blocks at the edges of holes.
 uint64_t BlockDisk::room() const {
-  const uint32_t runners = context_.layout.kind == LayoutKind::kPerLayer ? context_.settings.hub_lanes : 1;
+  const uint32_t runners = context_.tuning.runs_at_hubs ? context_.settings.hub_lanes : 1;
   return (uint64_t{context_.settings.checkpoint_disk_mib} << 20) / runners / 16 * 15;
 }
 

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "engine/tuning/caches.h"
+
 namespace moehub {
 namespace {
-
-// In windows. A prompt that leaves an old one part-way computes at most so many again.
-constexpr uint32_t kLandmarkPeriod = 16;
 
 // kRanks if nobody leases it.
 size_t best_rank(const Block& block) {
@@ -66,6 +66,11 @@ uint64_t BlockLease::bytes_freed_by(std::span<const BlockLease* const> leases, s
   return bytes;
 }
 
+uint32_t BlockLease::blocks_in_memory() const {
+  const auto lacks_pages = [](const Block* it) { return !it->halves[kFullLayers].pages; };
+  return std::ranges::find_if(blocks_, lacks_pages) - blocks_.begin();
+}
+
 bool BlockLease::can_start_after(uint32_t block_count, bool may_read_disk) const {
   if (block_count > blocks_.size()) return false;
   const std::vector<BlockRange> starts = starts_in(blocks().first(block_count), may_read_disk);
@@ -76,12 +81,14 @@ void BlockLease::count(Block& block, int change) {
   const uint64_t bytes = store_.shape(span_).block_bytes(kFullLayers);
   if (const size_t before = best_rank(block); before < kRanks)
     store_.leased_at(static_cast<Rank>(before)) -= bytes;
+  MOEHUB_CHECK(change > 0 || block.leases[static_cast<size_t>(rank_)] > 0);
   block.leases[static_cast<size_t>(rank_)] += change;
   if (const size_t after = best_rank(block); after < kRanks)
     store_.leased_at(static_cast<Rank>(after)) += bytes;
 }
 
 void BlockLease::recount_own_bytes() {
+  MOEHUB_CHECK(store_.leased_at(rank_) >= own_bytes_);
   const SpanShape& shape = store_.shape(span_);
   store_.leased_at(rank_) -= own_bytes_;
   own_bytes_ =
@@ -128,6 +135,7 @@ void BlockLease::raise_worth(BlockHalf& half) const {
 }
 
 void BlockLease::hold_windows(uint32_t first, uint32_t end) {
+  MOEHUB_CHECK(end <= blocks_.size());
   std::vector<Pin> before = std::exchange(windows_, {});
   for (uint32_t block = first; block < end; ++block)
     windows_.emplace_back(blocks_[block]->halves[kWindowLayers]);

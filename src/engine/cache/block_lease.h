@@ -36,6 +36,8 @@ class BlockLease {
   std::span<Block* const> blocks() const { return blocks_; }
   // Its room, less that of the full layers of blocks().
   uint64_t own_bytes() const { return own_bytes_; }
+  // The first blocks whose full layers are all in memory.
+  uint32_t blocks_in_memory() const;
   bool can_start_after(uint32_t block_count, bool may_read_disk) const;
 
   void set_rank(Rank rank);

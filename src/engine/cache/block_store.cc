@@ -4,19 +4,19 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "engine/tuning/caches.h"
 
 namespace moehub {
 namespace {
 
 // A block's own record is in nobody's room, so this keeps them to about 100 MB.
 constexpr size_t kMostKeptHalves = 1 << 18;
-// Window layers can be seven eighths of a block, and few prompts start just after any given one.
-constexpr uint64_t kLowWorthShare = 8;
 
 }  // namespace
 
 void intrusive_ptr_release(Block* block) {
   while (block != nullptr && --block->references == 0) {
+    MOEHUB_CHECK(block->leases == decltype(block->leases){});
     BlockStore& store = *block->store;
     for (BlockHalf& half : block->halves) {
       store.drop_pages(half);
@@ -101,6 +101,7 @@ void BlockStore::pin(BlockHalf& half) {
 }
 
 void BlockStore::unpin(BlockHalf& half) {
+  MOEHUB_CHECK(half.pins > 0);
   if (--half.pins > 0) return;
   if (half.slot) on_disk_.push_back(half);
   if (half.worth == Worth::kNone) drop_pages(half);
@@ -117,6 +118,7 @@ void BlockStore::stop_keeping(BlockHalf& half) {
 }
 
 void BlockStore::drop_pages(BlockHalf& half) {
+  MOEHUB_CHECK(half.pins == 0);
   if (!half.pages) return;
   stop_keeping(half);
   bytes_in_memory_ -= std::exchange(half.pages, nullptr)->bytes();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -43,6 +44,7 @@ PageSetPtr CacheRows::new_pages(uint32_t block, LayerKind kind) {
 }
 
 void CacheRows::note_written(uint32_t end) {
+  MOEHUB_CHECK(can_reach(end));
   length_ = std::max(length_, end);
   const uint32_t whole_blocks = length_ / kBlockRows;
   const uint32_t blocks = blocks_for(length_);
@@ -115,6 +117,7 @@ bool CacheRows::import_block(RowBlock block, SealedRows rows) {
 }
 
 void CacheRows::take_blocks(uint32_t count, bool with_window_layers) {
+  MOEHUB_CHECK(count <= lease_.blocks().size());
   drop_pages();
   length_ = count * kBlockRows;
   const uint32_t first_window = with_window_layers ? shape().first_window_block(count) : count;

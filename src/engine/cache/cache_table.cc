@@ -3,7 +3,8 @@
 #include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "base/probe.h"
-#include "engine/waits.h"
+#include "engine/tuning/caches.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 // Prompts' outputs are in no lease, so they must not grow with the number of prompts.
 constexpr size_t kMostWithOutputs = 16;
 constexpr Micros kSweepPeriod = 500 * kMillisecond;
-// The spans of a prefix may end a little apart, so a request holds the windows of its last few blocks.
-constexpr uint32_t kHeldStarts = 3;
 
 uint64_t unshared_bytes_of(const SpanShape& shape) {
   return shape.bytes_for(kBlockRows) + CacheRows::kRunBytes;
@@ -278,8 +277,12 @@ PrefixesHeld CacheTable::hold_prefixes(const HoldPrefixes& request, Micros now) 
     }
     const uint32_t latest = offer.anywhere.back().last;
     const uint32_t earliest = latest - std::min(latest, kHeldStarts - 1);
-    promise({request.id, span, request.capacity, request.names}, Rank::kPromise, now)
-        .lease.hold_windows(store_.shape(span).first_window_block(earliest), latest);
+    BlockLease& lease =
+        promise({request.id, span, request.capacity, request.names}, Rank::kPromise, now).lease;
+    // Another request with the same Idempotency-Key may have the promise, for other blocks.
+    if (lease.blocks().size() < latest || lease.blocks()[latest - 1]->name != request.names[latest - 1])
+      continue;
+    lease.hold_windows(store_.shape(span).first_window_block(earliest), latest);
     answer.offers.push_back(std::move(offer));
   }
   return answer;

@@ -1,5 +1,6 @@
 #include "engine/cache/checkpoints.h"
 
+#include "base/check.h"
 #include "plan/cost_model.h"
 
 namespace moehub {
@@ -21,6 +22,7 @@ void Checkpoints::note_end(StreamCache& cache, Micros now) {
 }
 
 void Checkpoints::save(StreamCache& cache, uint32_t blocks, Micros now) {
+  MOEHUB_CHECK(blocks <= cache.lease().blocks().size());
   const uint32_t first_window = cache.rows().shape().first_window_block(blocks);
   for (Block* block : cache.lease().blocks().first(blocks)) {
     disk_.save(block->halves[kFullLayers], cache.claimant(), now);

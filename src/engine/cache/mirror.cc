@@ -1,25 +1,16 @@
 #include "engine/cache/mirror.h"
 
+#include "base/check.h"
 #include "base/flipped_bit.h"
 #include "base/probe.h"
-#include "engine/tuning.h"
-#include "engine/waits.h"
+#include "engine/tuning/caches.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
 
-// Importing this much keeps a lane from its steps for about 100 us.
-constexpr size_t kFullMessageBytes = 56 << 10;
-// The rows of a whole `fernhollow` stream, so that most catch-ups take one chunk.
-constexpr size_t kChunkBytes = 256 << 10;
-// A stream makes up to a row for each chunk's round trip.
-constexpr size_t kLeastChunkRows = 16;
-constexpr size_t kMostUnansweredBytes = 256 << 10;
 // Larger rows go in chunks, which no message limit or link queue can refuse.
 constexpr size_t kMostGatheredBytes = kMaxMessageBytes / 2;
-// Rows leave once a stream has passed two multiples of this, so a quick one is never far ahead of its
-// mirrors.
-constexpr uint32_t kMarkPeriod = kMostRepeatedRows / 4;
 
 MirrorEntry entry_for(const StreamCache& cache, Stamp stamp, RowBlock block, bool is_spare) {
   return {.name = cache.name(),
@@ -32,12 +23,8 @@ MirrorEntry entry_for(const StreamCache& cache, Stamp stamp, RowBlock block, boo
 
 // Closes as much of the gap before `block` as its own runner's kept blocks can.
 void take_kept_blocks(StreamCache& cache, RowBlock block) {
-  const std::span<Block* const> blocks = cache.lease().blocks();
   uint32_t count = block.from / kBlockRows;
-  if (!block.with_window_layers) {
-    const auto lacks_pages = [](const Block* it) { return !it->halves[kFullLayers].pages; };
-    count = std::min<uint32_t>(count, std::ranges::find_if(blocks, lacks_pages) - blocks.begin());
-  }
+  if (!block.with_window_layers) count = std::min(count, cache.lease().blocks_in_memory());
   if (count * kBlockRows <= cache.rows().length() ||
       (block.with_window_layers && !cache.lease().can_start_after(count, false)))
     return;
@@ -67,8 +54,8 @@ void Mirror::add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlo
     const SealedRows sent = peer.rows.size() + rows.bytes.size() <= kMostGatheredBytes ? rows : SealedRows{};
     peer.rows.insert(peer.rows.end(), sent.bytes.begin(), sent.bytes.end());
     peer.add_entry(std::move(entry), sent);
-    bool is_due = block.to - block.from > 1 || peer.rows.size() >= kFullMessageBytes;
-    if (block.to % kMarkPeriod == 0) {
+    bool is_due = block.to - block.from > 1 || peer.rows.size() >= kFullMirrorBytes;
+    if (block.to % kMirrorMarkPeriod == 0) {
       is_due |= std::ranges::count(peer.marked, cache) > 0;
       peer.marked.push_back(cache);
     }
@@ -116,6 +103,7 @@ void Mirror::on_length(Address from, const MirrorLength& answer, Micros now) {
   // Otherwise it answers rows that were sent before the catch-up began.
   const bool was_asked = lag.state == Lag::State::kChunkSent || lag.state == Lag::State::kLastChunkSent;
   if (!is_new && !(answer.asked && was_asked)) return;
+  MOEHUB_CHECK(peer.unanswered_bytes >= lag.unanswered_bytes);
   peer.unanswered_bytes -= std::exchange(lag.unanswered_bytes, 0);
   if (!answer.length) {
     lag.state = Lag::State::kRefused;
@@ -165,7 +153,7 @@ void Mirror::expire_lags(Peer& peer, Micros now) {
 }
 
 bool Mirror::add_next_chunk(Peer& peer, Micros now) {
-  if (peer.queued.empty() || peer.unanswered_bytes >= kMostUnansweredBytes) return false;
+  if (peer.queued.empty() || peer.unanswered_bytes >= kCatchUpBytes) return false;
   const auto found =
       std::ranges::find_if(peer.queued, [](const CachePtr& cache) { return !cache->is_lent(); });
   if (found == peer.queued.end()) return false;
@@ -180,6 +168,7 @@ bool Mirror::add_next_chunk(Peer& peer, Micros now) {
 }
 
 void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
+  MOEHUB_CHECK(lag.state == Lag::State::kQueued && lag.unanswered_bytes == 0);
   const CacheRows& rows = lag.cache->rows();
   const size_t entries_before = peer.entries.size();
   const size_t bytes_before = peer.rows.size();
@@ -196,7 +185,7 @@ void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
     const size_t most_rows = std::max<size_t>(1, kMostGatheredBytes / 2 / row_bytes);
     const size_t count = with_windows && rows.window_from() > 0
                              ? most_rows
-                             : std::min(most_rows, std::max(kLeastChunkRows, kChunkBytes / row_bytes));
+                             : std::min(most_rows, std::max(kLeastCatchUpRows, kCatchUpBytes / row_bytes));
     const RowBlock block{from,
                          static_cast<uint32_t>(std::min<size_t>(
                              from + count, with_windows ? rows.length() : rows.window_from())),

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/ids.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 

@@ -139,6 +139,7 @@ uint32_t FreeSlots::take() {
 }
 
 void FreeSlots::give_back(uint32_t slot) {
+  MOEHUB_CHECK(slot < end_ && !boost::icl::contains(free_, slot));
   --used_;
   free_ += slot;
   unwiped_ += slot;

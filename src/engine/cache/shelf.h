@@ -28,8 +28,9 @@ struct Wipe {
 };
 
 // The disk's two files for one span's layers of one kind: equal slots of pages, and a label for each. A file
-// for each block would cost more to create than a light model's block does to compute. docs/caches.md has
-// the format. It never changes, so any thread may use it, but only one at a time the disk.
+// for each block would cost more to create than a light model's block does to compute.
+// docs/internals/caches.md has the format. It never changes, so any thread may use it, but only one at a time
+// the disk.
 class Shelf {
  public:
   // Each has a record in memory, and a start reads all their labels.

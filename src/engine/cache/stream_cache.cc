@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "base/flipped_bit.h"
 #include "base/probe.h"
 
@@ -29,6 +30,7 @@ bool StreamCache::confirm(std::span<const Token> tokens, uint32_t end) {
 }
 
 uint32_t StreamCache::prepare_step(const Step& step, std::span<uint8_t> hidden) {
+  MOEHUB_CHECK(stage_ == Stage::kBusy);
   if (!can_step(step.position)) {
     MOEHUB_CHECK(step.position == 0);
     MOEHUB_PROBE("engine.cache_restarted");
@@ -48,6 +50,9 @@ uint32_t StreamCache::prepare_step(const Step& step, std::span<uint8_t> hidden) 
 
 SpanCache* StreamCache::lend(uint32_t end, std::span<const Token> guessed) {
   MOEHUB_CHECK(stage_ == Stage::kBusy);
+  MOEHUB_CHECK(next_position_ < end && rows_.can_reach(end));
+  // Or the first row would attend to positions that are not here.
+  MOEHUB_CHECK(rows_.earliest() <= next_position_ && next_position_ <= rows_.length());
   stage_ = Stage::kLent;
   SpanCache* storage = rows_.prepare_to_write(next_position_, end);
   if (!guessed.empty()) rows_.prepare_to_guess(end, guessed);
@@ -56,6 +61,7 @@ SpanCache* StreamCache::lend(uint32_t end, std::span<const Token> guessed) {
 }
 
 void StreamCache::note_result(uint32_t end, ByteView outputs, size_t row_bytes, uint32_t outputs_to_keep) {
+  MOEHUB_CHECK(is_lent());
   stage_ = Stage::kBusy;
   if (is_retired_) return;
   const uint32_t added = end - std::min(end, rows_.length());
@@ -86,6 +92,7 @@ void StreamCache::drop_outputs() {
 }
 
 void StreamCache::end_step() {
+  MOEHUB_CHECK(stage_ == Stage::kBusy);
   stage_ = Stage::kIdle;
   if (is_retired_) rows_.drop_pages();
 }
@@ -122,6 +129,7 @@ Outline StreamCache::whole_outline() const {
 }
 
 void StreamCache::retire() {
+  MOEHUB_CHECK(!is_retired_);
   is_retired_ = true;
   permit.reset();
   drop_outputs();

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
+#include "engine/tuning/waits.h"
+
 namespace moehub {
 namespace {
 
 // Nobody waits for a prompt that is so silent, though it keeps its place for kUsherPatience. That is judged
 // as of the waiter's last word but one, since it may be this lane that has stood still.
 constexpr Micros kLongestSilence = kUsherWordPeriod * 3 / 2;
-// To compute the first block of its prompt.
-constexpr Micros kWaitForAnotherKey = 5 * kSecond;
 
 // A name stands for all before it too, so two lists never agree again once they differ.
 uint32_t common_blocks(const std::vector<BlockName>& names, const std::vector<BlockName>& others) {
@@ -84,10 +84,10 @@ void Usher::tell(const Line& line, Prompt& prompt) {
     if (prompt.heard_before - earlier.heard_at > kLongestSilence) continue;
     // Short and urgent prompts go first, so a much longer or a less urgent one may not get its turn for a
     // good while.
-    // Another key's priorities say nothing, and its own requests may keep passing it.
+    // Another key's priorities say nothing.
     const bool goes_first = earlier.owner == prompt.owner
                                 ? earlier.priority <= prompt.priority
-                                : clock_.now() - prompt.came_at < kWaitForAnotherKey;
+                                : clock_.now() - prompt.came_at < waits::kForAnotherKey;
     const bool is_soon =
         earlier.is_under_way || (earlier.names.size() <= 2 * prompt.names.size() && goes_first);
     const uint32_t common = common_blocks(earlier.names, prompt.names);

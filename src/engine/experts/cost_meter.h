@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "engine/tuning/costs.h"
 #include "protocol/experts.h"
 
 namespace moehub {
@@ -14,9 +15,8 @@ class CostMeter {
  public:
   void add_job(double reads, double rows, Micros took) {
     const double work = reads * rows_worth_a_read_ + rows;
-    // Clipped, so that one freeze does not pass for slowness.
     double ns = 1000.0 * std::max<Micros>(took, 1);
-    if (jobs_ > 0) ns = std::min(ns, 2 * row_ns_ * work);
+    if (jobs_ > 0) ns = std::min(ns, kMostBelievedRise * row_ns_ * work);
     jobs_ = std::min(jobs_ + 1, kRatioJobs);
     const auto follow = [&](double& mean, double value, double jobs) { mean += (value - mean) / jobs; };
     const double recent = std::min(jobs_, kPaceJobs);
@@ -50,7 +50,7 @@ class CostMeter {
     rows_worth_a_read_ = std::clamp(read / std::max(row, 1e-9), 1.0, 200.0);
   }
 
-  double rows_worth_a_read_ = 20;
+  double rows_worth_a_read_ = kFirstVisitsWorthARead;
   double row_ns_ = 0;
   double jobs_ = 0;
   // Moving means: of the last few jobs, and of products over many.

@@ -2,9 +2,10 @@
 
 #include <ranges>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "base/zones.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 #include "protocol/ballast.h"
 
 namespace moehub {
@@ -18,18 +19,19 @@ constexpr size_t kMostReplyBytes = kMaxMessageBytes / 16;
 Dispatcher::Dispatcher(const EngineContext& context)
     : context_(context),
       in_step_(context.layout.in_step),
-      lost_call_us_(has_large_experts(context.config) ? waits::kLargeCallLost : waits::kLeastUntilLost),
+      lost_call_us_(context.tuning.large_experts ? waits::kLargeCallLost : waits::kLeastUntilLost),
       reply_sizes_(reply_sizes(context.config, context.layout)),
       most_call_rows_(std::max<size_t>(1, kMostReplyBytes / partial_bytes(context.config))),
       holders_(context, lost_call_us_),
       destinations_(context, holders_),
       lockstep_(context, holders_),
       steward_(context, holders_),
-      next_call_(std::mt19937_64(context.seed)() >> 1) {
+      next_call_(context.first_serial()) {
   if (in_step_ && context.transport.self().lane() == kControlLane) context.delays.measure_toll();
 }
 
 void Dispatcher::dispatch(LayerExchange& exchange) {
+  MOEHUB_CHECK(exchange.calls_open == 0);
   const TimedZone zone(Zone::kPacking);
   const Micros now = exchange.began = context_.clock.now();
   if (in_step_) exchange.tick = lockstep_.take_tick(exchange);
@@ -61,6 +63,7 @@ Dispatcher::Calls Dispatcher::deal(LayerExchange& exchange, std::span<const Expe
       call->exchange = &exchange;
       call->server = server;
     }
+    MOEHUB_CHECK(call->rows.empty() || call->rows.back() <= visit.row);
     call->visits.push_back(visit);
     if (call->rows.empty() || call->rows.back() != visit.row) call->rows.push_back(visit.row);
   }
@@ -95,6 +98,8 @@ void Dispatcher::send(Calls calls, Micros now) {
 }
 
 void Dispatcher::close(Calls::iterator call) {
+  MOEHUB_CHECK(call->exchange->calls_open > 0);
+  MOEHUB_CHECK(!call->server || holders_.servers[call->server].calls > 0);
   --call->exchange->calls_open;
   if (call->server) --holders_.servers[call->server].calls;
   call->visits.clear();
@@ -254,8 +259,8 @@ void Dispatcher::on_link_down(Address peer) {
 // Large experts are waited for long, but only while the call may be with the best holder that there is.
 Micros Dispatcher::repeat_at(const Call& call) {
   if (!call.server) return kNever;
-  const auto after = [&](Micros wait) { return call.sent_at + (wait << std::min(call.tries - 1, 3U)); };
-  if (lost_call_us_ == waits::kLeastUntilLost || call.may_be_lost) return after(waits::kLeastUntilLost);
+  const auto after = [&](Micros wait) { return call.sent_at + waits::after_losses(wait, call.tries - 1); };
+  if (!context_.tuning.large_experts || call.may_be_lost) return after(waits::kLeastUntilLost);
   const Server& server = holders_.servers[call.server];
   if (!server.silent || !has_other_hope(call)) return after(lost_call_us_);
   return std::max(server.silent_since, call.sent_at) + waits::kLeastUntilLost;

@@ -1,14 +1,9 @@
 #include "engine/experts/expert_holders.h"
 
 #include "engine/experts/ticks.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
-namespace {
-
-// Each that some runner turns to costs a message to every server in each layer.
-constexpr size_t kMostSpokesmen = 4;
-
-}  // namespace
 
 ExpertHolders::ExpertHolders(const EngineContext& context, Micros probe_interval)
     : context_(context),

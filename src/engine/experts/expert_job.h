@@ -29,7 +29,7 @@ class ExpertJob final : public Job {
 
   explicit ExpertJob(const EngineContext& context)
       : context_(context),
-        batch_(context.config, is_heavy(context.config) ? context.machine.pool : nullptr,
+        batch_(context.config, context.tuning.heavy ? context.machine.pool : nullptr,
                reply_sizes(context.config, context.layout)) {
     takes_team = true;
   }

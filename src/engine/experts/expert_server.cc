@@ -7,6 +7,7 @@
 #include "engine/experts/cost_meter.h"
 #include "engine/experts/expert_job.h"
 #include "engine/experts/rendezvous.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 constexpr size_t kMostJobRows = 1024;
 // The threads go on to the next while the lane answers one. More would keep later calls from sharing a read.
 constexpr size_t kMostJobs = 2;
-// A prompt makes a worker late for a whole round, and chance for one layer.
-constexpr int64_t kLatenessSmoothing = 3;
 
 // A pure function of each call. All the waiting calls of a tick share one job, and so one read of each
 // expert.
@@ -28,7 +27,7 @@ class ExpertServer final : public Actor {
         executor_(context.layout.in_step ? context.machine.executor : nullptr),
         shards_(shards_by_layer(context.layout)) {
     for (PartId span = 0; span < context.layout.spans.size(); ++span)
-      stages_.push_back({{span, context.layout.spans[span], time_to_ask(context.config), context.transport}});
+      stages_.push_back({{span, context.layout.spans[span], context.tuning.time_to_ask, context.transport}});
   }
 
   void on_message(const Envelope& envelope) override {

@@ -1,22 +1,16 @@
 #include "engine/experts/lockstep.h"
 
+#include "base/check.h"
 #include "base/probe.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
-namespace {
-
-// In times the patience. A pass that has not called by then was given up, or is so slow that the others
-// should go on.
-constexpr Micros kWaitForNextLayer = 32;
-constexpr Micros kWireFading = 16;
-
-}  // namespace
 
 Lockstep::Lockstep(const EngineContext& context, ExpertHolders& holders)
-    : context_(context), holders_(holders), patience_(time_to_ask(context.config)) {
+    : context_(context), holders_(holders), patience_(context.tuning.time_to_ask) {
   for (PartId span = 0; span < context.layout.spans.size(); ++span) {
     spans_.push_back({.told = {span}});
-    spokesmen_.emplace_back(span, context.layout.spans[span], time_to_ask(context.config), context.transport);
+    spokesmen_.emplace_back(span, context.layout.spans[span], context.tuning.time_to_ask, context.transport);
   }
 }
 
@@ -30,12 +24,12 @@ bool Lockstep::goes_alone(PartId span, bool is_quicker, Micros now) {
   spans_[span].needs_team = !is_quicker;
   if (!is_quicker || spans_[span].others.needs_team(now)) return false;
   MOEHUB_PROBE("engine.experts_read_alone");
-  // It fades, so that a bad moment on the network is not believed for ever.
   wire_.add(wire_us() - wire_us() / kWireFading);
   return true;
 }
 
 void Lockstep::begin(LayerExchange& pass, PartId span, bool is_alone, Micros now) {
+  MOEHUB_CHECK(pass.micro_batch < kMostMicroBatches);
   // It cannot come to another span before this pass ends, which may be waiting for that span's runners.
   for (SpanState& state : spans_) std::erase_if(state.promises, std::mem_fn(&Promise::is_for_next_round));
   const uint32_t layer = context_.layout.spans[span].first_layer;
@@ -165,7 +159,10 @@ Micros Lockstep::poll(Micros now) {
       next = std::min(next, promise.lapses_at);
     }
     const Address to = earliest.tick == kNoTick ? state.told_to : holders_.spokesman(earliest.span, now);
-    if (to != state.told_to && std::exchange(state.told.tick, kNoTick) != kNoTick) tell(state);
+    if (to != state.told_to && std::exchange(state.told.tick, kNoTick) != kNoTick) {
+      MOEHUB_PROBE("engine.promise_moved");
+      tell(state);
+    }
     state.told_to = to;
     if (std::exchange(state.told, earliest).tick != earliest.tick) tell(state);
     next = std::min(next, spokesmen_[earliest.span].poll(holders_.team(earliest.span), now));

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/check.h"
+
 namespace moehub {
 namespace {
 
@@ -97,6 +99,7 @@ class Shares {
   }
 
   void give(Lot& lot, uint32_t slot) {
+    MOEHUB_CHECK(slot < slots(lot.expert) && is_free(lot, slot));
     ends_[server_of(lot, slot)] = end_with(lot, slot);
     lots_of_[server_of(lot, slot)].push_back(&lot);
     owners[lot.expert] |= 1 << slot;

@@ -5,16 +5,15 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "engine/tuning/costs.h"
 #include "plan/stage_costs.h"
 
 namespace moehub {
 
-constexpr double kVisitsWorthARead = 30;
-
 // What a whole layer costs for `rows`, in reads of an expert.
 inline double layer_work(const ModelConfig& model, uint32_t rows) {
-  constexpr double kDensePart = 4;
-  return kDensePart + experts_reached(model, rows) + rows * model.experts_per_token / kVisitsWorthARead;
+  return kDensePartInReads + experts_reached(model, rows) +
+         rows * model.experts_per_token / kVisitsWorthARead;
 }
 
 // A runner's usual time for one expert. Every change moves streams between runners, so the figure that it
@@ -36,8 +35,7 @@ class PaceMeter {
 
   void end_sample() {
     const double sample = 1000.0 * took_ / work_;
-    // Clipped, so that one freeze does not pass for slowness.
-    mean_ = mean_ == 0 ? sample : (mean_ + std::min(sample, 2 * mean_)) / 2;
+    mean_ = mean_ == 0 ? sample : (mean_ + std::min(sample, kMostBelievedRise * mean_)) / 2;
     if (std::abs(mean_ - published_) > published_ / 8.0) published_ = std::min<double>(mean_, UINT32_MAX);
     work_ = 0;
     took_ = 0;

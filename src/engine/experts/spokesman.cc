@@ -1,6 +1,7 @@
 #include "engine/experts/spokesman.h"
 
 #include "base/probe.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
 
@@ -13,6 +14,7 @@ void Spokesman::on_promise(Address runner, const OwnNextCalls& own, Micros now) 
 
 void Spokesman::pass_on(Address silent_server, std::span<const Address> runners, Micros now) {
   if (now < next_news_) return;
+  MOEHUB_PROBE("engine.silence_passed_on");
   next_news_ = now + rendezvous_.patience();
   for (const Address runner : runners) transport_.send(runner, ServerIsSilent{silent_server});
 }

@@ -2,20 +2,11 @@
 
 #include <numeric>
 
+#include "base/check.h"
 #include "base/quantile.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
-namespace {
-
-// A plan leaves with the next layer's calls, which every runner awaits before the layer after.
-constexpr uint32_t kLayersAhead = 2;
-// For the average expert. Chance then makes a server's expected rows wrong by 2%.
-constexpr uint32_t kMostHeat = 400;
-// In dispatches. A server that owns nothing reports nothing, so what it last said has to fade.
-constexpr uint64_t kLatenessLife = 16;
-constexpr uint64_t kSlownessHalfLife = 256;
-
-}  // namespace
 
 Steward::Steward(const EngineContext& context, ExpertHolders& holders)
     : context_(context), holders_(holders), heat_(context.config.layers) {}
@@ -39,7 +30,7 @@ void Steward::after_dispatch(uint32_t layer) {
   }
   if (!std::exchange(is_named_, false)) return;
   const Span& span = context_.layout.spans[context_.layout.span_of(layer)];
-  layer_to_plan_ = span.first_layer + (layer - span.first_layer + kLayersAhead) % span.layer_count;
+  layer_to_plan_ = span.first_layer + (layer - span.first_layer + kLayersPlannedAhead) % span.layer_count;
 }
 
 void Steward::poll(Micros now) {
@@ -76,8 +67,11 @@ OwnerPlan Steward::plan(uint32_t layer, Micros now) {
   std::vector<std::vector<uint32_t>> trusted(shards.size());
   std::vector<ExpertDemand> demands(heat.size());
   for (size_t index = 0; index < shards.size(); ++index) {
-    for (const Address holder : holders_.trusted(shards[index], now))
-      trusted[index].push_back(std::ranges::lower_bound(servers, holder) - servers.begin());
+    for (const Address holder : holders_.trusted(shards[index], now)) {
+      const auto server = std::ranges::lower_bound(servers, holder);
+      MOEHUB_CHECK(server != servers.end() && *server == holder);
+      trusted[index].push_back(server - servers.begin());
+    }
     for (const uint32_t expert : context_.layout.shard(shards[index]).experts())
       demands[expert] = {tick_rows_ * (heat[expert] + 1.0) / (all_heat + heat.size()), trusted[index]};
   }

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "engine/peers/usual_time.h"
+#include "engine/tuning/rounds.h"
 #include "model/config.h"
 #include "plan/layout.h"
 #include "protocol/experts.h"
@@ -44,23 +45,6 @@ inline Tick tick_of(const Span& span, uint32_t layer, uint32_t micro_batch, Tick
   const uint64_t ahead = (wanted + span.layer_count - first % span.layer_count) % span.layer_count;
   return (first + ahead) * kMostMicroBatches + micro_batch;
 }
-
-// The least Patience. It is about half of what a hedge costs: one core's time to read a sixteenth of a
-// layer's experts.
-inline Micros time_to_ask(const ModelConfig& model) {
-  constexpr Micros kOneCoreBytesPerMicro = 10'000;
-  return std::max<Micros>(model.expert_weights() * model.experts / 16 / kOneCoreBytesPerMicro,
-                          5 * kMillisecond);
-}
-
-// No server holds a tick for longer than kLongestHold times the patience, even for a runner that answers. The
-// patience counts there as at most kMostPatience times the least.
-constexpr Micros kLongestHold = 64;
-constexpr Micros kMostPatience = 16;
-// In times the patience. Longer than the rest between two rounds.
-constexpr Micros kTeamMemory = 16;
-// With more runners, a promise to every server would be most of a layer's messages.
-constexpr size_t kMostRunnersWithoutSpokesman = 20;
 
 // A peer that the others wait for is asked after this long, and given up after as long again. Most layers
 // must end sooner, or the questions would outnumber the calls.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "engine/tuning/costs.h"
+#include "engine/tuning/draws.h"
 #include "model/layer_shape.h"
 #include "plan/stage_costs.h"
 #include "protocol/permits.h"
@@ -11,18 +13,7 @@
 namespace moehub {
 namespace {
 
-// A light model's weights stay in the processor's cache, and all else that a pass costs comes to about this.
-constexpr double kRowsWorthALightPass = 2;
 constexpr double kPlainStepsAveraged = 16;
-// At each review. So a fit that has stopped all guessing is soon given up.
-constexpr double kMemory = 0.99;
-// The slope that follows from the round trips counts as one batch with this much added work, squared.
-constexpr double kWeightOfForecast = 0.5;
-// Lost time counts for more than won tokens, since the gap that matters is that after a failed guess.
-constexpr double kWeightOfTime = 1.5;
-constexpr double kLeastSlope = 0.05;
-// Times what its work could explain, so that one stall does not pass for the cost of a guess.
-constexpr double kMostBelievedSlope = 2;
 
 }  // namespace
 
@@ -54,8 +45,9 @@ void GuessPricer::note_batch(uint32_t guessed_rows, Micros took) {
   const double as_if_plain = took / (1 + slope_ * work);
   if (plain_step_us_ == 0) plain_step_us_ = std::max(as_if_plain, 1.0);
   work_work_ += work * work;
-  work_time_ += work * std::min(took / plain_step_us_ - 1, std::max(kMostBelievedSlope * work, 1.0));
-  plain_step_us_ += (std::clamp(as_if_plain, 1.0, 2 * plain_step_us_) - plain_step_us_) / kPlainStepsAveraged;
+  work_time_ += work * std::min(took / plain_step_us_ - 1, std::max(kMostBelievedRise * work, 1.0));
+  plain_step_us_ += (std::clamp(as_if_plain, 1.0, kMostBelievedRise * plain_step_us_) - plain_step_us_) /
+                    kPlainStepsAveraged;
 }
 
 // Further rows take no further round trips. Whatever else a step waits for is somebody's arithmetic.
@@ -74,14 +66,14 @@ GuessPrices GuessPricer::prices(const GroupLoad& load) {
   weigh_a_pass(load.context);
   // What held for a lone stream says little about a crowd.
   const double kept =
-      kMemory * std::pow(std::min(streams_before, streams_) / std::max(streams_before, streams_), 2);
+      kSlopeMemory * std::pow(std::min(streams_before, streams_) / std::max(streams_before, streams_), 2);
   work_work_ *= kept;
   work_time_ *= kept;
 
   slope_ = fit_slope(load.round_trip_us);
   GuessPrices prices;
   for (uint32_t count = 1; count <= kMostGuessedTokens; ++count) {
-    const double price = std::pow(1 + slope_ * added_work(count), kWeightOfTime * streams_);
+    const double price = std::pow(1 + slope_ * added_work(count), kWeightOfLostTime * streams_);
     if (price >= count + 1) break;
     prices.push_back(static_cast<float>(price));
   }

@@ -4,23 +4,16 @@
 #include <cmath>
 #include <numeric>
 
+#include "engine/tuning/costs.h"
+#include "engine/tuning/draws.h"
+#include "engine/tuning/waits.h"
+
 namespace moehub {
-namespace {
-
-// Each costs the hub a copy of the rows and six messages.
-constexpr size_t kMostSlices = 32;
-// Smaller differences come and go. Ignoring them keeps the hubs' slices alike, so that they share a read.
-constexpr double kSpeedStep = 1.3;
-// However slow a holder seems, it gets enough ids to be measured again.
-constexpr double kMostSpeedSteps = 8;
-constexpr Micros kProbePeriod = 100 * kMillisecond;
-
-}  // namespace
 
 std::vector<HeadHolders::Slice> HeadHolders::deal(Micros now) {
   for (auto& [address, holder] : holders_) {
     if (!holder.is_doubted || now < holder.probe_at || !routes_.is_in_roster(address)) continue;
-    holder.probe_at = now + kProbePeriod;
+    holder.probe_at = now + waits::kUnsoundCheck;
     context_.transport.send(address, HeadCall{now});
   }
   std::vector<Slice> slices;
@@ -44,7 +37,8 @@ std::vector<Address> HeadHolders::best_holders_of(PartId span) {
   Trust best = Trust::kDoubted;
   for (const Address holder : holders) best = std::min(best, trust(holder, span));
   std::erase_if(holders, [&](Address holder) { return trust(holder, span) != best; });
-  holders.resize(std::min(std::max<size_t>(kMostSlices / context_.layout.spans.size(), 1), holders.size()));
+  holders.resize(
+      std::min(std::max<size_t>(kMostHeadSlices / context_.layout.spans.size(), 1), holders.size()));
   return holders;
 }
 
@@ -58,8 +52,8 @@ std::vector<double> HeadHolders::speeds_of(std::span<const Address> holders) {
   for (const Address holder : holders) {
     const double pace = holders_[holder].logit_ps.mean();
     const double speed = pace > 0 ? paces[(paces.size() - 1) / 2] / pace : 1;
-    const double steps = std::trunc(std::log(speed) / std::log(kSpeedStep));
-    speeds.push_back(std::pow(kSpeedStep, std::clamp(steps, -kMostSpeedSteps, kMostSpeedSteps)));
+    const double steps = std::trunc(std::log(speed) / std::log(kHeadSpeedStep));
+    speeds.push_back(std::pow(kHeadSpeedStep, std::clamp(steps, -kMostHeadSpeedSteps, kMostHeadSpeedSteps)));
   }
   return speeds;
 }
@@ -78,7 +72,7 @@ Address HeadHolders::replacement(const Slice& slice, Micros now) {
 
 void HeadHolders::on_reply(Address holder, const HeadReply& reply) {
   holders_[holder].is_doubted = false;
-  if (reply.logit_ps > 0) holders_[holder].logit_ps.add_at_most(2, reply.logit_ps);
+  if (reply.logit_ps > 0) holders_[holder].logit_ps.add_at_most(kMostBelievedRise, reply.logit_ps);
 }
 
 HeadHolders::Trust HeadHolders::trust(Address holder, PartId span) {

@@ -5,14 +5,13 @@
 
 #include "engine/actors.h"
 #include "engine/head/head_job.h"
+#include "engine/tuning/draws.h"
 
 namespace moehub {
 namespace {
 
 // A hub that asks later than this sends its rows again.
 constexpr Micros kTableLife = 2 * kSecond;
-// The lane answers about this many logits itself, in a tenth of a millisecond, and so waits for no layer.
-constexpr size_t kMostLogitsOnTheLane = 256 << 10;
 constexpr size_t kMostKeptBuffers = 8;
 
 // Answers hubs' questions about the logits of its spans' ids. Calls that wait together share one product.

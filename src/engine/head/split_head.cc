@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/probe.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
@@ -19,6 +20,14 @@ size_t wire_bytes(const auto& value) {
   size_t bytes = 0;
   wire::visit_bytes(value, [&](const void*, size_t size) { bytes += size; });
   return bytes;
+}
+
+bool covers_each_id_once(std::span<const IdRange> ranges, uint32_t vocabulary) {
+  uint32_t next = 0;
+  for (const IdRange& ids : ranges) {
+    if (ids.first != std::exchange(next, next + ids.count)) return false;
+  }
+  return next == vocabulary;
 }
 
 }  // namespace
@@ -48,6 +57,7 @@ size_t SplitHead::begin(std::span<const Draw> draws) {
     ranges.push_back(slice.ids);
   }
   if (ranges.empty()) return draws.size();
+  MOEHUB_CHECK(covers_each_id_once(ranges, vocabulary));
   widest_slice_ = std::ranges::max(ranges, {}, &IdRange::count).count;
 
   std::vector<ByteView> hidden;
@@ -74,6 +84,7 @@ size_t SplitHead::begin(std::span<const Draw> draws) {
 }
 
 void SplitHead::begin_exchange(Batch& batch) {
+  MOEHUB_CHECK(batch.awaited_slices == 0);
   batch.exchange_began = context_.clock.now();
   batch.longest_answer_us.reset();
   for (size_t index = 0; index < batch.slices.size(); ++index) {
@@ -168,7 +179,7 @@ void SplitHead::hand_on(Batch& batch, Slice& slice) {
 Micros SplitHead::poll() {
   if (batches_.empty()) return kNever;
   const Micros now = context_.clock.now();
-  const bool routes_changed = std::exchange(routes_version_, routes_.version()) != routes_.version();
+  const bool routes_changed = routes_.has_changed_since(routes_version_);
   if (!routes_changed && now < next_look_) return next_look_;
   Micros next = kNever;
   for (Batch& batch : batches_) {

@@ -2,30 +2,23 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "engine/tuning/passes.h"
+
 namespace moehub {
-namespace {
-
-// A write then costs a few percent of a light model's arithmetic.
-constexpr uint32_t kFullBatch = 48;
-// From all hubs together. Each takes one thread at a time, and splitting one makes it wait for its last part.
-constexpr uint32_t kLightBatches = 48;
-// With small remote experts, they hide each other's round trips.
-constexpr uint32_t kRemoteBatches = 3;
-
-}  // namespace
 
 Departures::Departures(const EngineContext& context, Send send) : send_(std::move(send)) {
-  const Tuning tuning(context.config, context.layout);
+  const Tuning& tuning = context.tuning;
   // One for each span and one on the wire, from all hubs together.
   batches_per_route_ = (context.layout.spans.size() + context.hubs) / context.hubs;
-  if (tuning.remote_experts) batches_per_route_ = kRemoteBatches;
+  if (tuning.remote_experts) batches_per_route_ = kRemoteDecodingPasses;
   // The runners put equal groups together from a batch of each hub.
   if (tuning.gathers) batches_per_route_ = context.layout.spans.size();
   // In a single stage the runner gathers them, and may still get them into the present round.
   few_streams_wait_ = !tuning.gathers || batches_per_route_ > 1;
   if (!tuning.heavy && !tuning.remote_experts) light_batches_ = std::max(1U, kLightBatches / context.hubs);
   // One more than the hub's own runner takes would wait there for a whole pass, again and again.
-  if (context.layout.kind == LayoutKind::kPerLayer && !tuning.heavy) most_batches_ = kRemoteBatches;
+  if (tuning.runs_at_hubs && !tuning.heavy) most_batches_ = kRemoteDecodingPasses;
   most_streams_ = tuning.heavy || tuning.remote_experts ? kMostHeavyRows : kFullBatch;
   // A batch stays together while it has permits, and the runner should be free to group its streams.
   if (tuning.gathers && runners_draw(context.layout)) most_streams_ = 1;
@@ -47,6 +40,7 @@ void Departures::note_sent(const Route& route, uint32_t streams) {
 
 void Departures::note_back(const Route& route, uint32_t streams) {
   Platform& platform = platforms_.at(route);
+  MOEHUB_CHECK(platform.away >= streams && platform.batches_away > 0);
   platform.away -= streams;
   --platform.batches_away;
 }

@@ -7,7 +7,6 @@
 
 #include "engine/context.h"
 #include "engine/hub/hub_stream.h"
-#include "engine/tuning.h"
 
 namespace moehub {
 

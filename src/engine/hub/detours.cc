@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 

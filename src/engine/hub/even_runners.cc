@@ -3,15 +3,10 @@
 #include <algorithm>
 
 #include "base/quantile.h"
+#include "engine/tuning/routes.h"
 
 namespace moehub {
 namespace {
-
-// Other hubs may be acting on the same figures.
-constexpr int kMostMoves = 4;
-// A move costs a round a few round trips, and smaller differences come and go.
-constexpr double kLeastPartOfTheMean = 1.0 / 8;
-constexpr double kLeastPartOfAStep = 1.0 / 64;
 
 struct Load {
   double unit_ns = 0;
@@ -59,7 +54,7 @@ void even_runners(std::span<TrackWork> tracks, const std::map<Address, RunnerPac
   }
   const double margin_ns =
       std::max(kLeastPartOfTheMean * mean_ns, usual_ns > 0 ? kLeastPartOfAStep * 1000 * step_us : 1);
-  for (int moves = 0; moves < kMostMoves; ++moves) {
+  for (int moves = 0; moves < kMostMovesInAnEvening; ++moves) {
     const auto [track, to] = best_move(tracks, loads, mean_ns, margin_ns);
     if (!track) return;
     Load& from = loads[std::exchange(track->runner, to)];

@@ -2,9 +2,10 @@
 
 #include <random>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "engine/experts/ticks.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
@@ -19,9 +20,10 @@ Flights::Flights(const EngineContext& context, RouteTable& routes, RunnerWatch& 
       routes_(routes),
       watch_(watch),
       on_given_up_(std::move(on_given_up)),
-      next_serial_(std::mt19937_64(context.seed)() >> 1) {}
+      next_serial_(context.first_serial()) {}
 
 uint64_t Flights::add(Flight flight) {
+  MOEHUB_CHECK(flight.route.size() == context_.layout.spans.size() && !flight.streams.empty());
   routes_.watch_delays(flight.sent_at);
   flight.seen_at = flight.sent_at;
   flight.needs_laggard = std::ranges::any_of(flight.route, [this](const Hop& hop) {
@@ -66,7 +68,7 @@ Micros Flights::usual_silence_us() const {
 
 // As the workers in step have with each other.
 Micros Flights::patience() const {
-  return Patience::for_layers_of(step_us() / context_.config.layers, time_to_ask(context_.config));
+  return Patience::for_layers_of(step_us() / context_.config.layers, context_.tuning.time_to_ask);
 }
 
 // Where layers are very slow, more checks would only take their time.
@@ -120,7 +122,7 @@ bool Flights::is_lost(const Flight& flight, Micros now) const {
 }
 
 void Flights::poll(Micros now) {
-  const bool routes_changed = std::exchange(routes_version_, routes_.version()) != routes_.version();
+  const bool routes_changed = routes_.has_changed_since(routes_version_);
   if (!routes_changed && now < next_look_) return;
   next_look_ = kNever;
   for (auto next = flights_.begin(); next != flights_.end();) {

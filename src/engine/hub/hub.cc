@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "engine/actors.h"
+#include "engine/audit/stream_checks.h"
 #include "engine/guess/acceptance.h"
 #include "engine/hub/permits.h"
 #include "engine/hub/recovery.h"
@@ -14,7 +15,7 @@
 #include "engine/hub/step_sender.h"
 #include "engine/hub/token_maker.h"
 #include "engine/hub/trial_steps.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 #include "protocol/convictions.h"
 #include "protocol/experts.h"
 
@@ -43,7 +44,8 @@ class Hub final : public Actor {
         permits_(context),
         tokens_(context, head, streams_, routes_, report_,
                 {std::bind_front(&Hub::on_token, this), std::bind_front(&Recovery::locate, &recovery_),
-                 std::bind_front(&Permits::send_mask, &permits_)}),
+                 std::bind_front(&Permits::send_mask, &permits_),
+                 std::bind_front(&StreamChecks::judge, &checks_)}),
         prompts_(context, routes_),
         room_finder_(context, routes_, watch_, prompts_),
         survey_(context, routes_, watch_),
@@ -62,6 +64,7 @@ class Hub final : public Actor {
     survey_.on_message(envelope, era_.number, now_);
     envelope.handle<Convictions>(
         [&](const Convictions& convictions) { enter(CacheEra::after(convictions)); });
+    envelope.handle<TokensChecked>([&](const TokensChecked& told) { checks_.on_checked(told, now_); });
     envelope.handle<Allowance>([&](const Allowance& allowance) { sender_.allow(allowance, now_); });
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
     envelope.handle<FindRoom>([&](const FindRoom& request) {
@@ -73,6 +76,7 @@ class Hub final : public Actor {
     envelope.handle<GiveUpRoom>([&](const GiveUpRoom& order) { room_finder_.give_up(order.id); });
     envelope.handle<StartStream>([&](StartStream& message) { start(message); });
     envelope.handle<StopStream>([&](const StopStream& stop) {
+      checks_.close(stop.id);
       if (HubStream* stream = streams_.find(stop.id)) drop(*stream);
     });
     envelope.handle<Located>([&](const Located& located) { recovery_.on_located(from, located, now_); });
@@ -105,6 +109,8 @@ class Hub final : public Actor {
   Micros poll() override {
     const Micros next_draw = tokens_.poll();
     now_ = context_.clock.now();
+    while (std::optional<StreamChecks::Computation> again = checks_.take_due(now_))
+      compute(again->order, again->stamp, again->era, again->from);
     watch_.poll(flights_.usual_silence_us(), now_);
     trials_.poll(now_);
     flights_.poll(now_);
@@ -118,38 +124,46 @@ class Hub final : public Actor {
     const Micros next =
         std::min({departure, next_survey, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
     return std::min({next, next_draw, tokens_.masks().next_due(), room_finder_.next_due(),
-                     prompts_.poll(now_), renew_waiting_streams(), report()});
+                     prompts_.poll(now_), checks_.poll(now_), renew_waiting_streams(), report()});
   }
 
  private:
   void start(StartStream& start) {
     // The new start finds the earlier one's caches again.
     if (HubStream* earlier = streams_.find(start.id)) forget(*earlier);
+    checks_.close(start.id);
+    compute(start, {start.driver}, era_.number,
+            doubts(start.created_wall) ? std::optional(checks_.open(start)) : std::nullopt);
+  }
+
+  bool doubts(Micros created_wall) const {
+    return era_.number != 0 && created_wall - context_.settings.max_clock_skew <= era_.began_wall;
+  }
+
+  void compute(StartStream& start, Stamp stamp, uint64_t era, std::optional<uint32_t> doubts_from) {
     Generation& generation = start.generation;
     const CacheName name = CacheName::of(start.id, generation);
     const RoomGrowth growth(generation, context_.config);
     AnswerText answer(tokenizer_, context_.config, generation);
     const AnswerLayout layout(generation);
     std::optional<RoomFinder::Found> room = room_finder_.take(start.id);
-    HubStream& stream =
-        streams_.add({.id = start.id,
-                      .generation_hash = name.generation_hash ^ era_.number,
-                      .stamp = {start.driver},
-                      .has_reader = start.has_reader,
-                      .owner = start.owner,
-                      .precedence = start.precedence,
-                      .track = room ? room->track : routes_.join(),
-                      .progress_at = now_,
-                      .sampling = generation.sampling,
-                      .tokens = std::move(generation.prompt),
-                      .answer = std::move(answer),
-                      .layout = layout,
-                      .created_wall = start.created_wall,
-                      .block_names = {context_.model_fingerprint,
-                                      {start.owner, start.team, start.cache_salt},
-                                      era_.number},
-                      .search = {.may_have_rows = !start.fresh,
-                                 .longest_prefix = start.cached_tokens.value_or(UINT32_MAX)}});
+    HubStream& stream = streams_.add(
+        {.id = start.id,
+         .generation_hash = name.generation_hash ^ era,
+         .stamp = stamp,
+         .has_reader = start.has_reader,
+         .owner = start.owner,
+         .precedence = start.precedence,
+         .track = room ? room->track : routes_.join(),
+         .progress_at = now_,
+         .sampling = generation.sampling,
+         .tokens = std::move(generation.prompt),
+         .answer = std::move(answer),
+         .layout = layout,
+         .created_wall = start.created_wall,
+         .block_names = {context_.model_fingerprint, {start.owner, start.team, start.cache_salt}, era},
+         .search = {.may_have_rows = !start.fresh,
+                    .longest_prefix = start.cached_tokens.value_or(UINT32_MAX)}});
     if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
     stream.room = growth;
@@ -161,9 +175,11 @@ class Hub final : public Actor {
       stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
     }
     std::vector<Token> saved = layout.answer_in(start.tokens);
-    if (era_.number != 0 && start.created_wall <= era_.began_wall + context_.settings.max_clock_skew) {
-      stream.words -= saved.size() * layout.entry_words();
-      stream.doubted = std::exchange(saved, {});
+    stream.trusts_saved = !doubts_from && !saved.empty();
+    if (doubts_from && *doubts_from < saved.size()) {
+      stream.words -= (saved.size() - *doubts_from) * layout.entry_words();
+      stream.doubted = saved;
+      saved.resize(*doubts_from);
     }
     for (const Token token : saved) {
       stream.answer.push_for_finish(token);
@@ -174,11 +190,15 @@ class Hub final : public Actor {
   }
 
   // Any row that the group has may be wrong. Each stream's driver starts it again, with rows of the new era.
+  // If only its beginning has moved, some coordinator heard of it late, and may have made tokens until then.
   void enter(CacheEra era) {
-    if (std::exchange(era_, era).number == era.number) return;
-    std::vector<HubStream*> running;
-    streams_.for_each([&](HubStream& stream) { running.push_back(&stream); });
-    for (HubStream* stream : running) {
+    const bool is_new = std::exchange(era_, era).number != era.number;
+    if (is_new) checks_.begin_era(era.number);
+    std::vector<HubStream*> suspect;
+    streams_.for_each([&](HubStream& stream) {
+      if (is_new || (stream.trusts_saved && doubts(stream.created_wall))) suspect.push_back(&stream);
+    });
+    for (HubStream* stream : suspect) {
       spdlog::warn("checking stream {}, which a machine may have miscomputed", stream->id.to_string());
       context_.transport.send(control_, Superseded{stream->id, stream->stamp.driver});
       drop(*stream);
@@ -201,6 +221,7 @@ class Hub final : public Actor {
     routes_.leave(stream.track);
     recovery_.leave_room_line(stream, now_);
     prompts_.end(stream.id);
+    checks_.close_unless_resting(stream.id);
     streams_.erase(stream.id);
     report_is_owed_ = true;
   }
@@ -299,8 +320,8 @@ class Hub final : public Actor {
     if (end < stream.tokens.size()) return context_.transport.send(control_, RowsComputed{stream.id, end});
     report_.guessed_tokens += guess.tokens.size();
     stream.borne_out = 0;
-    if (drawn.goes_on) sender_.note_gone_on(stream, now_);
-    if (!drawn.entry.empty()) return tokens_.accept(stream, drawn.entry, guess, now_);
+    if (drawn.goes_on && !drawn.entry.empty()) sender_.note_gone_on(stream, now_);
+    if (!drawn.entry.empty()) return tokens_.accept(stream, rows.last(row_bytes_), drawn.entry, guess, now_);
     // The runner will lack this token.
     stream.permitted_until.reset();
     tokens_.add(stream, rows.last(row_bytes_), std::move(guess));
@@ -392,6 +413,7 @@ class Hub final : public Actor {
   RowSurvey survey_;
   Recovery recovery_;
   CacheEra era_;
+  StreamChecks checks_{context_, streams_};
   uint32_t routes_version_ = 0;
   Micros piece_done_at_ = 0;
   Micros renew_at_ = 0;

@@ -10,6 +10,7 @@
 #include "engine/hub/room_growth.h"
 #include "engine/hub/start_point.h"
 #include "protocol/block_names.h"
+#include "protocol/driving.h"
 #include "protocol/permits.h"
 #include "text/answer_text.h"
 #include "text/grammar/matcher.h"
@@ -32,6 +33,7 @@ struct HubStream {
     std::vector<Address> unanswered;
     std::vector<RunnerOffer> offers;
     std::set<Address> absent;       // left its route while out of reach, and may come back with its cache
+    std::set<Address> missed;       // had its rows, but were out of reach when it chose its start
     std::set<Address> reserved_at;  // until it has a route
     uint64_t rows_offered_before = 0;
     uint32_t collisions = 0;  // times that it got part of its room and had to give that back
@@ -50,11 +52,12 @@ struct HubStream {
   bool decoding = false;       // else its rows go in pieces
   bool awaits_saving = false;  // it is kRunAhead tokens ahead
   bool has_reader = true;
+  bool trusts_saved = false;  // it began after tokens that were not doubted
   OwnerId owner = 0;
   Precedence precedence;
   uint32_t track = 0;
   uint32_t routes_version = 0;  // that its route was last compared with
-  uint32_t route_serial = 0;    // earlier steps are of earlier attempts
+  uint64_t attempt = 0;         // no other of this hub has the same
   uint32_t prompt_length = 0;
   RoomGrowth room;
   uint32_t saved = 0;
@@ -70,8 +73,8 @@ struct HubStream {
   Route route;
   Sampling sampling;
   std::vector<Token> tokens;  // the prompt, then the answer so far
-  // The saved answer, if it is from an earlier CacheEra. It is made again and compared before the stream goes
-  // on.
+  // The saved answer, if it is from an earlier CacheEra. What `tokens` lack of it is made again and compared
+  // first.
   std::vector<Token> doubted;
   AnswerText answer;
   AnswerLayout layout;
@@ -93,6 +96,8 @@ struct HubStream {
   // The first row whose hidden state is still wanted: the last, unless the prompt is being scored.
   uint32_t wanted_row() const { return layout.position_after(words) - 1; }
   bool is_scoring() const { return wanted_row() + 1 < prompt_length; }
+  // The length to which `tokens` may grow before more of them are saved.
+  uint32_t run_ahead_limit() const { return prompt_length + saved + kRunAhead; }
   uint32_t capacity() const { return room.capacity_at(tokens.size()); }
   // Its stamp then follows any that a runner may have made under a permit.
   void outdate_steps() {
@@ -120,11 +125,9 @@ struct HubStream {
 // Names a stream in a queue. The ticket is void once the stream has gone or begun another attempt.
 struct Ticket {
   StreamId id;
-  Stamp attempt;
+  uint64_t attempt = 0;
 
-  static Ticket of(const HubStream& stream) {
-    return {stream.id, {stream.stamp.driver, stream.route_serial}};
-  }
+  static Ticket of(const HubStream& stream) { return {stream.id, stream.attempt}; }
   auto operator<=>(const Ticket&) const = default;
 };
 

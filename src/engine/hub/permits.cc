@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/probe.h"
+#include "engine/tuning/draws.h"
 #include "model/token_choice.h"
 #include "protocol/backlog.h"
 #include "protocol/driving.h"
@@ -10,13 +11,8 @@
 namespace moehub {
 namespace {
 
-// A runner that leaves a draw to the hub needs a new permit, and some never draw. So a stream takes a step
-// for every so many tokens in its last permit before it gets another.
-constexpr uint32_t kTextForEachStep = 1024;
-
 // A guess of one token gives two at best.
 constexpr float kPriceThatStopsGuesses = 2;
-constexpr float kFeltPriceChange = 0.15;
 
 }  // namespace
 
@@ -24,8 +20,7 @@ void Permits::update(HubStream& stream, bool may_go_on, const GuessPrices& hubs_
   static const GuessPrices kNone;
   const GuessPrices& prices = stream.matcher ? kNone : hubs_prices;
   const uint32_t length = stream.tokens.size();
-  const uint32_t until =
-      may_go_on ? std::min(length + kMostPermittedSteps, stream.prompt_length + stream.saved + kRunAhead) : 0;
+  const uint32_t until = may_go_on ? std::min(length + kMostPermittedSteps, stream.run_ahead_limit()) : 0;
   const std::optional<uint32_t> before = stream.permitted_until;
   const bool is_running_out = before < length + kMostPermittedSteps / 2 || stream.borne_out > 0;
   const float price = prices.empty() ? kPriceThatStopsGuesses : prices.front();

@@ -2,18 +2,15 @@
 
 #include <bit>
 
+#include "base/check.h"
+#include "engine/tuning/passes.h"
+
 namespace moehub {
 namespace {
 
-// Enough for a piece on each of a hundred threads and as many on the wire, from all hubs together.
-constexpr uint32_t kMostRowsAway = 36'000;
 // Well inside what a link queues.
 constexpr size_t kMostBytesAway = 16 << 20;
 
-constexpr uint64_t kHandicapPerRow = 8;
-constexpr uint64_t kHandicapIfUnread = 200'000;
-// An allowance holds on average over about this long.
-constexpr float kAveragingUs = 100 * kMillisecond;
 constexpr uint8_t kFirstPromptRank = 32;
 constexpr uint8_t kFirstFlexRank = 64;
 
@@ -23,7 +20,7 @@ uint32_t rows_left(const HubStream& stream) { return stream.tokens.size() - stre
 
 PieceQueue::PieceQueue(const EngineContext& context, const HubStreams& streams)
     : streams_(streams),
-      tuning_(context.config, context.layout),
+      tuning_(context.tuning),
       most_rows_away_(std::max<size_t>(
           2 * tuning_.prompt_window,
           std::min<size_t>(kMostRowsAway, kMostBytesAway / hidden_bytes(context.config)) / context.hubs)) {}
@@ -50,9 +47,9 @@ void PieceQueue::advance(Micros now) {
     const float window = tuning_.prompt_window;
     line.row_us += line.rows_away * passed_us;
     // A short prompt that comes after a quiet time goes at full speed.
-    line.credit_rows =
-        std::clamp(line.credit_rows + (line.allowed_rows - line.rows_away) * passed_us / kAveragingUs,
-                   -window, kind == kShortPrompts ? window : 0);
+    line.credit_rows = std::clamp(
+        line.credit_rows + (line.allowed_rows - line.rows_away) * passed_us / kAllowanceAveragingUs, -window,
+        kind == kShortPrompts ? window : 0);
   }
 }
 
@@ -124,6 +121,7 @@ void PieceQueue::note_sent(const HubStream& stream, uint32_t rows) {
 void PieceQueue::note_back(const Ticket& ticket, uint32_t rows, Micros now) {
   advance(now);
   Away& away = away_.at(ticket);
+  MOEHUB_CHECK(away.rows >= rows);
   lines_[away.line].rows_away -= rows;
   rows_away_ -= rows;
   away.rows -= rows;

@@ -5,7 +5,6 @@
 
 #include "engine/context.h"
 #include "engine/hub/hub_stream.h"
-#include "engine/tuning.h"
 #include "protocol/scheduling.h"
 
 namespace moehub {

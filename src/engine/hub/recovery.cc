@@ -2,9 +2,10 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/probe.h"
-#include "engine/tuning.h"
-#include "engine/waits.h"
+#include "engine/tuning/routes.h"
+#include "engine/tuning/waits.h"
 #include "plan/cost_model.h"
 
 namespace moehub {
@@ -13,21 +14,14 @@ namespace {
 using Phase = HubStream::Phase;
 using Standing = RouteTable::Standing;
 
-// After this many losses in a row the copies are taken to be out of each other's reach.
-constexpr uint32_t kLossesBeforeStartingAfresh = 5;
-constexpr uint32_t kMostBackOffs = 4;
-// Each question takes the time of a runner's lane, so thousands would stop its running streams.
-constexpr size_t kMostAskingForRoom = 16;
-// It is worth looking twice for a checkpoint that would save this many rows.
-constexpr uint32_t kLongReplay = 512;
-// For a runner that may have the prefix which a new stream's clients were told of.
-constexpr Micros kPatienceForPrefix = 200 * kMillisecond;
+// For a silent runner that may save computing so many rows again.
+Micros patience_to_save(uint32_t rows, const Tuning& tuning) {
+  if (rows <= kLongReplay) return waits::kToSaveAShortReplay;
+  return tuning.heavy ? kNever : waits::kToSaveALongReplay;
+}
 
-// For a silent runner that may save computing so many rows again. The stream decides at its next question,
-// which may be as long after. The roster takes over a second to drop the runner.
-Micros patience_to_save(uint32_t rows, const ModelConfig& config) {
-  if (rows <= kLongReplay) return 100 * kMillisecond;
-  return is_heavy(config) ? kNever : 300 * kMillisecond;
+bool is_replaying(const HubStream& stream) {
+  return !stream.decoding && (stream.made() > 0 || stream.setbacks > 0);
 }
 
 bool has_same_primaries(const Route& route, const Route& other) {
@@ -78,7 +72,7 @@ bool Recovery::revise_route(HubStream& stream, Micros now) {
 void Recovery::set_route(HubStream& stream, Route route, Micros now) {
   for (const Address runner : room_holders(stream)) {
     if (is_on(route, runner)) continue;
-    if (stream.confirmed > 0 && routes_.standing(runner) == Standing::kUnlinked) {
+    if ((stream.confirmed > 0 || stream.made() > 0) && routes_.standing(runner) == Standing::kUnlinked) {
       stream.search.absent.insert(runner);
     } else {
       context_.transport.send(runner, Release{stream.name(), stream.stamp});
@@ -166,8 +160,8 @@ void Recovery::on_located(Address from, const Located& located, Micros now) {
 
 // It is long enough to be worth the quickest holders, rather than those of its track.
 bool Recovery::is_lone_prompt(const HubStream& stream) const {
-  return routes_.is_paced() && streams_.size() == 1 && !stream.search.may_have_rows &&
-         stream.wanted_row() > prompt_rows_in_a_pass(context_.config);
+  return context_.tuning.is_paced && streams_.size() == 1 && !stream.search.may_have_rows &&
+         stream.wanted_row() > context_.tuning.pass_prompt_rows;
 }
 
 // At first for every sound runner, then only for those that it wants. A stream that might do better
@@ -194,7 +188,7 @@ std::optional<StartPoint> Recovery::best_start(const HubStream& stream, uint32_t
   std::vector<RunnerOffer> of_the_fit = stream.search.offers;
   std::erase_if(of_the_fit, [](const RunnerOffer& it) { return it.is_last_resort; });
   std::optional<StartPoint> other = find_start_point(of_the_fit, wanted, limit, worth_a_move);
-  const uint64_t rows = lost_steps * prompt_rows_in_a_pass(context_.config);
+  const uint64_t rows = lost_steps * context_.tuning.pass_prompt_rows;
   return other && other->position + rows >= start->position ? other : start;
 }
 
@@ -214,19 +208,19 @@ void Recovery::decide(HubStream& stream, Micros now) {
   }
   const bool afresh = stream.losses >= kLossesBeforeStartingAfresh;
   const uint32_t latest = stream.wanted_row();
-  const uint32_t piece = prompt_rows_in_a_pass(context_.config);
+  const uint32_t piece = context_.tuning.pass_prompt_rows;
   const uint32_t limit = afresh ? 0 : std::min(latest, search.may_have_rows ? latest : search.longest_prefix);
   std::optional<StartPoint> start = best_start(stream, limit);
   const bool is_far_back = !start || latest - start->position > piece;
   const bool lacks_its_prefix =
       !search.may_have_rows && start && start->position < limit && limit == search.longest_prefix;
-  const Micros worth_of_rows = start ? patience_to_save(latest - start->position, context_.config) : kNever;
+  const Micros worth_of_rows = start ? patience_to_save(latest - start->position, context_.tuning) : kNever;
   if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows) ? worth_of_rows : 0, now))
     return;
   if (!start) return wait(stream, now);
   if (follows_another(stream, start->position, limit, now)) return;
-  if (lacks_its_prefix && now - search.since < kPatienceForPrefix &&
-      awaits_answers(stream, kPatienceForPrefix, now))
+  if (lacks_its_prefix && now - search.since < waits::kForPromisedPrefix &&
+      awaits_answers(stream, waits::kForPromisedPrefix, now))
     return;
 
   if (search.may_have_rows && latest - start->position > kLongReplay &&
@@ -291,11 +285,16 @@ bool Recovery::waits_only_for_room(const HubStream& stream) const {
 void Recovery::keep_alive(HubStream& stream, Micros now) {
   if (now < stream.search.next_keep_alive) return;
   stream.search.next_keep_alive = now + waits::keep_alive_period(context_.settings.stall_timeout);
-  context_.transport.send(Address::of(context_.transport.self().node()),
+  context_.transport.send(context_.control_lane(),
                           StreamsInLine{{stream.id}, stream.phase == Phase::kWaiting});
 }
 
 void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
+  MOEHUB_CHECK(start.route.size() == context_.layout.spans.size() && start.position <= stream.wanted_row());
+  MOEHUB_CHECK(stream.confirmed <= stream.sent);
+  stream.search.missed.merge(runners_of(stream.route));
+  std::erase_if(stream.search.missed,
+                [this](Address it) { return routes_.standing(it) < Standing::kSilent; });
   set_route(stream, std::move(start.route), now);
   set_due(stream, kNever);
   leave_room_line(stream, now);
@@ -304,8 +303,9 @@ void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
   stream.search.may_have_rows = true;
   stream.search.has_waited = false;
   stream.phase = Phase::kRunning;
-  stream.route_serial = stream.stamp.serial;
-  stream.setbacks += start.position + prompt_rows_in_a_pass(context_.config) < stream.confirmed;
+  stream.awaits_saving = false;
+  stream.attempt = ++last_attempt_;
+  stream.setbacks += start.position + context_.tuning.pass_prompt_rows < stream.confirmed;
   // The runners have finished pieces whose answers were lost, or are no longer awaited.
   if (stream.made() == 0)
     report_.prompt_tokens += std::clamp(start.position, stream.confirmed, stream.sent) - stream.confirmed;
@@ -337,9 +337,7 @@ void Recovery::wait(HubStream& stream, Micros now) {
     search.collisions = std::min(search.collisions + 1, kMostBackOffs);
   }
   search.has_waited = true;
-  // At random, or the same streams would share out the room again in the same way.
-  set_due(stream, now + waits::kRoomRetry / 2 +
-                      static_cast<Micros>(random_() % (waits::kRoomRetry << search.collisions)));
+  set_due(stream, now + waits::until_room_retry(random_(), search.collisions));
 }
 
 const Recovery::RoomTurn* Recovery::last_to_ask() const {
@@ -371,16 +369,29 @@ void Recovery::set_due(HubStream& stream, Micros due) {
 void Recovery::note_return(Micros now) {
   returned_at_ = now;
   streams_.for_each([&](HubStream& stream) {
-    const bool is_replaying =
-        (stream.made() > 0 || stream.setbacks > 0) && stream.tokens.size() - stream.sent > kLongReplay;
-    if (stream.phase == Phase::kRunning ? is_replaying : stream.search.may_have_rows) locate(stream, now);
+    const bool has_far_to_go = is_replaying(stream) && stream.tokens.size() - stream.sent > kLongReplay;
+    if (stream.phase == Phase::kRunning ? has_far_to_go : stream.search.may_have_rows) locate(stream, now);
+  });
+}
+
+// Even a short replay takes long, if it waits among many at the one runner that was left.
+void Recovery::return_to_missed_runners(Micros now) {
+  const auto is_back = [this](Address runner) { return routes_.standing(runner) == Standing::kSound; };
+  streams_.for_each([&](HubStream& stream) {
+    if (stream.phase != Phase::kRunning || !is_replaying(stream) ||
+        stream.tokens.size() <= stream.confirmed + kMostRepeatedRows ||
+        std::ranges::none_of(stream.search.missed, is_back))
+      return;
+    MOEHUB_PROBE("engine.replay_broken_off");
+    locate(stream, now);
   });
 }
 
 void Recovery::poll(Micros now) {
   if (const size_t count = routes_.runners().size(); std::exchange(runner_count_, count) < count)
     note_return(now);
-  if (std::exchange(routes_version_, routes_.version()) != routes_.version()) {
+  if (routes_.has_changed_since(routes_version_)) {
+    return_to_missed_runners(now);
     // A runner that has fallen silent is no longer waited for.
     for (const auto& [due, id] : std::vector(due_.begin(), due_.end())) {
       HubStream* stream = streams_.find(id);

@@ -56,6 +56,7 @@ class Recovery {
   bool revise_route(HubStream& stream, Micros now);
   void set_route(HubStream& stream, Route route, Micros now);
   void note_return(Micros now);
+  void return_to_missed_runners(Micros now);
   void ask_everyone(HubStream& stream, Micros now);
   void ask_unanswered(HubStream& stream, Micros now);
   bool is_lone_prompt(const HubStream& stream) const;
@@ -80,6 +81,7 @@ class Recovery {
   std::set<std::pair<Micros, StreamId>> due_;
   std::set<RoomTurn> room_line_;  // the streams that lack nothing but room
   Micros room_lacked_at_ = 0;     // by the runners' latest word
+  uint64_t last_attempt_ = 0;
   uint32_t routes_version_ = 0;
   size_t runner_count_ = 0;
   Micros returned_at_ = -kNever;  // when that last grew

@@ -4,24 +4,12 @@
 
 #include "base/probe.h"
 #include "engine/hub/room_growth.h"
-#include "engine/waits.h"
+#include "engine/tuning/routes.h"
+#include "engine/tuning/waits.h"
 #include "plan/cost_model.h"
 #include "protocol/block_names.h"
 
 namespace moehub {
-namespace {
-
-// The primary's and the first mirror's.
-constexpr size_t kReservedCopies = 2;
-// For each block of a prompt, a small part of the time that computing it would take.
-constexpr Micros kPatienceIfLight = kMillisecond;
-constexpr Micros kPatienceIfHeavy = 8 * kMillisecond;
-constexpr Micros kMostPatience = 100 * kMillisecond;
-constexpr size_t kBlocksWorthAskingTwice = 16;
-// Others wait no longer for the prompt of a request that has not started. Its twin may run elsewhere.
-constexpr Micros kUsualSaving = kSecond;
-
-}  // namespace
 
 RoomFinder::RoomFinder(const EngineContext& context, RouteTable& routes, RunnerWatch& watch,
                        SharedPrompts& prompts)
@@ -95,7 +83,7 @@ void RoomFinder::ask_for_prefixes(Search& search, Micros now) {
   const HoldPrefixes question{search.id(), search.request.attempt, search.request.capacity,
                               search.request.names};
   for (const Address runner : search.unanswered) context_.transport.send(runner, question);
-  set_due(search, now + std::clamp(now - search.since, waits::kLocateRepeat, waits::kRoomRetry));
+  set_due(search, now + waits::until_asked_again(now - search.since));
 }
 
 void RoomFinder::on_held(Address from, const PrefixesHeld& held, Micros now) {
@@ -126,8 +114,8 @@ void RoomFinder::on_held(Address from, const PrefixesHeld& held, Micros now) {
 // stand in for the usher.
 bool RoomFinder::awaits_prefixes(const Search& search, Micros now) const {
   const Micros waited = now - search.since;
-  const Micros for_a_block = is_heavy(context_.config) ? kPatienceIfHeavy : kPatienceIfLight;
-  const Micros patience = std::min(for_a_block * std::ssize(search.request.names), kMostPatience);
+  const Micros for_a_block = context_.tuning.heavy ? waits::kForAHeavyBlock : waits::kForALightBlock;
+  const Micros patience = std::min(for_a_block * std::ssize(search.request.names), waits::kMostForBlocks);
   const auto is_awaited = [&](Address runner) {
     const RouteTable::Standing standing = routes_.standing(runner);
     if (standing == RouteTable::Standing::kUnlinked || waited >= waits::kLocateLimit) return false;
@@ -164,7 +152,7 @@ bool RoomFinder::settle_prefix(Search& search, Micros now) {
   search.phase = Search::Phase::kFound;
   tell(search, true);
   search.since = now;
-  set_due(search, now + kUsualSaving);
+  set_due(search, now + waits::kUsualSaving);
   return true;
 }
 
@@ -213,9 +201,7 @@ void RoomFinder::wait(Search& search, Micros now) {
   }
   search.phase = Search::Phase::kWaiting;
   search.was_refused = true;
-  // At random, or the same requests would share out the room again in the same way.
-  set_due(search,
-          waits::on_a_tick(now + waits::kRoomRetry / 2 + static_cast<Micros>(random_() % waits::kRoomRetry)));
+  set_due(search, waits::on_a_tick(now + waits::until_room_retry(random_(), 0)));
 }
 
 void RoomFinder::give_up(const StreamId& id) {
@@ -239,7 +225,7 @@ std::optional<RoomFinder::Found> RoomFinder::take(const StreamId& id) {
 }
 
 void RoomFinder::poll(Micros now) {
-  if (std::exchange(routes_version_, routes_.version()) != routes_.version()) {
+  if (routes_.has_changed_since(routes_version_)) {
     const bool lacks_a_span = routes_.runners().empty();
     if (is_in_outage_.value_or(false) && !lacks_a_span) held_until_ = now + waits::kPausedStreamsFirst;
     if (is_in_outage_ || !lacks_a_span) is_in_outage_ = lacks_a_span;
@@ -269,7 +255,7 @@ void RoomFinder::poll(Micros now) {
         watch_.doubt(question.runner, waits::kLocateRepeat, now);
         ask(search, question);
       }
-      set_due(search, now + std::clamp(now - search.since, waits::kLocateRepeat, waits::kRoomRetry));
+      set_due(search, now + waits::until_asked_again(now - search.since));
     }
   }
 }
@@ -286,9 +272,8 @@ void RoomFinder::set_due(Search& search, Micros due) {
 }
 
 void RoomFinder::tell(const Search& search, bool fits) {
-  context_.transport.send(
-      Address::of(context_.transport.self().node()),
-      RoomFound{search.id(), fits, search.cached_tokens, search.request.name.generation_hash});
+  context_.transport.send(context_.control_lane(), RoomFound{search.id(), fits, search.cached_tokens,
+                                                             search.request.name.generation_hash});
 }
 
 }  // namespace moehub

@@ -4,13 +4,13 @@
 #include <cstdint>
 
 #include "base/request.h"
+#include "engine/tuning/caches.h"
 #include "kernels/layouts.h"
 #include "model/config.h"
 
 namespace moehub {
 
-// How many positions a stream leases: its prompt, and its answer a stretch at a time. Most answers end long
-// before their `max_tokens`.
+// How many positions a stream leases: its prompt, and its answer a stretch at a time.
 class RoomGrowth {
  public:
   RoomGrowth() = default;
@@ -30,9 +30,6 @@ class RoomGrowth {
   uint32_t final_capacity() const { return final_; }
 
  private:
-  static constexpr uint32_t kStretchesInAContext = 16;
-  static constexpr uint32_t kLongestStretch = 2048;
-
   uint32_t prompt_ = 0;
   uint32_t stretch_ = 1;
   uint32_t final_ = 0;

@@ -5,34 +5,21 @@
 #include <numeric>
 #include <tuple>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "engine/hub/even_runners.h"
 #include "engine/hub/hub_stream.h"
 #include "engine/hub/start_point.h"
-#include "engine/tuning.h"
+#include "engine/tuning/costs.h"
+#include "engine/tuning/routes.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
 
-// Twelve can be shared evenly by two, three or four holders, and one track is a small part of any one's load.
-constexpr size_t kLeastTracks = 12;
-constexpr size_t kTracksPerHolder = 4;
-// Runners that tell their pace get finer shares. The slowest still keeps a track, or nobody would see it
-// recover.
-constexpr size_t kTracksPerPacedHolder = 8;
-constexpr uint64_t kMostPaceRatio = 4;
-// More rows share each read, so a quick holder can take more than its speed alone would give it.
-constexpr double kPaceExponent = 1.5;
-constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
-constexpr Micros kNegligibleUs = 200;
-// Before the first trial. It doubles each time that streams find the runner slow after all.
-constexpr Micros kFirstRest = 2 * kSecond;
-constexpr uint32_t kMostRestDoublings = 4;
-constexpr uint32_t kStrikesBeforeRest = 3;
-// Up to twice as many, at random. A move shows in the runners' work only two steps later.
-constexpr Micros kStepsBetweenEvenings = 12;
-// A request waits no longer than this for room at a holder that lags.
-constexpr Micros kLongestDelayForRoom = 200 * kMillisecond;
+bool serves(const Holder& holder, PartId part) {
+  return holds(holder.parts, part) || holds(holder.leaving, part);
+}
 
 }  // namespace
 
@@ -52,16 +39,16 @@ RouteTable::RouteTable(const EngineContext& context)
       places_(context.layout.spans.size()),
       tracks_(kLeastTracks),
       laggards_(context.delays),
-      even_out_at_(Tuning(context.config, context.layout).has_crews ? 0 : kNever),
+      even_out_at_(context.tuning.has_crews ? 0 : kNever),
       random_(context.seed) {}
 
 // A coordinator runs spans on its hub lanes, each for the streams of the same lane everywhere.
 Lane RouteTable::own_lane() const {
-  return context_.layout.kind == LayoutKind::kPerLayer ? context_.transport.self().lane() : kControlLane;
+  return context_.tuning.runs_at_hubs ? context_.transport.self().lane() : kControlLane;
 }
 
 void RouteTable::add_runners(const Holder& holder) {
-  const bool are_hubs = context_.layout.kind == LayoutKind::kPerLayer;
+  const bool are_hubs = context_.tuning.runs_at_hubs;
   const Lane last =
       std::max<Lane>(own_lane(), are_hubs ? kFirstHubLane + context_.settings.hub_lanes - 1 : 0);
   for (Lane lane = are_hubs ? kFirstHubLane : kControlLane; lane <= last; ++lane) {
@@ -90,9 +77,8 @@ void RouteTable::on_roster(const Roster& roster) {
   if (!is_whole) runners_.clear();
   has_all_experts_ = true;
   for (PartId shard = places_.size(); shard < context_.layout.part_count(); ++shard) {
-    has_all_experts_ &= std::ranges::any_of(roster.holders, [&](const Holder& holder) {
-      return holds(holder.parts, shard) || holds(holder.leaving, shard);
-    });
+    has_all_experts_ &=
+        std::ranges::any_of(roster.holders, [&](const Holder& holder) { return serves(holder, shard); });
   }
   list_candidates();
   deal_all();
@@ -147,8 +133,8 @@ bool RouteTable::update_places(PartId span) {
     // Every hub then has the same order, and their batches share writes.
     std::ranges::sort(places, {}, &Place::runner);
   }
-  tracks_.resize(
-      std::max(tracks_.size(), (is_paced() ? kTracksPerPacedHolder : kTracksPerHolder) * places.size()));
+  tracks_.resize(std::max(
+      tracks_.size(), (context_.tuning.is_paced ? kTracksPerPacedHolder : kTracksPerHolder) * places.size()));
   return std::ranges::any_of(places, holds_span, &Place::runner);
 }
 
@@ -158,8 +144,6 @@ void RouteTable::set_standing(Address runner, Standing standing) {
   list_candidates();
   deal_all();
 }
-
-bool RouteTable::is_paced() const { return moehub::is_paced(context_.config, context_.layout); }
 
 void RouteTable::set_pace(Address runner, RunnerPace pace) {
   const auto found = by_address_.find(runner);
@@ -176,7 +160,7 @@ RouteTable::Standing RouteTable::standing(Address runner) const {
 
 bool RouteTable::is_holder(Address address, PartId span) const {
   const Runner& runner = by_address_.at(address);
-  return runner.in_roster && (holds(runner.holder.parts, span) || holds(runner.holder.leaving, span));
+  return runner.in_roster && serves(runner.holder, span);
 }
 
 bool RouteTable::lags(Address runner, PartId span) const {
@@ -249,7 +233,7 @@ std::vector<Address> RouteTable::best_holders(uint32_t track, PartId span) const
     const bool is_as_fit =
         is_fit(runner, span) == is_fit(hop.primary, span) && standing(runner) == standing(hop.primary);
     const bool lags_a_little = standing(runner) <= Standing::kLagging && lags(runner, span) &&
-                               context_.delays.of(runner) < kLongestDelayForRoom;
+                               context_.delays.of(runner) < waits::kLongestDelayForRoom;
     if (!is_gone(runner, span) && (is_as_fit || lags_a_little) && std::ranges::count(holders, runner) == 0)
       holders.push_back(runner);
   };
@@ -302,7 +286,7 @@ Hop RouteTable::hop_for(PartId span, size_t track, Address primary) const {
   const uint32_t machine = by_address_.at(primary).holder.machine;
   Hop hop{primary};
   // Where the runners are a group's three coordinators, losing two stops it anyway.
-  const bool spare_is_futile = context_.layout.kind == LayoutKind::kPerLayer && places.size() <= 3;
+  const bool spare_is_futile = context_.tuning.runs_at_hubs && places.size() <= 3;
   const size_t most_mirrors = spare_is_futile ? 1 : context_.settings.cache_copies - 1;
   std::vector<Address> others;
   for (size_t step = 0; step < places.size(); ++step) {
@@ -322,6 +306,7 @@ void RouteTable::deal(PartId span) {
   std::vector<uint32_t> quotas;
   for (const Place& place : places_[span]) quotas.push_back(place.quota);
   const std::vector<size_t> holders = deal_tracks(std::move(quotas));
+  MOEHUB_CHECK(holders.size() == tracks_.size());
   for (size_t track = 0; track < tracks_.size(); ++track) {
     tracks_[track].route.resize(places_.size());
     Address& evened_to = tracks_[track].evened_to;
@@ -361,7 +346,7 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
   step_us_ = std::max<Micros>(step_us, 1);
   unfelt_us_ = unfelt_delay(step_us, exchanges);
   // At random, so that the hubs, which cannot see each other, do not overshoot together.
-  const Micros period = std::max(kLeastBalancingPeriod, 6 * step_us);
+  const Micros period = std::max(waits::kLeastBalancingPeriod, 6 * step_us);
   balance_at_ = now + period + static_cast<Micros>(random_() % period);
   bool moved = false;
   for (std::vector<Place>& places : places_) {
@@ -446,9 +431,16 @@ bool RouteTable::find_who_needs_detours(Micros now) {
   for (PartId span = 0; span + 1 < places_.size(); ++span) {
     for (Place& place : places_[span]) {
       if (!is_fit(place.runner, span)) continue;
-      const bool needs = std::ranges::all_of(places_[span + 1], [&](const Place& next) {
-        return next.quota == 0 || context_.delays.is_quicker_through_here(place.runner, next.runner, now);
-      });
+      // A link is measured only once it is asked about. So one slow link has all the others asked at once.
+      bool has_slow_link = false;
+      bool needs = true;
+      for (const Place& next : places_[span + 1]) {
+        if (next.quota == 0) continue;
+        const bool is_slow = context_.delays.is_quicker_through_here(place.runner, next.runner, now);
+        has_slow_link |= is_slow;
+        needs &= is_slow;
+        if (!has_slow_link) break;
+      }
       changed |= std::exchange(place.needs_detours, needs) != needs;
     }
   }
@@ -471,7 +463,7 @@ bool RouteTable::rest_the_slowest(std::vector<Place>& places, Micros step_us, Mi
       if (place.strikes < kStrikesBeforeRest) continue;
       MOEHUB_PROBE("engine.runner_rested");
       place.rests_until =
-          now + (kFirstRest << std::min(place.strikes - kStrikesBeforeRest, kMostRestDoublings));
+          now + (waits::kFirstRest << std::min(place.strikes - kStrikesBeforeRest, kMostRestDoublings));
       changed = true;
     }
   }

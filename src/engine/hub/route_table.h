@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "base/check.h"
 #include "engine/context.h"
 #include "protocol/driving.h"
 #include "protocol/laggards.h"
@@ -52,8 +53,6 @@ class RouteTable {
   Micros reach_us() const;
   // The time that its laggards' calls to remote experts would add to a step, in usual steps.
   uint64_t steps_lost_at_laggards(const Route& route) const;
-  // Whether runners tell their pace.
-  bool is_paced() const;
   void set_pace(Address runner, RunnerPace pace);
   bool is_in_roster(Address runner) const {
     return by_address_.contains(runner) && by_address_.at(runner).in_roster;
@@ -71,15 +70,22 @@ class RouteTable {
 
   // The track with the fewest streams.
   uint32_t join();
-  void leave(uint32_t track) { --tracks_[track].streams; }
-  // Only while there are runners().
-  const Route& wanted(uint32_t track) const { return tracks_[track].route; }
+  void leave(uint32_t track) {
+    MOEHUB_CHECK(tracks_[track].streams > 0);
+    --tracks_[track].streams;
+  }
+  const Route& wanted(uint32_t track) const {
+    MOEHUB_CHECK(!runners_.empty());
+    return tracks_[track].route;
+  }
   // The same, but by the quickest holders if every runner is idle.
   Route quickest(uint32_t track) const;
   // The span's holders of the fittest kind and any that lag a little, those of the track's route first.
   std::vector<Address> best_holders(uint32_t track, PartId span) const;
   // Changes whenever a route or a runner's fitness does.
   uint32_t version() const { return version_; }
+  // Brings `seen` up to date.
+  bool has_changed_since(uint32_t& seen) const { return std::exchange(seen, version_) != version_; }
 
   // Takes the timings of a batch of `steps` decoding steps, and at times moves a track to a quicker runner.
   void observe(const Route& route, const std::vector<HopTime>& times, uint32_t steps, Micros wire_us,

@@ -1,6 +1,6 @@
 #include "engine/hub/row_survey.h"
 
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 #include "protocol/block_names.h"
 
 namespace moehub {

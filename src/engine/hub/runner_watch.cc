@@ -3,24 +3,20 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "engine/tuning.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
 
 using Standing = RouteTable::Standing;
 
-// One that falls silent again soon after its return stays away for longer each time.
 constexpr Probation::Terms kTerms{
-    .relapse = 250 * kMillisecond, .first = waits::kUnsoundCheck, .longest = 800 * kMillisecond};
+    .relapse = waits::kRelapse, .first = waits::kUnsoundCheck, .longest = waits::kLongestProbation};
 
 }  // namespace
 
 RunnerWatch::RunnerWatch(const EngineContext& context, RouteTable& routes)
-    : context_(context),
-      routes_(routes),
-      least_silence_us_(Tuning(context.config, context.layout).least_silence_us) {}
+    : context_(context), routes_(routes) {}
 
 void RunnerWatch::doubt(Address runner, Micros period, Micros now) {
   Watched& watched = runners_[runner];
@@ -65,7 +61,7 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
   if (now < next_look_) return;
   budget_.earn(now - std::exchange(looked_at_, now));
   const Micros common_limit =
-      budget_.stretch(std::max({usual_silence_us, 2 * round_trip_us(), least_silence_us_}));
+      budget_.stretch(std::max({usual_silence_us, 2 * round_trip_us(), context_.tuning.least_silence_us}));
   Micros next = kNever;
   for (auto& [runner, watched] : runners_) {
     if (!routes_.is_in_roster(runner)) {

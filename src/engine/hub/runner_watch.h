@@ -40,7 +40,6 @@ class RunnerWatch {
 
   EngineContext context_;
   RouteTable& routes_;
-  Micros least_silence_us_;
   std::map<Address, Watched> runners_;
   UsualTime round_trip_;
   // One a second, so that a machine that often stalls for a moment does not keep streams moving.

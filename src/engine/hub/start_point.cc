@@ -8,9 +8,6 @@
 namespace moehub {
 namespace {
 
-// It is worth a mirror to save this many rows.
-constexpr uint32_t kRowsWorthAMirror = 1024;
-
 bool is_in_cache(const SpanOffer& offer, uint32_t position) {
   return position == 0 || (offer.earliest <= position && position <= offer.length);
 }

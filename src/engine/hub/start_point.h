@@ -4,15 +4,10 @@
 #include <set>
 #include <vector>
 
-#include "engine/tuning.h"
+#include "engine/tuning/routes.h"
 #include "protocol/steps.h"
 
 namespace moehub {
-
-// So many positions are computed again for the sake of the wanted runners. In step, all streams wait for
-// them.
-constexpr uint32_t kRowsWorthAMove = kMostRepeatedRows - 1;
-constexpr uint32_t kRowsWorthAMoveInStep = 2;
 
 struct RunnerOffer {
   Address runner;

@@ -1,5 +1,6 @@
 #include "engine/hub/step_sender.h"
 
+#include "base/check.h"
 #include "engine/guess/acceptance.h"
 
 namespace moehub {
@@ -12,7 +13,6 @@ constexpr size_t kMostBatchBytes = kMaxMessageBytes / 4;
 StepSender::StepSender(const EngineContext& context, const HeadWeights& head, const HubStreams& streams,
                        const RouteTable& routes, Flights& flights, HubReport& report, Callbacks callbacks)
     : context_(context),
-      tuning_(context.config, context.layout),
       head_(head),
       streams_(streams),
       routes_(routes),
@@ -117,6 +117,9 @@ void StepSender::count_gap(const HubStream& stream) {
 }
 
 void StepSender::add_step(Flight& flight, HubStream& stream, uint32_t count) {
+  MOEHUB_CHECK(stream.decoding == flight.decoding && stream.route == flight.route);
+  MOEHUB_CHECK(stream.confirmed <= stream.sent && stream.sent < stream.tokens.size());
+  MOEHUB_CHECK(count <= stream.tokens.size() - stream.sent);
   batch_.steps.resize(flight.streams.size());
   batch_.steps.push_back(stream.next_step(count));
   batch_.hidden.resize((flight.rows + count) * row_bytes_);
@@ -145,9 +148,8 @@ const GuessPrices& StepSender::prices_for(const HubStream& stream) const {
 }
 
 std::vector<Token> StepSender::guess_for(HubStream& stream) const {
-  const uint32_t until = stream.prompt_length + stream.saved + kRunAhead;
-  return stream.drafter.guess({stream.tokens, room_to_guess(stream.tokens.size(), until, stream.room),
-                               stream.matcher.get(), stream.prompt_length},
+  const uint32_t room = room_to_guess(stream.tokens.size(), stream.run_ahead_limit(), stream.room);
+  return stream.drafter.guess({stream.tokens, room, stream.matcher.get(), stream.prompt_length},
                               prices_for(stream), context_.machine.guesses);
 }
 
@@ -196,6 +198,7 @@ void StepSender::note_landed(const Flight& flight, std::span<const Guess> guesse
 
 void StepSender::note_back(const Flight& flight, Micros now) {
   if (flight.lap_serial != 0) {
+    MOEHUB_CHECK(streams_in_laps_ >= flight.rows);
     streams_in_laps_ -= flight.rows;
     return;
   }
@@ -221,7 +224,7 @@ Micros StepSender::report_load() {
   review_prices();
   // The last report stands until the next stream comes.
   if (streams_.size() == 0) load_ = {.wire_us = load_.wire_us, .sizes = load_.sizes};
-  context_.transport.send(Address::of(context_.transport.self().node()), load_);
+  context_.transport.send(context_.control_lane(), load_);
   load_.gaps = load_.late_gaps = 0;
   return report_at_ = streams_.size() == 0 ? kNever : now_ + kSchedulingPeriod;
 }

@@ -60,7 +60,7 @@ class StepSender {
   Micros report_load();
 
   EngineContext context_;
-  Tuning tuning_;
+  const Tuning& tuning_ = context_.tuning;
   const HeadWeights& head_;
   const HubStreams& streams_;
   const RouteTable& routes_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/probe.h"
+#include "engine/audit/samples.h"
 #include "engine/guess/acceptance.h"
 
 namespace moehub {
@@ -33,8 +35,8 @@ void TokenMaker::on_mask(const HubStream& stream, ByteView last_row) {
   if (stream.confirmed < stream.sent) callbacks_.on_early_mask(stream);
 }
 
-void TokenMaker::accept(const HubStream& stream, std::span<const uint32_t> entries, const Guess& guess,
-                        Micros now) {
+void TokenMaker::accept(const HubStream& stream, ByteView last_row, std::span<const uint32_t> entries,
+                        const Guess& guess, Micros now) {
   Row row{Ticket::of(stream), stream.confirmed, now};
   // The runner went as far as the hub will, or further only past a stop string. Else the rows count as lost.
   const size_t words = stream.layout.entry_words();
@@ -42,7 +44,7 @@ void TokenMaker::accept(const HubStream& stream, std::span<const uint32_t> entri
     const bool is_sound = entries.size() >= words && entries[words - 1] < context_.config.vocabulary;
     const std::span<const uint32_t> entry = entries.first(is_sound ? words : 0);
     entries = entries.subspan(entry.size());
-    goes_on = hand_over(row, &guess, entry, now);
+    goes_on = hand_over(row, row.guessed == 0 ? last_row : guess.row(row.guessed - 1), &guess, entry, now);
   }
 }
 
@@ -107,7 +109,7 @@ void TokenMaker::draw_here(std::deque<Row>& line) {
   sampler_.next_tokens(head_, draws_, words_, context_.machine.pool);
   const Micros now = context_.clock.now();
   for (size_t index = 0; index < words_.size(); ++index) {
-    hand_over(line.front(), line.front().guess.get(), sampler_.entry(index), now);
+    hand_over(line.front(), line.front().hidden, line.front().guess.get(), sampler_.entry(index), now);
     line.pop_front();
   }
   send_made();
@@ -116,10 +118,11 @@ void TokenMaker::draw_here(std::deque<Row>& line) {
 Micros TokenMaker::draw_at_workers() {
   const Micros now = context_.clock.now();
   while (const std::optional<std::vector<TokenSearch>> searches = split_head_.take_ended()) {
+    MOEHUB_CHECK(!batches_.empty() && (searches->empty() || searches->size() == batches_.front().size()));
     for (size_t index = 0; const Row& row : batches_.front()) {
       words_.clear();
       if (!searches->empty()) (*searches)[index++].append_entry(words_);
-      hand_over(row, row.guess.get(), words_, now);
+      hand_over(row, row.hidden, row.guess.get(), words_, now);
     }
     batches_.pop_front();
     if (batches_until_scored_ > 0) --batches_until_scored_;
@@ -161,7 +164,8 @@ Micros TokenMaker::gathered_at() const {
 }
 
 // An empty `entry` is that of a draw that failed.
-bool TokenMaker::hand_over(const Row& row, const Guess* guess, std::span<const uint32_t> entry, Micros now) {
+bool TokenMaker::hand_over(const Row& row, ByteView hidden, const Guess* guess,
+                           std::span<const uint32_t> entry, Micros now) {
   HubStream* stream = streams_.find(row.ticket);
   if (stream == nullptr) return false;
   if (row.guessed > 0 &&
@@ -182,9 +186,10 @@ bool TokenMaker::hand_over(const Row& row, const Guess* guess, std::span<const u
     return false;
   }
 
+  MOEHUB_CHECK(row.position == stream->tokens.size());
   const Token token = entry.back();
-  const Finish finish =
-      stream->made() < stream->doubted.size() ? compare(*stream, token) : pass_on(*stream, entry);
+  const Finish finish = stream->made() < stream->doubted.size() ? compare(*stream, token, hidden, now)
+                                                                : pass_on(*stream, entry);
   if (stream->decoding && row.guessed == 0) report_.sample_us += now - row.queued_at;
   if (stream->matcher) stream->matcher->push(token);
   stream->tokens.push_back(token);
@@ -214,26 +219,21 @@ Finish TokenMaker::pass_on(HubStream& stream, std::span<const uint32_t> entry) {
   return made_.tokens.back().finish = stream.answer.push_for_finish(entry.back());
 }
 
-Finish TokenMaker::compare(HubStream& stream, Token token) {
-  constexpr uint32_t kTokensForAKeepAlive = 4;
-  if (token != stream.doubted[stream.made()]) {
-    // No stream has this index, so a keeper of release 0.13.1 saves nothing.
-    made_.tokens.push_back({stream.id, UINT32_MAX, 0, Finish::kDiverged, stream.stamp.driver});
+Finish TokenMaker::compare(HubStream& stream, Token token, ByteView hidden, Micros now) {
+  const uint32_t index = stream.made();
+  const bool differs = token != stream.doubted[index];
+  if ((differs || index + 1 == stream.doubted.size()) &&
+      !callbacks_.may_go_on(stream, {differs, index, token, digest_of(hidden)}, now))
     return Finish::kDiverged;
-  }
   MOEHUB_PROBE("audit.token_checked");
-  if (stream.made() % kTokensForAKeepAlive == 0) checked_.ids.push_back(stream.id);
   stream.words += stream.layout.entry_words();
   stream.answer.push_for_finish(token);
   return Finish::kNone;
 }
 
 void TokenMaker::send_made() {
-  const Address control = Address::of(context_.transport.self().node());
-  if (!made_.tokens.empty()) context_.transport.send(control, made_);
-  if (!checked_.ids.empty()) context_.transport.send(control, checked_);
+  if (!made_.tokens.empty()) context_.transport.send(context_.control_lane(), made_);
   made_.tokens.clear();
-  checked_.ids.clear();
 }
 
 }  // namespace moehub

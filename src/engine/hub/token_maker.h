@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "engine/audit/stream_checks.h"
 #include "engine/context.h"
 #include "engine/head/split_head.h"
 #include "engine/hub/mask_queue.h"
@@ -20,6 +21,8 @@ class TokenMaker {
     std::function<void(HubStream&, Finish, Micros now)> on_token;  // it may erase the stream
     std::function<void(HubStream&, Micros now)> on_rows_lost;      // they must be computed again
     std::function<void(const HubStream&)> on_early_mask;
+    std::function<bool(const HubStream&, const CheckOutcome&, Micros now)>
+        may_go_on;  // after its doubted tokens
   };
 
   TokenMaker(const EngineContext& context, const HeadWeights& head, HubStreams& streams,
@@ -27,7 +30,8 @@ class TokenMaker {
 
   void add(HubStream& stream, ByteView last_row, Guess guess);
   // Instead, for tokens that the runner has drawn.
-  void accept(const HubStream& stream, std::span<const uint32_t> entries, const Guess& guess, Micros now);
+  void accept(const HubStream& stream, ByteView last_row, std::span<const uint32_t> entries,
+              const Guess& guess, Micros now);
   // While its step is under way.
   void find_mask_early(const HubStream& stream) { masks_.add(stream, {}); }
   // `rows` end at position `end`, which the stream has yet to confirm. False if earlier ones are missing.
@@ -62,11 +66,12 @@ class TokenMaker {
   bool send_batch(std::deque<Row>& line);
   Micros gathered_at() const;
   // True if the token bears out the guess, so that the next guessed row counts too.
-  bool hand_over(const Row& row, const Guess* guess, std::span<const uint32_t> entry, Micros now);
+  bool hand_over(const Row& row, ByteView hidden, const Guess* guess, std::span<const uint32_t> entry,
+                 Micros now);
   void add_words(HubStream& stream, std::span<const uint32_t> entry);
   // Each for the stream's next token.
   Finish pass_on(HubStream& stream, std::span<const uint32_t> entry);
-  Finish compare(HubStream& stream, Token token);
+  Finish compare(HubStream& stream, Token token, ByteView hidden, Micros now);
   void send_made();
 
   EngineContext context_;
@@ -89,7 +94,6 @@ class TokenMaker {
   std::vector<uint32_t> words_;
   HeadReply reply_;
   TokensMade made_;
-  StreamsInLine checked_{.hub_works = true};
 };
 
 }  // namespace moehub

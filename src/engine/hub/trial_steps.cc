@@ -1,18 +1,10 @@
 #include "engine/hub/trial_steps.h"
 
 #include "base/probe.h"
-#include "engine/tuning.h"
+#include "engine/tuning/routes.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
-namespace {
-
-constexpr uint32_t kQuickTrialsToReturn = 4;
-constexpr Micros kBetweenTrials = kSecond;
-// There the experts' holders wait for a slow pass, whoever's it is.
-constexpr Micros kBetweenTrialsInStep = 16 * kSecond;
-constexpr Micros kLongestTrial = 10 * kSecond;
-
-}  // namespace
 
 TrialSteps::TrialSteps(const EngineContext& context, const HeadWeights& head, RouteTable& routes)
     : context_(context), head_(head), routes_(routes), random_(~context.seed) {}
@@ -42,13 +34,13 @@ void TrialSteps::send(const RouteTable::Resting& resting, uint32_t quick_in_a_ro
     head_.embed(random_() % context_.config.vocabulary, &batch.hidden[row * row_bytes]);
   context_.transport.send(resting.runner, batch);
   trial_ = {resting, quick_in_a_row, batch.serial, step};
-  due_ = now + kLongestTrial;
+  due_ = now + waits::kLongestTrial;
 }
 
 void TrialSteps::end(Micros now) {
   if (trial_) context_.transport.send(trial_->of.runner, Release{trial_->step.name(), trial_->step.stamp});
   trial_.reset();
-  due_ = now + (context_.layout.in_step ? kBetweenTrialsInStep : kBetweenTrials);
+  due_ = now + (context_.layout.in_step ? waits::kBetweenTrialsInStep : waits::kBetweenTrials);
 }
 
 bool TrialSteps::take(const Envelope& envelope, Micros now) {
@@ -63,8 +55,8 @@ bool TrialSteps::take(const Envelope& envelope, Micros now) {
   if (!time) return false;
   end(now);
   // A lone step waits for a round to gather. One without cache room takes no time, and so streams try it.
-  const bool gathers = Tuning(context_.config, context_.layout).gathers;
-  if (Micros{time->compute_us} + (gathers ? 0 : time->queue_us) > trial.of.quick_us) return true;
+  if (Micros{time->compute_us} + (context_.tuning.gathers ? 0 : time->queue_us) > trial.of.quick_us)
+    return true;
   if (trial.quick_in_a_row + 1 < kQuickTrialsToReturn) {
     send(trial.of, trial.quick_in_a_row + 1, now);
   } else {

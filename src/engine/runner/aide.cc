@@ -3,18 +3,15 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "engine/tuning.h"
-#include "engine/waits.h"
+#include "engine/tuning/rounds.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
 namespace {
 
 // But for the windows, which cost little to send.
 uint32_t rows_at_hand(const StreamCache& cache) {
-  const std::span<Block* const> blocks = cache.rows().lease().blocks();
-  const auto lacks_pages = [](const Block* it) { return !it->halves[kFullLayers].pages; };
-  return std::max<uint32_t>(cache.rows().length(),
-                            (std::ranges::find_if(blocks, lacks_pages) - blocks.begin()) * kBlockRows);
+  return std::max(cache.rows().length(), cache.rows().lease().blocks_in_memory() * kBlockRows);
 }
 
 }  // namespace
@@ -52,16 +49,18 @@ void Aide::on_ask(Address lead, const AskForAid& ask, Micros now) {
                             MirrorLength{step.name(), 0, step.stamp, rank == Rank::kSpare, false, length});
 }
 
+// A copy whose catch-up was cut short may have the length, but not the windows.
 bool Aide::can_begin_at(uint32_t position) const {
   const StreamCache& cache = *seat_->cache;
-  return !slice && !cache.is_retired() && !cache.is_busy() && cache.rows().length() == position;
+  return !slice && !cache.is_retired() && !cache.is_busy() && cache.rows().length() == position &&
+         cache.can_step(position);
 }
 
 void Aide::on_plan(Address lead, SlicePlan plan) {
   uint64_t rows = 0;
   for (const SlicePart& part : plan.parts) rows += part.rows > 0 ? part.rows : UINT32_MAX;
   const auto own = std::ranges::find(plan.parts, context_.transport.self(), &SlicePart::runner);
-  const bool is_well_formed = rows <= prompt_rows_in_a_pass(context_.config) && own != plan.parts.end() &&
+  const bool is_well_formed = rows <= context_.tuning.longest_piece() && own != plan.parts.end() &&
                               plan.hidden.size() == own->rows * hidden_bytes(context_.config);
   if (!is_well_formed || !seat_ || seat_->lead != lead || seat_->cache->name() != plan.name ||
       !can_begin_at(plan.position) || !seat_->cache->rows().can_reach(plan.position + rows))

@@ -3,19 +3,13 @@
 #include <algorithm>
 #include <random>
 
+#include "base/check.h"
 #include "base/probe.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
-namespace {
 
-// For each position that is left. A large crew's copies then add a quarter to the bytes that the prompt's
-// experts need.
-constexpr uint32_t kMostRowsSentForOne = 8;
-
-}  // namespace
-
-Crew::Crew(const EngineContext& context)
-    : context_(context), next_slice_(std::mt19937_64(context.seed)() >> 1) {}
+Crew::Crew(const EngineContext& context) : context_(context), next_slice_(context.first_serial()) {}
 
 bool Crew::has_asked_about(const QueuedStep& piece) const {
   return is_asking_ && ask_.step.name() == piece.cache->name() && ask_.step.position == piece.position &&
@@ -92,6 +86,7 @@ void Crew::dismiss() {
 }
 
 SlicePlan Crew::deal(const QueuedStep& rows) {
+  MOEHUB_CHECK(has_asked_about(rows) && rows.rows() > 0);
   MOEHUB_PROBE("engine.slice_shared");
   is_asking_ = false;
   SlicePlan plan{++next_slice_, rows.cache->name(), rows.position};
@@ -110,6 +105,7 @@ SlicePlan Crew::deal(const QueuedStep& rows) {
     plan.hidden.assign(hidden.begin(), hidden.end());
     if (!rest.empty()) context_.transport.send(part.runner, plan);
   }
+  MOEHUB_CHECK(rest.empty());
   return plan;
 }
 

@@ -2,26 +2,18 @@
 
 #include <numeric>
 
+#include "base/divide_up.h"
 #include "engine/experts/ticks.h"
-#include "engine/tuning.h"
+#include "engine/tuning/passes.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
-namespace {
-
-// Fewer rows seldom choose the same expert, so they gain nothing by waiting for each other.
-constexpr size_t kLeastGroupWorthAWait = 8;
-// Streams that come later still catch up, which costs the others less than waiting on.
-constexpr Micros kMostLayersToComeRound = 8;
-// Far less than a pass of its own would cost.
-constexpr Micros kWaitForAMove = 2 * kMillisecond;
-
-}  // namespace
 
 Gathering::Gathering(const EngineContext& context, const StepQueue& queue)
     : queue_(queue),
       spans_(context.layout.spans.size()),
       is_in_step_(context.layout.in_step),
-      least_wait_(time_to_ask(context.config)) {}
+      least_wait_(context.tuning.time_to_ask) {}
 
 // A wait in vain was too short only if one of its streams still comes. Where runners draw, most have moved
 // instead, and each would lengthen the wait for the next.
@@ -66,7 +58,7 @@ void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us
 }
 
 void Gathering::expect_a_move(Micros now) {
-  if (spans_ == 1) move_awaited_until_ = std::min(now + kWaitForAMove, awaited_until_);
+  if (spans_ == 1) move_awaited_until_ = std::min(now + waits::kForAMove, awaited_until_);
 }
 
 Micros Gathering::place_kept_until() const {
@@ -75,7 +67,7 @@ Micros Gathering::place_kept_until() const {
 
 size_t Gathering::group_size() const {
   const auto is_new = [&](const QueuedStep& step) { return !last_pass_of_.contains(step.cache); };
-  return (last_pass_of_.size() + std::ranges::count_if(line_, is_new) + spans_ - 1) / spans_;
+  return divide_up(last_pass_of_.size() + std::ranges::count_if(line_, is_new), spans_);
 }
 
 // A group reaches the later spans in one write, but comes back to the first from each hub in turn.

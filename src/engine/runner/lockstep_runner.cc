@@ -3,12 +3,11 @@
 #include "engine/runner/prompt_sharing.h"
 #include "engine/runner/span_runner.h"
 #include "engine/runner/work_meter.h"
+#include "engine/tuning/costs.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
 namespace {
-
-// Each reads the dense weights again, but a stream that gets none loses a round.
-constexpr size_t kMostPassesInARound = 8;
 
 bool is_late_in_a_prompt(const SpanPass& pass) {
   if (pass.slice) return pass.slice->cache()->rows().length() > kLongContext;
@@ -28,9 +27,8 @@ class LockstepRunner final : public SpanRunner {
   }
 
   void on_link_down(Address peer) override {
-    dispatcher_.on_link_down(peer);
+    SpanRunner::on_link_down(peer);
     sharing_.on_link_down(peer);
-    caches_.on_link_down(peer);
   }
 
   void drop_buffers() override {
@@ -162,10 +160,7 @@ class LockstepRunner final : public SpanRunner {
     if (pass.slice) sharing_.finish_slice(pass.steps, pass.has_part(), now);
   }
 
-  void add_load(Located& answer) override {
-    answer.has_long_prompt = queue_.has_pieces();
-    answer.pace = pace();
-  }
+  void add_load(Located& answer) override { answer.has_long_prompt = queue_.has_pieces(); }
 
   RunnerPace pace() const override {
     RunnerPace pace = SpanRunner::pace();

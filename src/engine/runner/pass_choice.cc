@@ -2,26 +2,12 @@
 
 #include <algorithm>
 
+#include "base/divide_up.h"
+#include "engine/tuning/model_tuning.h"
+#include "engine/tuning/passes.h"
+
 namespace moehub {
 namespace {
-
-// A shorter pass is not worth waking a thread for, and reading the weights into its cache.
-constexpr Micros kLeastPassUs = 400;
-// A lane that computes has the weights in its cache already, so it keeps more than that for itself.
-constexpr Micros kLeastBacklogUs = 1000;
-constexpr Micros kFarBehindUs = 5000;
-// With more, the lane has enough to do in keeping them busy.
-constexpr uint32_t kMostThreadsForLaneToCompute = 2;
-// These wait at the executor, so that its threads need not wait for the lane.
-constexpr uint32_t kQueuedPasses = 2;
-constexpr uint32_t kMostRemoteRows = 128;
-// With remote experts, several passes hide each other's round trips; more would only make more messages.
-constexpr uint32_t kRemoteDecodingPasses = 3;
-// Their groups of streams take turns in the same places, so none has to wait for one.
-constexpr uint32_t kDecodingPassesAtAHub = 2;
-constexpr uint32_t kRemotePiecePasses = 6;
-
-constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
 // The lane goes first, since it is awake and twice as quick. Decoding takes a thread beside a busy one only
 // if it is far behind, since prompts would wait. See journal/small-model-first-token.md.

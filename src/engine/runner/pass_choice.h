@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "engine/tuning.h"
+#include "engine/tuning/model_tuning.h"
 
 namespace moehub {
 

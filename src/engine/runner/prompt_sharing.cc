@@ -2,21 +2,18 @@
 
 #include <ranges>
 
-#include "engine/waits.h"
+#include "base/check.h"
+#include "engine/tuning/rounds.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
-namespace {
-
-// And two round trips. With large experts the streams usually take longer than that to come back.
-constexpr Micros kWaitForAPlan = 2 * kMillisecond;
-
-}  // namespace
 
 PromptSharing::PromptSharing(const EngineContext& context, CacheDesk& caches, StepQueue& queue,
                              Dispatcher& dispatcher, std::function<RoundFacts()> facts)
     : context_(context), caches_(caches), queue_(queue), dispatcher_(dispatcher), facts_(std::move(facts)) {}
 
 SharedSlice* PromptSharing::slice() {
+  MOEHUB_CHECK(!led_ || !aide_.slice);
   if (led_) return &*led_;
   return aide_.slice ? &*aide_.slice : nullptr;
 }
@@ -110,7 +107,7 @@ bool PromptSharing::awaits_aides(Micros now) const {
 
 Micros PromptSharing::plan_awaited_until() const {
   if (gathering_since_ == kNever) return 0;
-  const Micros wait = kWaitForAPlan + 2 * dispatcher_.lockstep().wire_us();
+  const Micros wait = waits::kForAPlan + 2 * dispatcher_.lockstep().wire_us();
   if (aide_.expects_a_plan()) return gathering_since_ + 2 * wait;
   return awaits_aides(gathering_since_) ? gathering_since_ + wait : 0;
 }
@@ -121,6 +118,7 @@ void PromptSharing::plan(Micros now) {
     return;
   const uint32_t rows = plan_round(facts_(), crew_.ready_aides() + 1).slice_rows;
   queue_.take(0, false, 1, led_step_, now);
+  MOEHUB_CHECK(led_step_.size() == 1);
   QueuedStep& step = led_step_.front();
   queue_.shorten(step, std::min(step.rows(), rows));
   led_.emplace(context_, crew_.deal(step), step.cache);
@@ -140,6 +138,7 @@ SharedSlice* PromptSharing::take_slice(std::vector<QueuedStep>& steps) {
 void PromptSharing::finish_slice(std::vector<QueuedStep>& steps, bool has_output, Micros now) {
   stage_ = Stage::kComputed;
   if (!led_) return slice()->note_computed(now);
+  MOEHUB_CHECK(!steps.empty() && steps.back().cache == led_->cache());
   QueuedStep step = std::move(steps.back());
   steps.pop_back();
   if (led_->give_back(has_output || !step.needs_output())) {

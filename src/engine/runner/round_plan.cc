@@ -3,39 +3,24 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/divide_up.h"
+#include "base/probe.h"
+#include "engine/tuning/costs.h"
+#include "engine/tuning/rounds.h"
 #include "plan/stage_costs.h"
 #include "protocol/scheduling.h"
 
 namespace moehub {
 namespace {
 
-// At a short context. Every layer waits for these rows' attention, but fewer would delay the first token.
-constexpr double kRowsAlone = 72;
-// What one runner can add to a round while the others' shared experts hide its lateness.
-constexpr double kRowsOfAPart = 18;
-// A crew that is short of aides takes more each, rather than another round.
-constexpr double kStretch = 2;
-// All streams also wait for these rows' experts, so a crew takes no more of a short prompt.
-constexpr double kRowsOfACrew = 144;
-// Prompts that come together share this many rows for each stream, so that the gaps stay even.
-constexpr double kPromptRowsForAStream = 1;
-// But none gets fewer than this: slower prompts would meet still more others.
-constexpr double kRowsInACrowd = 44;
-constexpr double kLeastRows = 8;
-// A runner's time for a row with its shared expert, over that for its attention and projections alone.
-constexpr double kDenseOverAttention = 2;
-
-constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
-
 // Over an early row's. Late in a long prompt, attention is most of it.
 double row_cost(const RoundFacts& facts, bool is_shared = false) {
-  // A runner's other work for a row, with its shared expert, over its projections.
-  constexpr double kOtherWork = 2.5;
   // Of the last layer, a crew makes only the keys and values.
   const ModelConfig& model = facts.model;
   const bool skips_a_full_layer = is_shared && model.attends_to_all(model.layers - 1);
   const double part_attended = 1 - 1.0 * skips_a_full_layer * model.full_attention_period / model.layers;
-  return std::max(1.0, 0.75 + part_attended * attention_at(model, facts.piece.position) / kOtherWork);
+  return std::max(
+      1.0, 0.75 + part_attended * attention_at(model, facts.piece.position) / kOtherWorkOverProjections);
 }
 
 bool is_long(const WaitingPiece& piece) { return piece.rows_after > kShortPromptRows; }
@@ -66,9 +51,6 @@ uint32_t slice_of(const RoundFacts& facts, double usual_rows, double least_rows)
 
 // Over slow links a round is mostly wire, and so many rows fit in the prompts' share of its time.
 uint32_t rows_beside_the_wire(const RoundFacts& facts) {
-  // For one row's experts and messages in a layer, which all runners wait for.
-  constexpr double kTeamRowUs = 10;
-  constexpr double kMostPiecesInARound = 6;
   const uint32_t prompts = std::max(facts.team.prompts, 1U);
   const double row_us =
       facts.costs.attention_row_us.value_or(0) * kDenseOverAttention * row_cost(facts) + kTeamRowUs * prompts;
@@ -102,13 +84,13 @@ double rows_in_the_usual_share(const RoundFacts& facts, uint32_t crew) {
 }
 
 uint32_t slice_rows(const RoundFacts& facts, uint32_t crew) {
-  const double usual = crew == 1 ? kRowsAlone : crew * kRowsOfAPart * kStretch;
+  const double usual = crew == 1 ? kRowsAlone : crew * kRowsOfAPart * kMostPartStretch;
   const double affordable =
       goes_by_time(facts) ? rows_in_the_usual_share(facts, crew) : usual / row_cost(facts);
   const double rows = std::min({usual, affordable, rows_of_a_crew(facts)});
   // Where few runners have many streams each, more prompts come to each too.
   const uint32_t slice = slice_of(facts, std::max(rows, facts.streams / row_cost(facts)),
-                                  std::max(kLeastRows, crew * kLeastRows / 2));
+                                  std::max(kLeastSliceRows, crew * kLeastSliceRows / 2));
   return std::max(slice, rows_beside_the_wire(facts));
 }
 
@@ -120,8 +102,9 @@ uint32_t wanted_crew(const RoundFacts& facts) {
   const double most_rows = by_time
                                ? std::min(rows_of_a_crew(facts), rows_in_the_usual_share(facts, kLargestCrew))
                                : rows_of_a_crew(facts);
-  const uint32_t rows = std::min(slice_of(facts, most_rows, kLeastRows), facts.piece.rows);
-  const uint32_t parts = std::ceil(rows / std::max(kRowsOfAPart / row_cost(facts, by_time), kLeastRows / 2));
+  const uint32_t rows = std::min(slice_of(facts, most_rows, kLeastSliceRows), facts.piece.rows);
+  const uint32_t parts =
+      std::ceil(rows / std::max(kRowsOfAPart / row_cost(facts, by_time), kLeastSliceRows / 2));
   const uint32_t crew = std::clamp(parts, by_time ? 2U : 1U, kLargestCrew);
   if (!facts.costs.attention_row_us) return crew;
   // Each layer has to wait for the keys and values. A short prompt beside streams would otherwise go in
@@ -166,6 +149,7 @@ uint32_t micro_batch_of_streams(const RoundFacts& facts) {
 RoundPlan plan_round(const RoundFacts& facts, uint32_t largest_crew) {
   RoundPlan plan{.micro_batch_of_streams = micro_batch_of_streams(facts)};
   if (facts.piece.rows > 0) {
+    if (goes_by_time(facts)) MOEHUB_PROBE("engine.slice_planned_by_time");
     plan.crew = std::min(wanted_crew(facts), largest_crew);
     plan.slice_rows = slice_rows(facts, plan.crew);
   }

@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "engine/tuning.h"
 #include "protocol/experts.h"
 
 namespace moehub {
@@ -19,9 +18,6 @@ struct WaitingPiece {
   uint32_t ready_rows = 0;  // with those of the other pieces in the line
   uint32_t share = 0;       // the percentage of the time that the prompts ask for
 };
-
-// Reading the dense weights takes about as long as computing this many rows with them.
-constexpr double kDenseRowsWorthARead = 16;
 
 // As measured, for one layer.
 struct RoundCosts {

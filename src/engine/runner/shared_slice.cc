@@ -2,17 +2,12 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/flipped_bit.h"
 #include "base/probe.h"
+#include "engine/tuning/rounds.h"
 
 namespace moehub {
-namespace {
-
-// Both in times the patience. Before the first layer a runner may still be waiting for its streams.
-constexpr Micros kWaitForRows = 2;
-constexpr Micros kWaitForFirstRows = 8;
-
-}  // namespace
 
 SharedSlice::SharedSlice(const EngineContext& context, SlicePlan plan, CachePtr cache)
     : context_(context),
@@ -51,7 +46,9 @@ uint8_t& SharedSlice::parity_for(Arrival arrival, uint32_t kv_head) {
 }
 
 void SharedSlice::keep(Arrival arrival, SealedRows rows) {
+  MOEHUB_CHECK(!has_come_[arrival.layer * plan_.parts.size() + arrival.part]);
   uint8_t parity = 0;
+  MOEHUB_CHECK(rows.bytes.size() == context_.config.kv_heads * rows_of(arrival, 0).size());
   for (uint32_t kv_head = 0; kv_head < context_.config.kv_heads; ++kv_head) {
     const std::span<uint8_t> kept = rows_of(arrival, kv_head);
     std::copy_n(&rows.bytes[kv_head * kept.size()], kept.size(), kept.begin());

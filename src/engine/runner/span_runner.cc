@@ -1,22 +1,21 @@
 #include "engine/runner/span_runner.h"
 
+#include "base/check.h"
 #include "engine/actors.h"
-#include "engine/waits.h"
+#include "engine/tuning/passes.h"
+#include "engine/tuning/waits.h"
 
 namespace moehub {
-namespace {
-
-// Of a runner with several spans, whose streams keep it busy in another than the piece's.
-constexpr uint32_t kTurnsForOnePiece = 4;
-
-}  // namespace
 
 SpanRunner::SpanRunner(const EngineContext& context, Holdings& holdings)
     : context_(context),
-      tuning_(context.config, context.layout),
       holdings_(holdings),
       executor_(context.machine.executor),
-      caches_(context, holdings, std::bind_front(&SpanRunner::add_load, this)),
+      caches_(context, holdings,
+              [this](Located& answer) {
+                add_load(answer);
+                answer.pace = pace();
+              }),
       queue_(context, holdings, caches_),
       dispatcher_(context) {
   load_.threads = executor_ ? executor_->threads() : 0;
@@ -78,6 +77,7 @@ PartId SpanRunner::choose_span(bool decodes, bool takes_pieces) {
 SpanPass& SpanRunner::take_steps(const PassChoice& choice, PartId span, Micros now) {
   if (spare_passes_.empty()) spare_passes_.emplace_back(context_);
   SpanPass& pass = spare_passes_.front();
+  MOEHUB_CHECK(pass.steps.empty());
   pass.span = span;
   queue_.take(span, true, choice.decoding_rows, pass.steps, now);
   const uint32_t piece_rows = queue_.take(span, false, choice.piece_rows, pass.steps, now);
@@ -148,6 +148,7 @@ void SpanRunner::note_work(const SpanPass& pass) {
   Holdings::Part& part = holdings_.parts[pass.span];
   part.rows += pass.rows();
   part.busy_us += pass.busy_us();
+  MOEHUB_CHECK(backlog_of(pass).passes > 0 && pass.rows() > 0 && pass.layers_done() > 0);
   --backlog_of(pass).passes;
   backlog_of(pass).on_lane &= !pass.on_lane;
   if (!pass.is_urgent) return;
@@ -192,7 +193,8 @@ bool SpanRunner::is_stuck(Micros now) {
 }
 
 std::unique_ptr<Actor> make_span_runner(const EngineContext& context, Holdings& holdings) {
-  return context.layout.in_step ? make_lockstep_runner(context, holdings)
+  if (context.layout.in_step) return make_lockstep_runner(context, holdings);
+  return context.tuning.gathers ? make_gathering_runner(context, holdings)
                                 : make_pipeline_runner(context, holdings);
 }
 

@@ -40,7 +40,7 @@ class SpanRunner : public Actor {
   void note_load();
 
   EngineContext context_;
-  Tuning tuning_;
+  const Tuning& tuning_ = context_.tuning;
   Holdings& holdings_;
   Executor* executor_;
   CacheDesk caches_;
@@ -63,8 +63,10 @@ class SpanRunner : public Actor {
   Micros pieces_move_until_ = 0;
 };
 
-// For runners that each go at their own pace.
+// For small experts: several passes are under way, and each begins as soon as it can.
 std::unique_ptr<Actor> make_pipeline_runner(const EngineContext& context, Holdings& holdings);
+// For large experts that each runner reads for itself.
+std::unique_ptr<Actor> make_gathering_runner(const EngineContext& context, Holdings& holdings);
 // For runners that share each read of an expert (engine/experts/ticks.h).
 std::unique_ptr<Actor> make_lockstep_runner(const EngineContext& context, Holdings& holdings);
 

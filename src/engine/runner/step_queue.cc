@@ -2,9 +2,11 @@
 
 #include <cstring>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "engine/guess/acceptance.h"
-#include "engine/tuning.h"
+#include "engine/tuning/passes.h"
+#include "protocol/scheduling.h"
 
 namespace moehub {
 namespace {
@@ -36,15 +38,13 @@ StepQueue::StepQueue(const EngineContext& context, Holdings& holdings, CacheDesk
     : context_(context),
       caches_(caches),
       row_bytes_(hidden_bytes(context.config)),
-      longest_piece_(Tuning(context.config, context.layout).longest_piece()),
-      gathers_(Tuning(context.config, context.layout).gathers),
       drawer_(context, holdings, caches, std::bind_front(&StepQueue::go_on, this)) {}
 
 bool StepQueue::is_well_formed(const StepBatch& batch) const {
   uint64_t rows = 0;
   for (const Step& step : batch.steps) {
     if (step.count == 0 ||
-        step.count > (batch.decoding ? prompt_rows_in_a_pass(context_.config) : longest_piece_) ||
+        step.count > (batch.decoding ? context_.tuning.pass_prompt_rows : context_.tuning.longest_piece()) ||
         uint64_t{step.position} + step.count > step.capacity) {
       return false;
     }
@@ -160,26 +160,28 @@ void StepQueue::line_up(QueuedStep queued, Micros now) {
 }
 
 uint32_t StepQueue::prompt_share() const {
-  constexpr uint32_t kUsualShare = 33;
   uint32_t share = 0;
   for (const OpenBatch& open : open_) {
     if (!open.batch.decoding) share = std::max<uint32_t>(share, open.batch.prompt_share);
   }
-  return share == 0 ? kUsualShare : share;
+  return share == 0 ? kUsualPromptShare : share;
 }
 
 uint32_t StepQueue::leading_rows() const {
-  constexpr uint32_t kTinyBatch = 6;
-  constexpr uint32_t kMostRows = 64;
   uint32_t rows = 0;
   const OpenBatch* batch = nullptr;
   for (const QueuedStep& step : decoding_.steps) {
     if (&*step.open != batch && rows > kTinyBatch && !runners_draw(context_.layout)) break;
     batch = &*step.open;
     rows += step.rows();
-    if (rows >= kMostRows) break;
+    if (rows >= kMostLightRows) break;
   }
   return rows;
+}
+
+PartId StepQueue::next_span(bool decoding) const {
+  MOEHUB_CHECK(!line(decoding).steps.empty());
+  return line(decoding).steps.front().cache->span();
 }
 
 uint32_t StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out,
@@ -193,6 +195,7 @@ uint32_t StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<
     }
     QueuedStep step = std::move(ready.steps[next]);
     ready.steps.erase(ready.steps.begin() + next);
+    MOEHUB_CHECK(ready.rows >= step.rows() && step.cache->is_busy() && !step.cache->is_lent());
     ready.rows -= step.rows();
     if (step.cache->is_retired()) {
       refuse(step, now);
@@ -201,10 +204,12 @@ uint32_t StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<
       out.push_back(std::move(step));
     }
   }
+  MOEHUB_CHECK(ready.steps.empty() == (ready.rows == 0));
   return taken;
 }
 
 void StepQueue::shorten(QueuedStep& step, uint32_t rows) const {
+  MOEHUB_CHECK(rows <= step.rows() && !step.open->batch.decoding);
   step.end = step.position + rows;
   step.hidden = step.hidden.first(rows * row_bytes_);
 }
@@ -227,7 +232,8 @@ void StepQueue::refuse(const QueuedStep& step, Micros now) {
 
 void StepQueue::finish(const QueuedStep& step, Micros now) {
   if (step.later_rows() > 0 && !step.open->refused[step.index]) return put_back_rest(step);
-  if (gathers_ && step.open->batch.span == 0 && step.needs_output() && !step.open->refused[step.index])
+  if (context_.tuning.gathers && step.open->batch.span == 0 && step.needs_output() &&
+      !step.open->refused[step.index])
     away_.push_back({step.cache, step.step().stamp, now});
   count_finished(step.open, now);
   end_step(step.cache, now);
@@ -245,6 +251,7 @@ void StepQueue::end_step(const CachePtr& cache, Micros now) {
 }
 
 void StepQueue::count_finished(std::list<OpenBatch>::iterator open, Micros now) {
+  MOEHUB_CHECK(open->unfinished > 0);
   if (--open->unfinished > 0) return;
   send_on(*open, now);
   spare_.splice(spare_.begin(), open_, open);

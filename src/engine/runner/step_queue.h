@@ -72,7 +72,7 @@ class StepQueue {
   // later span and leave the others idle, so only the tiny ones are added.
   uint32_t leading_rows() const;
   // Of the first step in the line, which must not be empty.
-  PartId next_span(bool decoding) const { return line(decoding).steps.front().cache->span(); }
+  PartId next_span(bool decoding) const;
   // Appends ready steps of `span` until they have `rows` rows or more. Returns how many.
   uint32_t take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now);
   // Leaves all but the first `rows` of a step that was taken for a later pass.
@@ -117,8 +117,6 @@ class StepQueue {
   EngineContext context_;
   CacheDesk& caches_;
   size_t row_bytes_;
-  uint32_t longest_piece_;
-  bool gathers_;
   TokenDrawer drawer_;
   uint64_t steps_gone_on_ = 0;
   std::vector<Away> away_;

@@ -1,18 +1,16 @@
 #include "engine/runner/token_drawer.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "base/zones.h"
 #include "engine/audit/samples.h"
 #include "engine/guess/acceptance.h"
 #include "engine/hub/room_growth.h"
-#include "engine/tuning.h"
+#include "engine/tuning/passes.h"
 #include "protocol/block_names.h"
 
 namespace moehub {
 namespace {
-
-// With more, the lane has enough to do in keeping them busy.
-constexpr size_t kMostThreadsForLaneToDraw = 2;
 
 // Of the steps that a cache has seen only the newest counts, so no two draws share a permit.
 // Only the hub can find the masks for guessed rows.
@@ -46,9 +44,10 @@ TokenDrawer::TokenDrawer(const EngineContext& context, Holdings& holdings, Cache
   // In step, the other micro-batch's runners may still need this worker's experts before they can draw.
   goes_first = !context.layout.in_step;
   ranking = {context.layout.in_step};
-  takes_team = is_heavy(context.config) || context.layout.splits_head;
+  takes_team = context.tuning.heavy || context.layout.splits_head;
   const Executor* executor = context.machine.executor;
-  draws_on_lane_ = executor == nullptr || (!takes_team && executor->threads() <= kMostThreadsForLaneToDraw);
+  draws_on_lane_ =
+      executor == nullptr || (!takes_team && executor->threads() <= kMostThreadsForLaneToCompute);
 }
 
 bool TokenDrawer::take(const Envelope& envelope) {
@@ -105,6 +104,7 @@ void TokenDrawer::poll(Micros now) {
 }
 
 void TokenDrawer::begin_job() {
+  MOEHUB_CHECK(drawing_.empty() && weights_);
   drawing_.swap(waiting_);
   if (!draws_on_lane_) return context_.machine.executor->start(*this);
   is_done = run_slice();
@@ -184,6 +184,7 @@ void TokenDrawer::hand_over(Finished& finished, Micros now) {
     Row& row = finished.rows[index];
     const Step& step = batch.steps[row.step];
     HeldPermit& permit = *row.permit;
+    MOEHUB_CHECK(permit.is_in_use);
     permit.is_in_use = false;
     const Step following = next_step(step, permit);
     const bool may_go_on = permit.length() < permit.until && !has_ended(permit) && !row.cache->is_retired() &&

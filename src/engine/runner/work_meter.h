@@ -6,7 +6,7 @@
 
 #include "engine/peers/usual_time.h"
 #include "engine/runner/span_pass.h"
-#include "engine/tuning.h"
+#include "engine/tuning/costs.h"
 
 namespace moehub {
 
@@ -26,18 +26,16 @@ class WorkMeter {
     holds_until_ = now + (now - pass.began());
     // A prompt's rows would be in the same time.
     if (!pass.decodes() || (pass.has_own_pieces() && !pass.slice)) return;
-    const double ns = 1000.0 * pass.attention_us() / (work_of(pass) + kRowsWorthARead);
-    work_ns_.add_at_most(2, std::lround(std::min(ns, 1e9)));
+    const double ns = 1000.0 * pass.attention_us() / (work_of(pass) + kRowsChargedForARead);
+    work_ns_.add_at_most(kMostBelievedRise, std::lround(std::min(ns, 1e9)));
   }
 
   void tell(RunnerPace& pace, Micros now) const {
-    pace.work = std::lround(kRowsWorthARead + (now < holds_until_ ? work_ : 0));
+    pace.work = std::lround(kRowsChargedForARead + (now < holds_until_ ? work_ : 0));
     pace.work_ns = work_ns_.mean();
   }
 
  private:
-  static constexpr double kRowsWorthARead = 8;
-
   double work_of(const SpanPass& pass) const {
     double work = 0;
     for (const QueuedStep& step : pass.steps)

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "api/keys.h"
+#include "api/keys/keys.h"
 #include "base/byte_text.h"
 #include "base/cgroup.h"
 #include "base/files.h"

@@ -20,9 +20,10 @@ bool may_have_forgotten_some(const StreamId& source, Micros created_wall, const 
 
 }  // namespace
 
-bool may_follow_a_hidden_erasure(const Record& record, const ReplicaGroup& group, RecordTable& table) {
-  if (group.current() || !is_untouched(record.progress)) return false;
-  return std::ranges::any_of(record.origin.request.sources, [&](const StreamId& source) {
+bool may_lack_an_erasure_of(std::span<const StreamId> sources, const ReplicaGroup& group,
+                            RecordTable& table) {
+  if (group.current()) return false;
+  return std::ranges::any_of(sources, [&](const StreamId& source) {
     const std::optional<EndedEntry> held = table.entry_held(source);
     return !held || may_have_forgotten_some(source, held->created_wall, group, table);
   });

@@ -48,8 +48,8 @@ class FollowUpFinder {
   std::deque<OwedList> owed_;
 };
 
-// Whether this is a new follow-up, and this disk may be a snapshot that lacks the erasure of one of its
-// sources. That erasure would take it when a peer returns.
-bool may_follow_a_hidden_erasure(const Record& record, const ReplicaGroup& group, RecordTable& table);
+// Whether this disk may be a snapshot that lacks the erasure of one of these. That erasure would take a new
+// follow-up when a peer returns.
+bool may_lack_an_erasure_of(std::span<const StreamId> sources, const ReplicaGroup& group, RecordTable& table);
 
 }  // namespace moehub

@@ -5,8 +5,19 @@
 #include "base/probe.h"
 
 namespace moehub {
+namespace {
 
 using Cause = Erasure::Cause;
+
+StreamId as_id(OwnerId owner) { return {0, owner}; }
+
+// The group's time may come from a monotonic clock that has jumped, here or at the peer that a starting
+// member took it from. A denial or a cut-off with that date would hold requests back for as long as the jump.
+bool may_have_jumped(const GroupClock& time, Micros max_skew) {
+  return time.wall() - time.confirmed_wall() > 2 * max_skew;
+}
+
+}  // namespace
 
 Pledges::Pledges(ReplicaGroup& group, Committer& committer, const HeldErasures& erasures,
                  const StreamIndex& streams, const ExpiryTime& time, const Clock& clock,
@@ -21,13 +32,17 @@ Pledges::Pledges(ReplicaGroup& group, Committer& committer, const HeldErasures& 
       margin_(options.erasure_margin()),
       promise_time_(2 * options.open_timeout),
       denials_(promise_time_),
-      dates_ahead_(options.erasure_margin()) {}
+      dates_ahead_(options.erasure_margin()),
+      owners_dates_ahead_(options.erasure_margin()) {}
 
 void Pledges::on_time_known() { latest_date_at_start_ = later_by(group_.wall(), max_clock_skew_); }
 
 Micros Pledges::cut_off_now(OwnerId owner) const {
-  const Micros wall = group_.time().is_known() ? group_.wall() : group_.majority_wall();
-  return later_by(std::max({wall, streams_.latest_created_wall(owner), last_cut_off(owner)}), 1);
+  const GroupClock& time = group_.time();
+  const bool is_sure = time.is_known() && !may_have_jumped(time, max_clock_skew_);
+  const Micros wall = is_sure ? time.wall() : time.confirmed_wall();
+  const Micros heard = owners_dates_ahead_.wall_of(as_id(owner), clock_.now());
+  return later_by(std::max({wall, heard, streams_.latest_created_wall(owner), last_cut_off(owner)}), 1);
 }
 
 Micros Pledges::last_cut_off(OwnerId owner) const {
@@ -39,11 +54,14 @@ Micros Pledges::last_cut_off(OwnerId owner) const {
 // A request that was sent before a denial must not be dated past it.
 Micros Pledges::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const {
   const Micros denied = denied_before(id, owner);
-  return std::max({last_cut_off(owner), erasures_.lapsed_at(id, owner), sent_wall < denied ? 0 : denied});
+  return std::max({last_cut_off(owner), erasures_.lapsed_at(id, owner), sent_wall < denied ? 0 : denied,
+                   group_.bound_on_forgotten_walls()});
 }
 
-bool Pledges::note_date(const StreamId& id, Micros created_wall) {
+bool Pledges::note_date(const StreamId& id, OwnerId owner, Micros created_wall) {
   if (created_wall >= time_.wall()) dates_ahead_.add(id, clock_.now(), created_wall);
+  if (created_wall > group_.majority_wall())
+    owners_dates_ahead_.add(as_id(owner), clock_.now(), created_wall);
   return group_.admit_date(created_wall);
 }
 
@@ -53,6 +71,7 @@ Micros Pledges::latest_date_of(const StreamId& id) const {
 
 Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall,
                                Micros lapses_wall) {
+  if (may_have_jumped(group_.time(), max_clock_skew_)) return 0;
   const Micros wall = std::max(group_.wall(), later_by(std::max(last_cut_off(owner), latest_date_wall), 1));
   denials_.add(id, clock_.now(), wall);
   load({id, wall, lapses_wall});

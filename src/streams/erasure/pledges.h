@@ -27,13 +27,13 @@ class Pledges {
   Micros cut_off_now(OwnerId owner) const;
   // A new record of the owner with this id must be dated no earlier, or it would be kept out.
   Micros earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const;
-  // A peer is about to save a request, which a cut-off or a denial may have dated ahead of the group's time.
+  // A peer is about to save a request, which may be dated ahead of the group's time.
   // False if that peer must ask again, since the date would not outlast a restart yet.
-  bool note_date(const StreamId& id, Micros created_wall);
+  bool note_date(const StreamId& id, OwnerId owner, Micros created_wall);
   Micros latest_date_of(const StreamId& id) const;
 
-  // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
-  // Tell nobody before the next commit is on disk.
+  // Keeps out untouched copies for long enough to store a denial. Returns the time before which it does, or
+  // 0. Tell nobody before the next commit is on disk.
   Micros promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall, Micros lapses_wall);
   // Only then may this member say that it has stored the denial, since it has voted for no copy meanwhile.
   bool still_keeps_out(const Erasure& denial) const;
@@ -65,6 +65,7 @@ class Pledges {
   std::map<StreamId, SavedPledge> saved_;
   std::set<std::pair<Micros, StreamId>> saved_by_lapse_;
   RecentWalls dates_ahead_;
+  RecentWalls owners_dates_ahead_;
   Micros latest_date_at_start_ = 0;
 };
 

@@ -7,7 +7,7 @@
 
 namespace moehub {
 
-// Stored in the flat encoding. docs/scaling.md says what each row holds.
+// Stored in the flat encoding. docs/reference/scaling.md says what each row holds.
 struct CensusRowName {
   enum Topic : uint8_t { kFact, kBirth, kUnlisted, kPlacement, kTenure };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/beat.h"
 #include "base/probe.h"
 #include "streams/replication/group.h"
 
@@ -80,7 +81,7 @@ void LedgerExchange::on_changes(Seat from, const RowChanges& changes) {
   source.cursor = changes.through;
   source.facts_cursor = changes.facts_through;
   source.is_far_behind = changes.more;
-  source.pull_at = changes.more ? 0 : pull.sent_at + kPullRowsPeriod;
+  source.pull_at = changes.more ? 0 : next_beat(pull.sent_at, kPullRowsPeriod);
   const auto complete = [&](Completed& rows) { rows = {pull, changes.trusted ? pull : rows.last_trusted}; };
   if (!changes.more) complete(source.all);
   if (!changes.more || changes.has_all_facts) complete(source.facts);

@@ -22,8 +22,8 @@ struct OldUsage {
   UsageReading counts;
 };
 
-// The group's usage, which follows from its records; docs/ledger.md explains how. Callbacks run in a later
-// poll() of the replica.
+// The group's usage, which follows from its records; journal/ledger.md explains how. Callbacks run in
+// a later poll() of the replica.
 class Usage {
  public:
   // Empty if no majority of current members answered in time, or if it could not tell that every delivered

@@ -1,6 +1,6 @@
 #pragma once
 
-// How usage is kept in the ledger; docs/ledger.md lists the rows.
+// How usage is kept in the ledger; journal/ledger.md lists the rows.
 
 #include <algorithm>
 #include <optional>

@@ -12,8 +12,6 @@ namespace {
 
 // A peer is seldom further behind.
 constexpr uint32_t kTokensInABallot = 64;
-// Stands for ballot 0 where that must outrank a candidate. Every real ballot is higher.
-constexpr uint64_t kLowestBallot = 1;
 
 // One-to-one in each argument, so runs that differ in a single token never hash alike.
 uint32_t next_hash(uint32_t hash, Token token) {

@@ -17,6 +17,8 @@ using Seat = uint32_t;
 constexpr Seat kMaxMembers = 5;
 // The low bits of ballots and driver numbers name their member, which makes them unique.
 constexpr int kMemberBits = 3;
+// Stands for ballot 0 where that must outrank a candidate. Every real ballot is higher.
+constexpr uint64_t kLowestBallot = 1;
 
 // The latest report from one member.
 struct LastReport {
@@ -48,6 +50,11 @@ inline bool is_untouched(const RecordProgress& progress) {
 // A client may have been told of it, since a vote has got as far as an acceptance, or further.
 inline bool may_have_been_shown(const RecordProgress& progress) {
   return !is_untouched(progress) || progress.stand.accepted != 0;
+}
+
+// A majority has reported it, since nothing is accepted before a majority has promised.
+inline bool has_been_on_a_majority(const RecordProgress& progress) {
+  return !is_untouched(progress) || progress.stand.accepted > kLowestBallot;
 }
 
 // Its request is an attempt that no ballot has proposed yet.

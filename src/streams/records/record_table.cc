@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/beat.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -93,7 +94,7 @@ Micros RecordTable::poll() {
   time_.update();
   if (!knew_time && time_.wall() != 0) pledges_.on_time_known();
   if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time)
-    expire_at_ = now + (expire() ? kMillisecond : kExpiryPeriod);
+    expire_at_ = expire() ? now + kMillisecond : next_beat(now, kExpiryPeriod);
   attempt_marks_.poll(time_.wall());
   return std::min(expire_at_, committer_.poll());
 }

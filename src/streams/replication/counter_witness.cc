@@ -4,13 +4,17 @@
 
 #include <algorithm>
 
+#include "base/beat.h"
 #include "base/tagged.h"
+#include "protocol/membership.h"
 
 namespace moehub {
 namespace {
 
 // A member that starts waits a second for an absent peer, and should have heard this by then.
 constexpr Micros kPeriod = 200 * kMillisecond;
+// A reminder goes with the answer to a roll call, so that the member wakes once for both.
+constexpr Micros kWaitForRollCall = kRollCallInterval * 5 / 4;
 constexpr Micros kWaitForDisk = 10 * kMillisecond;
 
 uint64_t checksum_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
@@ -28,6 +32,8 @@ void CounterWitness::take_on(std::vector<NodeId> members) {
 bool CounterWitness::is_member(NodeId node) const { return std::ranges::count(members_, node) > 0; }
 
 void CounterWitness::on_message(const Envelope& envelope) {
+  if (envelope.kind == RollCall::kKind && on_disk_ && is_member(envelope.from.node()))
+    remind(envelope.from.node(), kWaitForRollCall);
   envelope.handle<WriteCounter>([&](const WriteCounter& told) {
     const NodeId from = envelope.from.node();
     if (!on_disk_ || !is_member(from)) return;
@@ -42,15 +48,29 @@ void CounterWitness::on_message(const Envelope& envelope) {
 
 Micros CounterWitness::poll() {
   if (members_.empty()) return kNever;
-  if (clock_.now() < remind_at_) return remind_at_;
-  if (!on_disk_ && !load()) return remind_at_ = clock_.now() + kWaitForDisk;
-  for (const auto& [member, counter, left_out] : memory_.known) {
-    if (is_member(member))
-      transport_.send(Address::of(member), WriteCounter{counter, has_heard_current(member), left_out});
+  const Micros now = clock_.now();
+  if (now >= use_disk_at_) use_disk_at_ = use_disk(now);
+  if (!on_disk_) return use_disk_at_;
+  Micros next = use_disk_at_;
+  for (const NodeId member : members_) {
+    if (now >= remind_at_[member]) remind(member, kPeriod);
+    next = std::min(next, remind_at_[member]);
   }
+  return next;
+}
+
+void CounterWitness::remind(NodeId member, Micros again_after) {
+  const Known& known = *std::ranges::find(memory_.known, member, &Known::member);
+  transport_.send(Address::of(member),
+                  WriteCounter{known.counter, has_heard_current(member), known.left_out});
+  remind_at_[member] = clock_.now() + again_after;
+}
+
+Micros CounterWitness::use_disk(Micros now) {
+  if (!on_disk_ && !load()) return now + kWaitForDisk;
   if (Bytes contents = encoded(); contents != *on_disk_ && disk_.write(contents))
     on_disk_ = std::move(contents);
-  return remind_at_ = clock_.now() + kPeriod;
+  return next_beat(now, kPeriod);
 }
 
 bool CounterWitness::load() {

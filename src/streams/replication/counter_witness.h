@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -47,6 +48,9 @@ class CounterWitness final : public Actor {
   };
 
   bool is_member(NodeId node) const;
+  void remind(NodeId member, Micros again_after);
+  // Returns when to do so next.
+  Micros use_disk(Micros now);
   bool load();
   Bytes encoded() const;
 
@@ -57,7 +61,8 @@ class CounterWitness final : public Actor {
   Memory memory_;
   std::optional<Bytes> on_disk_;  // empty until it has been read
   std::set<NodeId> heard_current_;
-  Micros remind_at_ = 0;
+  std::map<NodeId, Micros> remind_at_;
+  Micros use_disk_at_ = 0;
 };
 
 }  // namespace moehub

@@ -51,8 +51,11 @@ bool needs_answers(const Record& record) {
          (record.watch == WatchState::kOpened && record.progress.saved < record.length());
 }
 
+// A DELETE that comes after a majority has held a follow-up finds it, so no hidden erasure can surprise that.
 bool is_held_up(const Record& record, const ReplicaGroup& group, RecordTable& table) {
-  return table.bars().hold_up(record) || may_follow_a_hidden_erasure(record, group, table);
+  return table.bars().hold_up(record) ||
+         (!has_been_on_a_majority(record.progress) &&
+          may_lack_an_erasure_of(record.origin.request.sources, group, table));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/beat.h"
 #include "base/check.h"
 #include "base/probe.h"
 #include "protocol/ledger.h"
@@ -119,7 +120,10 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
                        is_guess(condition_.old_retention) || is_guess(peer.status.old_retention);
   const bool share_format = formats_.reads(peer.status.formats) && peer.status.formats.reads(formats_);
   const bool alive = knows_me && peer.status.hears_you && !waiting && share_format;
-  peer.owed_status |= alive && (alive_ & only(from)) == 0;
+  if (alive && (alive_ & only(from)) == 0) {
+    peer.owed_status = true;
+    met_at_ = now;
+  }
   alive_ = alive ? alive_ | only(from) : alive_ & ~only(from);
   time_.update(live_peers());
   raise_format();
@@ -251,7 +255,7 @@ Micros ReplicaGroup::poll(const Condition& condition) {
   update_alive(now);
   const bool to_all = now >= heartbeat_at_ || condition.can_write != condition_.can_write;
   if (to_all) {
-    heartbeat_at_ = now + kHeartbeat;
+    heartbeat_at_ = next_beat(now, kHeartbeat);
     time_.update(live_peers());
   }
   if (time_.is_known()) dates_.on_time_known(wall());
@@ -366,6 +370,11 @@ MemberSet ReplicaGroup::intact() const {
   return select([&](Seat member) {
     return member == self_ ? standing_.disk == DiskState::kIntact : peers_[member].status.disk_intact;
   });
+}
+
+// Its member forgot them before it started, and so before it met this one.
+Micros ReplicaGroup::bound_on_forgotten_walls() const {
+  return (alive_ & ~intact()) == 0 ? 0 : time_.fastest_wall_at(met_at_);
 }
 
 // If a lost member had saved anything since, one of these boots would have taken part, and know it to be

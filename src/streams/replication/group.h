@@ -111,6 +111,9 @@ class ReplicaGroup {
   Trust trust_for(const RecordOrigin& origin) const;
   // Whether its word counts on streams that it does not hold, however old.
   bool remembers_every_stream() const { return trust_for({.keyed = true}) != Trust::kNone; }
+  // Bounds the cut-offs and denials that a suspect disk within reach may have forgotten. 0 without such a
+  // disk.
+  Micros bound_on_forgotten_walls() const;
   DiskState disk() const { return standing_.disk; }
   // Until end_restore(), this member tells of no record that a peer would merge. See homecoming.h.
   bool is_restored() const { return standing_.provenance->restored; }
@@ -205,6 +208,7 @@ class ReplicaGroup {
   uint64_t committing_counter_ = 0;
   uint64_t durable_counter_ = 0;
   Micros polled_at_ = 0;
+  Micros met_at_ = 0;  // when a peer last came within reach
   Micros heartbeat_at_ = 0;
   Bytes scratch_;
 };

@@ -138,7 +138,8 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
 std::vector<StreamId> KeyFinder::other_ids_of_key(uint64_t key_hash, const StreamId& id) const {
   std::vector<StreamId> ids = table_.index().keys().ids_with(key_hash);
   std::ranges::copy(table_.attempt_marks().ids_with(key_hash), std::back_inserter(ids));
-  std::erase(ids, id);
+  // A question for a group that has been removed comes here, with that group's number in its id.
+  std::erase_if(ids, [&](const StreamId& other) { return other.in_group(id.group()) == id; });
   return ids;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "streams/erasure/follow_up_finder.h"
 #include "streams/replication/quorum.h"
 
 namespace moehub {
@@ -118,8 +119,10 @@ void Opener::date_no_earlier(Opening& opening, Micros wall) {
   opening.retry_at = advance_at_ = 0;
 }
 
+// Only members that could acknowledge it count, so a follow-up that would be held up is refused unsaved.
 bool Opener::is_lacked_by_majority(const Opening& opening) const {
-  return group_.is_majority(opening.lacking | only(group_.self()));
+  const bool abstains = may_lack_an_erasure_of(opening.creation->origin.request.sources, group_, table_);
+  return group_.is_majority(opening.lacking | (abstains ? 0 : only(group_.self())));
 }
 
 bool Opener::is_surely_lacked_by_majority(const Opening& opening) const {
@@ -243,7 +246,8 @@ void Opener::try_creating(const StreamId& id, Opening& opening) {
                                 .owner = request.owner,
                                 .created_wall = request.created_wall,
                                 .may_be_older = may_be_older,
-                                .copies_from_wall = opening.creation->copies_from_wall};
+                                .copies_from_wall = opening.creation->copies_from_wall,
+                                .sources = request.sources};
   // This member may have missed a cut-off, or an earlier attempt, whose deadline saving this would move.
   if (!may_create(opening) || (may_be_older && !group_.remembers_every_stream()))
     return exchange_.ask(question);
@@ -262,7 +266,8 @@ void Opener::try_creating(const StreamId& id, Opening& opening) {
   Record* record = table_.find(id);
   if (record == nullptr) return;
   opening.sent = true;
-  if (opening.creation->may_differ) exchange_.nominate(*record);
+  // A follow-up's accepted ballot shows a member that has rebooted that it may have been acknowledged.
+  if (opening.creation->may_differ || !request.sources.empty()) exchange_.nominate(*record);
   exchange_.push(*record);
 }
 

@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/beat.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -301,7 +302,7 @@ Micros Repair::confirm_idle(Seat member, Micros now) {
     source.idle_check = 0;
     source.merged_as_of = source.pulled_at;
   }
-  if (now < source.pulled_at + kIdleCheckPeriod) return source.pulled_at + kIdleCheckPeriod;
+  if (const Micros due = next_beat(source.pulled_at, kIdleCheckPeriod); now < due) return due;
   source.pulled_at = now;
   source.idle_check = ledger_.hurry(member);
   return kNever;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "streams/erasure/follow_up_finder.h"
+
 namespace moehub {
 
 void Voucher::on_message(Seat from, const Envelope& envelope) {
@@ -33,20 +35,22 @@ void Voucher::say_what_is_lacked(Seat to, const AskRecords& asks) {
       question.created_wall =
           std::max(question.created_wall,
                    table_.pledges().earliest_date_for(question.id, question.owner, question.sent_wall));
-      if (!table_.pledges().note_date(question.id, question.created_wall)) continue;
+      if (!table_.pledges().note_date(question.id, question.owner, question.created_wall)) continue;
     }
     if (const std::optional<Erasure> erasure = table_.erasure_of(question.id)) {
       gone.erasures.push_back(*erasure);
       question.rests_on_time = erasure->expired_wall != 0;
     } else if (question.sent_wall < denials_.wall_of(question.id, group_.session(to)) ||
                table_.pledges().is_overtaken(question) ||
-               (question.may_be_older && !group_.remembers_every_stream())) {
+               (question.may_be_older && !group_.remembers_every_stream()) ||
+               may_lack_an_erasure_of(question.sources, group_, table_)) {
       continue;
     } else if (question.for_client) {
       if (opener_.is_creating(question.id)) continue;
       denials_.add(question.id, group_.session(to));
     }
-    lacked.questions.push_back(question);
+    question.sources.clear();
+    lacked.questions.push_back(std::move(question));
   }
   if (!gone.erasures.empty()) group_.send(only(to), gone);
   if (!lacked.questions.empty()) group_.send(only(to), lacked);

@@ -1,6 +1,6 @@
 #pragma once
 
-// The keys and values of the stream store; docs/store.md lists them, and says how to add to them.
+// The keys and values of the stream store; docs/internals/store.md lists them, and says how to add to them.
 
 #include <cstdint>
 #include <cstring>

@@ -154,6 +154,17 @@ Micros GroupClock::wall_that_a_majority_shows() const {
   return is_steady ? updated_at_ + *shown_ - kReadingLife : 0;
 }
 
+Micros GroupClock::fastest_wall_at(Micros time) const {
+  if (!known_) return 0;
+  Micros fastest = *known_;
+  const auto consider = [&](Micros offset) {
+    if (offset - *known_ <= max_skew_) fastest = std::max(fastest, offset);
+  };
+  consider(own_);
+  for (const Peer& peer : peers_) consider(peer.offset.value_or(fastest));
+  return time + fastest;
+}
+
 void GroupClock::note_peers_time(std::vector<Micros> peer_times) {
   const size_t witnesses = majority_ - 1;
   peers_time_.reset();

@@ -39,6 +39,9 @@ class GroupClock {
   Micros wall_that_a_majority_shows() const;
   // Whether a majority may have found this time passed, even if this member cannot confirm it.
   bool may_have_passed(Micros time) const { return time <= (is_known() ? majority_wall() : wall()); }
+  // What the fastest clock showed at that Clock::now(), of those that are within the skew. An absent peer's
+  // is as it was last read. 0 while the time is not known.
+  Micros fastest_wall_at(Micros time) const;
   // A monotonic time that leaves out this member's pauses and jumps.
   Micros time_seen_to_pass() const { return seen_to_pass_; }
   bool own_is_far_off() const;

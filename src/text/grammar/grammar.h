@@ -2,7 +2,7 @@
 
 // What a constrained answer may be, as a deterministic automaton with a stack. A stream saves this and not
 // its schema, so a release may translate schemas differently, but must never read this differently.
-// docs/schemas.md defines it.
+// docs/using/schemas.md defines it.
 
 #include <cstdint>
 #include <optional>

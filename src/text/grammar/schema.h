@@ -9,8 +9,8 @@
 
 namespace moehub {
 
-// Writes JSON values that are valid by `schema`. docs/schemas.md says which keywords it takes, and which
-// valid values it leaves out. The error names the keyword and its place.
+// Writes JSON values that are valid by `schema`. docs/using/schemas.md says which keywords it takes, and
+// which valid values it leaves out. The error names the keyword and its place.
 void add_json(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to);
 // The same, but only objects.
 void add_json_object(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to);

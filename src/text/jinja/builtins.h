@@ -1,6 +1,6 @@
 #pragma once
 
-// What Jinja's operators, filters, tests, methods and functions do. docs/text.md lists them.
+// What Jinja's operators, filters, tests, methods and functions do. docs/using/text.md lists them.
 
 #include <optional>
 #include <string>

@@ -1,7 +1,7 @@
 #pragma once
 
-// The part of Jinja that chat templates need; docs/text.md lists it. Anything else throws a TemplateError
-// that names it, when it is reached.
+// The part of Jinja that chat templates need; docs/using/text.md lists it. Anything else throws a
+// TemplateError that names it, when it is reached.
 
 #include <functional>
 #include <string>

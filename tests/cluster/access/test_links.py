@@ -69,7 +69,7 @@ def test_another_model_of_the_same_shape_is_refused_with_both_fingerprints(share
 
 
 def test_another_protocol_version_is_refused_with_both_versions(shared_cluster):
-    """Speaks as docs/wire.md says, with a TLS client that is not ours."""
+    """Speaks as docs/internals/wire.md says, with a TLS client that is not ours."""
     secret = (shared_cluster.dir / "secret").read_bytes().strip()
     key = hmac.digest(secret, b"moehub link key 1", "sha256").hex()
     address = "{}:{}".format(*link_address(shared_cluster, "w0"))

@@ -1,4 +1,4 @@
-"""The change in place of docs/changing-the-model.md, run as written."""
+"""The change in place of docs/operating/changing-the-model.md, run as written."""
 
 import shutil
 

@@ -1,4 +1,4 @@
-"""The change while serving of docs/changing-the-model.md, run as written under load through a gateway."""
+"""The change while serving of docs/operating/changing-the-model.md, as written, under load at a gateway."""
 
 import json
 import os

@@ -63,3 +63,14 @@ def test_a_model_without_workers_is_unavailable_and_not_overloaded(two_models):
     for worker in own_workers(two_models):
         worker.kill()
     assert two_models.first_group[0].stream(completion(1)).status == 503
+
+
+def test_a_dead_coordinator_does_not_hide_why_the_others_refuse(start_cluster):
+    cluster = start_cluster("--gateway", workers=2)
+    wait_until(cluster.gateway.healthy)
+    for node in (*cluster.workers, cluster.coordinators[0]):
+        node.kill()
+    wait_until(lambda: not any(node.healthy() for node in [cluster.gateway, *cluster.coordinators[1:]]))
+    for seed in range(2):
+        refusal = cluster.gateway.post("/v1/completions", completion(seed))
+        assert refusal.status == 503 and "no live worker holds" in refusal.json()["error"]["message"]

@@ -264,10 +264,9 @@ def test_init_writes_a_cluster_that_passes_preflight_and_serves(deployment):
     assert names == ["c0", "c1", "c2", "w0", "w1"]
     for secret in ("secret", "key.pem", "authority/key.pem"):
         assert (folder / secret).stat().st_mode & 0o077 == 0
+    preflight = ["preflight", "--config", config, "--wait", round(PATIENCE), "--name"]
     with ThreadPoolExecutor(len(names)) as pool:
-        reports = list(
-            pool.map(lambda name: moehub("preflight", "--config", config, "--name", name).stdout, names)
-        )
+        reports = list(pool.map(lambda name: moehub(*preflight, name).stdout, names))
     assert "link to w1" in reports[0] and "FAILED" not in "".join(reports)
     assert all(f" {topic} " in reports[-1] for topic in ("link to w0", "speed", "network", "layout"))
     before = tomllib.loads(config.read_text())
@@ -309,6 +308,6 @@ def test_preflight_names_what_is_wrong(deployment):
 def test_every_key_of_the_cluster_file_is_documented():
     refusals = [moehub("plan", "--set", key, check=False).stderr for key in ("what=1", "w0.what=1")]
     keys = [key for refusal in refusals for key in refusal.strip().partition(" are ")[2].split(", ")]
-    page = (REPOSITORY / "docs/configuration.md").read_text()
+    page = (REPOSITORY / "docs/reference/configuration.md").read_text()
     assert {"layout", "retention_s", "memory"} <= set(keys)
     assert [key for key in keys if f"`{key}`" not in page] == []

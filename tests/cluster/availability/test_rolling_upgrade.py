@@ -42,7 +42,7 @@ def roll(cluster, nodes, program, users):
 
 
 def restart_together(workers, program, how=signal.SIGINT):
-    """As docs/upgrading.md says. After SIGTERM the last would wait for streams that have nowhere to go."""
+    """As docs/operating/upgrading.md says. After SIGTERM the last would wait for streams with no home."""
     for worker in workers:
         os.kill(worker.pid, how)
         worker.expected_alive = False
@@ -141,8 +141,9 @@ def test_a_group_in_step_changes_its_workers_together_and_fails_no_stream(start_
         wait_for_refusals(first, cluster.workers, "cannot keep in step")
         for program in (MOEHUB, last_program, MOEHUB):
             answers = users.next_answers(6)
-            restart_together(cluster.workers, program)
-            retry_those_with_keys(users, answers)
+            with users.pause():
+                restart_together(cluster.workers, program)
+                retry_those_with_keys(users, answers)
         wait_for_refusals(second, cluster.workers, "protocol version")
         roll(cluster, [second, third], MOEHUB, users)
         users.next_answers()

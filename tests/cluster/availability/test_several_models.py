@@ -1,4 +1,4 @@
-"""docs/several-models.md."""
+"""docs/operating/several-models.md."""
 
 import json
 

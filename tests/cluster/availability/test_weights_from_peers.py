@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from containers import in_container, needs_mounts, run_in_container
-from harness import MOEHUB, completion, moehub, wait_until
+from harness import MOEHUB, PATIENCE, completion, moehub, wait_until
 
 from availability.test_operations import Clients, await_state, entry, operate
 
@@ -255,7 +255,9 @@ def test_preflights_pass_with_the_model_on_one_host(cluster, tmp_path):
 
     def preflight(node):
         folder = cluster.model if node.name == "c0" else tmp_path / node.name
-        return moehub("preflight", "--config", use_folder(cluster, node, folder), "--name", node.name).stdout
+        # Under a sanitizer the workers time their cores for longer than the usual wait.
+        options = ["--name", node.name, "--wait", round(PATIENCE)]
+        return moehub("preflight", "--config", use_folder(cluster, node, folder), *options).stdout
 
     with ThreadPoolExecutor(len(cluster.nodes)) as pool:
         said = list(pool.map(preflight, cluster.nodes))

@@ -24,17 +24,20 @@ def bytes_kept(worker):
     return total
 
 
+def metrics_of(worker):
+    with urllib.request.urlopen(f"{worker.metrics_url}/metrics") as response:
+        return response.read().decode()
+
+
 def times_taken(workers, path):
     """How often they have taken a rare path since they started."""
-    total = 0
-    for worker in workers:
-        with urllib.request.urlopen(f"{worker.metrics_url}/metrics") as response:
-            total += sum(map(int, re.findall(rf'name="{path}"}} (\d+)', response.read().decode())))
-    return total
+    return sum(
+        int(count) for it in workers for count in re.findall(rf'name="{path}"}} (\d+)', metrics_of(it))
+    )
 
 
 def labels(workers, kind=""):
-    """The number of each block on disk, and the stream it was written for. docs/caches.md has the format."""
+    """Each block's number on disk, and its stream. docs/internals/caches.md has the format."""
     found = []
     for path in checkpoints(workers):
         with contextlib.suppress(FileNotFoundError):
@@ -123,10 +126,20 @@ def test_they_keep_to_their_room_across_a_restart(start_cluster):
         cluster.wait_calm()
 
 
-def has_taken(starting_worker, path):
+def has_read_its_labels(starting_worker):
     with contextlib.suppress(OSError):
-        return times_taken([starting_worker], path) > 0
+        return re.search(r"^moehub_checkpoint_bytes\S* [1-9]", metrics_of(starting_worker), re.MULTILINE)
     return False
+
+
+def restart_with_its_labels_read(cluster, worker):
+    """No hub asks it for rows until then, since it would soon do without a slow disk."""
+    for coordinator in cluster.coordinators:
+        coordinator.freeze()
+    worker.restart()
+    wait_until(lambda: has_read_its_labels(worker), "it to know what its disk holds")
+    for coordinator in cluster.coordinators:
+        coordinator.wake()
 
 
 def tokens_computed(cluster):
@@ -142,8 +155,8 @@ def assert_a_stream_goes_on_from_a_disk(cluster, while_down, outcome):
     for worker in cluster.workers:
         worker.kill()
     while_down(keeper)
-    keeper.restart()
-    wait_until(lambda: has_taken(keeper, f"engine.checkpoint_{outcome}"), f"rows to be found {outcome}")
+    restart_with_its_labels_read(cluster, keeper)
+    wait_until(lambda: times_taken([keeper], f"engine.checkpoint_{outcome}"), f"rows to be found {outcome}")
     length = tokens_computed(cluster) + 400
     assert stream.read(length).tokens == cluster.expected(completion(1, PAST_TWO_CHECKPOINTS, length))
 

@@ -22,7 +22,7 @@ def start_with_blocks_on_disk(start_cluster):
 
 
 def has_block_1(labels):
-    """docs/caches.md has the format."""
+    """docs/internals/caches.md has the format."""
     return 1 in labels.read_bytes()[48::LABEL_BYTES]
 
 

@@ -3,7 +3,6 @@
 import select
 from contextlib import closing
 
-import pytest
 from availability.test_groups import await_groups
 from harness import moehub, wait_until
 
@@ -61,7 +60,6 @@ def test_only_an_older_conversation_waits_for_the_peer(start_cluster):
     wait_until(lambda: goes_on(node, older), "the older conversation")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="held-follow-ups-take-a-keys-slots")
 def test_a_refused_background_follow_up_leaves_its_keys_slot_free(start_cluster):
     cluster = start_cluster("--keys", set=["max_clock_skew_s=1", "queue_timeout_s=2"])
     key = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ann", "--max-streams", 1).stdout.strip()

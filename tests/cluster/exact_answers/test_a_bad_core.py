@@ -13,11 +13,7 @@ ALWAYS_ALIKE = 0
 ONE_STAGE = {"layout": "mixed", "set": "spans=1", "workers": 3}
 
 
-def give_a_bad_core(cluster, node, kind, one_in):
-    cluster.wait_calm()
-    node.kill()
-    for other in cluster.serving():
-        wait_until(lambda other=other: other.states()[node.name] == "down", "the node to be missed")
+def restart_with_a_bad_core(node, kind, one_in):
     sound_argv = node.argv
     node.argv = [
         "env",
@@ -28,6 +24,14 @@ def give_a_bad_core(cluster, node, kind, one_in):
     ]
     node.restart()
     node.argv = sound_argv
+
+
+def give_a_bad_core(cluster, node, kind, one_in):
+    cluster.wait_calm()
+    node.kill()
+    for other in cluster.serving():
+        wait_until(lambda other=other: other.states()[node.name] == "down", "the node to be missed")
+    restart_with_a_bad_core(node, kind, one_in)
     cluster.wait_calm()
 
 
@@ -48,6 +52,15 @@ def assert_right_answers(cluster, observer):
     answers = [observer.stream(body) for body in prompts(30)]
     expected = [answer["token_ids"] for answer in cluster.reference(prompts(30))]
     assert [cluster.finish(answer) for answer in answers] == expected
+
+
+def work_until(observer, condition, what):
+    def holds_after_some_answers():
+        for answer in [observer.stream(body) for body in prompts(30)]:
+            answer.read()
+        return condition()
+
+    wait_until(holds_after_some_answers, what)
 
 
 @pytest.mark.parametrize(
@@ -102,3 +115,32 @@ def test_two_holders_that_always_disagree_are_both_named_and_both_stay(start_clu
     streams = endless_streams(observer)
     wait_until(lambda: re.search("(w0 or w1|w1 or w0) miscomputes", risks(observer)), "the dispute")
     assert not any(stream.read(20).error for stream in streams)
+
+
+def test_a_group_that_it_has_left_drops_its_blocks_though_away_at_the_conviction(start_cluster):
+    cluster = start_cluster(rtt_ms=6, groups=2, coordinators=1, workers=4, set="spans=1")
+    present, former, node = cluster.node("c0"), cluster.node("c1"), cluster.node("w3")
+
+    def leave_the_former_group_alone():
+        present.kill()
+        wait_until(lambda: not former.status()["groups"][0]["computes"], "the other group to be missed")
+
+    leave_the_former_group_alone()
+    # With two holders and a steady fault, nobody is proved wrong.
+    give_a_bad_core(cluster, node, LAYER, ALWAYS_ALIKE)
+    work_until(former, lambda: "miscomputes" in risks(former), "the dispute")
+    former.kill()
+
+    config = cluster.dir / "cluster.toml"
+    config.write_text(re.sub(r'(name = "w3".*?group = )1', r"\g<1>0", config.read_text(), flags=re.DOTALL))
+    restart_with_a_bad_core(node, LAYER, ALWAYS_ALIKE)
+    node.expected_alive = False
+    present.restart()
+    cluster.wait_healthy()
+    work_until(present, lambda: not node.alive(), "the bad node to stop")
+
+    former.restart()
+    cluster.wait_healthy()
+    wait_until(lambda: "w3 miscomputed" in risks(former), "its former group to hear of it")
+    leave_the_former_group_alone()
+    assert_right_answers(cluster, former)

@@ -38,6 +38,6 @@ def test_every_node_has_metrics_and_the_alerts_use_real_ones(cluster):
 
 def test_the_alerts_fire_when_they_should_and_each_has_a_runbook():
     subprocess.run(["promtool", "test", "rules", REPOSITORY / "tests/cluster/alerts_test.yml"], check=True)
-    runbook = (REPOSITORY / "docs/monitoring.md").read_text()
+    runbook = (REPOSITORY / "docs/operating/monitoring.md").read_text()
     for alert in re.findall(r"alert: (\w+)", ALERTS.read_text()):
         assert f"`{alert}`" in runbook

@@ -91,6 +91,43 @@ def test_only_a_prompt_that_gets_further_is_no_silence(comments, patience, compl
     assert sum("silent" in cause for cause in report["failures"]) == silences
 
 
+class EndlessServer(LyingServer):
+    """Sends a token and then a flood of comments, so that clients are busy reading when the run ends."""
+
+    def do_POST(self):
+        if self.path.endswith("/cancel"):
+            self.server.cancelled.add(self.path.split("/")[-2])
+            with contextlib.suppress(ConnectionError):
+                self.reply("{}")
+            return
+        self.rfile.read(int(self.headers["Content-Length"]))
+        stream = uuid.uuid4().hex
+        self.server.started.add(stream)
+        self.send_response(200)
+        self.send_header("X-Stream-Id", stream)
+        self.end_headers()
+        self.close_connection = True
+        with contextlib.suppress(ConnectionError):
+            self.wfile.write(b'data: {"token_index": 0, "choices": [{"token_ids": [7]}]}\n\n')
+            while True:
+                self.wfile.write(b": waiting\n\n" * 10_000)
+
+
+class ServerForACrowd(ThreadingHTTPServer):
+    request_queue_size = 64
+
+
+def test_a_run_that_ends_while_clients_read_cancels_every_stream():
+    with ServerForACrowd(("127.0.0.1", 0), EndlessServer) as server:
+        server.started, server.cancelled = set(), set()
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        load = ["--users", 16, "--ramp", 0, "--warmup", 0, "--seconds", 0.3, "--frozen-after", 60]
+        moehub("bench", "--url", f"http://127.0.0.1:{server.server_port}", *load, check=False)
+        server.shutdown()
+    assert len(server.started) == 16
+    assert server.cancelled == server.started
+
+
 def test_streams_that_fail_are_counted(start_cluster):
     cluster = start_cluster(rtt_ms=10, set="deadline_s=3")
     report = cluster.bench("--requests", 5, "--max-tokens", 30_000, check=False)

@@ -1,6 +1,7 @@
 """`moehub deploy`, from the built package to machines with a real sshd."""
 
 import contextlib
+import hashlib
 import json
 import os
 import re
@@ -409,3 +410,68 @@ def test_workers_are_added_and_removed_without_toml(folder):
     }.items():
         assert complaint in run_in(folder, "worker", *arguments.split()).stderr
     assert config.read_text() == before
+
+
+def test_a_dry_run_that_reached_no_host_does_not_say_that_all_is_well(folder):
+    said = run_in(folder, "deploy", "--dry-run").stdout
+    assert "There is no plan" in said and "nothing to do" not in said
+
+
+def pretend(folder, **nodes_by_host):
+    """These hosts answer from now on: they run those nodes, from the folder's files as they are now."""
+    (folder / "ssh").write_text('#!/bin/sh\nshift $(($# - 2)); cat > /dev/null; cat "$1.says" || exit 255\n')
+    files = [f"file {hashlib.sha256((folder / 'secret').read_bytes()).hexdigest()} secret"]
+    files += [f"toml {line}" for line in (folder / "cluster.toml").read_text().splitlines()]
+    for host, nodes in nodes_by_host.items():
+        lines = [f"machine {host}", "version 0.14.0", *files]
+        for node in nodes.split():
+            lines += [f"unit moehub@{node}", "running", *files]
+        (folder / f"{host}.says").write_text("\n".join([*lines, "end\n"]))
+
+
+def test_a_removed_host_is_remembered_until_it_answers_or_is_given_up(folder):
+    run_in(folder, "worker", "add", "five")
+    pretend(folder, two="c1 w0", five="w3")
+    cut_off = (folder / "five.says").rename(folder / "cut-off")
+    run_in(folder, "worker", "remove", "w3")
+    run_in(folder, "deploy", "--files-only")
+    # No file on any host names it now, or has its secret, and another worker has its node's name.
+    secret = folder / "secret"
+    secret.write_text(secret.read_text().strip()[::-1] + "\n")
+    assert "Added w3" in run_in(folder, "worker", "add", "six").stdout
+    pretend(folder, two="c1 w0", six="w3")
+    for _ in range(3):
+        assert "five has left the cluster file" in run_in(folder, "deploy", "--yes").stdout
+
+    cut_off.rename(folder / "five.says")
+    plan = run_in(folder, "deploy", "--dry-run").stdout
+    assert "Stop and disable w3 on five" in plan and "Drain" not in plan
+
+    (folder / "five.says").unlink()
+    former = folder / "former-hosts.txt"
+    former.write_text("#" + former.read_text())
+    for _ in range(2):
+        assert "five" not in run_in(folder, "deploy", "--yes").stdout
+
+
+def test_the_advice_of_preflight_names_the_operators_file(folder):
+    pretend(folder, two="")
+    with (folder / "two.says").open("a") as says:
+        says.write("warning  layout  moehub plan --config /etc/moehub/cluster.toml --write\n")
+    said = run_in(folder, "deploy", "--config", "./cluster.toml").stdout
+    assert "moehub plan --config ./cluster.toml --write" in said
+
+
+@needs_machines
+def test_a_host_that_was_removed_while_out_of_reach_gives_up_its_nodes_and_secret(package, tmp_path):
+    with installed(package, tmp_path, 4, hosts=4, place="/srv/moehub/model") as (operator, machines):
+        away, former = machines[3], operator.config.with_name("former-hosts.txt")
+        away.stop_sshd()
+        operator.moehub("worker", "remove", "w2")
+        operator.deploy("--yes", "--restart", "--all-at-once")
+        assert f"{away.address} has left the cluster file" in operator.deploy("--yes").stdout
+        machines.new_events()
+        away.start_sshd()
+        operator.deploy("--yes")
+        assert machines.new_events() == ["stop w2"] and files_on(away) == {"cluster.toml"}
+        assert former.read_text() == "" and operator.ask(machines[0]) == 200

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
+import pytest
 from harness import PATIENCE, completion, moehub, wait_until
 from procedures import ROLL, follow
 
@@ -164,6 +165,30 @@ def test_a_coordinator_is_needed_while_another_is_low_on_disk(cluster):
     assert "needed for a majority" in command(cluster, "drain", "c0", check=False).stderr
 
 
+def row_beside_two_low_disks(cluster):
+    """What the status says of the one coordinator that has room."""
+    first, *others = cluster.coordinators
+    reserve = (shutil.disk_usage(first.data_dir).free >> 20) + 100_000
+    for node in others:
+        restart_with_own_file(
+            node, lambda text: text.replace("[settings]", f"[settings]\nmin_free_disk_mib = {reserve}")
+        )
+
+    def row():
+        return next((it for it in first.status()["at_risk"] if it.startswith("c0 takes no new")), None)
+
+    return wait_until(row, "c0 to take no new streams")
+
+
+def test_a_coordinator_with_room_points_to_its_peers_disks(cluster):
+    assert "peers" in row_beside_two_low_disks(cluster)
+
+
+@pytest.mark.xfail(reason="status-does-not-say-whose-disk-is-low", raises=AssertionError, strict=True)
+def test_a_coordinator_with_room_does_not_suspect_its_own_disk(cluster):
+    assert "here" not in row_beside_two_low_disks(cluster)
+
+
 def miss_a_revocation(cluster):
     """Returns the revoked key, which the last coordinator's own copy of the keys file still has."""
     keys = cluster.dir / "keys.toml"
@@ -181,6 +206,7 @@ def miss_a_revocation(cluster):
 def test_the_status_names_files_that_differ(start_cluster):
     cluster = start_cluster("--keys")
     miss_a_revocation(cluster)
+    assert "so a new key may work only at some nodes" in command(cluster, "status").stdout
     cluster.add_node("w9", "worker")
     wait_until(lambda: "the cluster file of c2 differs" in command(cluster, "status").stdout, "the nodes")
 

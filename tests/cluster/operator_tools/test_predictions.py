@@ -4,16 +4,21 @@ import json
 import re
 
 import pytest
-from harness import completion, moehub
+import real_models
+from harness import MOEHUB, completion, moehub
+
+
+def plan_one_stage(*options):
+    arguments = ["--layout", "mixed", "--set", "spans=1", "--worker-memory", "256GiB", "--json", *options]
+    return json.loads(moehub("plan", *arguments).stdout)
 
 
 def token_ms(*options, load=-1):
-    arguments = ["--layout", "mixed", "--set", "spans=1", "--worker-memory", "256GiB", "--json", *options]
-    return 1000 / json.loads(moehub("plan", *arguments).stdout)["predictions"][load]["tokens_per_second"]
+    return 1000 / plan_one_stage(*options)["predictions"][load]["tokens_per_second"]
 
 
 def test_longer_contexts_are_slower():
-    short, long = (token_ms("--preset", "scale", "--set", f"planned_context={n}") for n in (3000, 32000))
+    short, long = (token_ms("--preset", "scale", "--set", f"planned_context={n}") for n in (800, 32000))
     assert long > 1.5 * short
 
 
@@ -32,22 +37,53 @@ def test_a_split_head_costs_its_round_trips():
     assert round(more_for_a_slower_network("scale") - more_for_a_slower_network("full")) == 3
 
 
+ZEN_3 = ["core_multiply_adds_per_us=61000", "core_bytes_per_us=3800"]
+ZEN_5 = ["core_multiply_adds_per_us=177000", "core_bytes_per_us=9000"]
+SCALE = ["--preset=scale", "--workers=15", "--set=workers.threads=2", "--set=planned_streams=400"]
+SLICE = ["--preset=slice", "--workers=2", "--set=workers.threads=15", "--set=planned_streams=54"]
+
+
 @pytest.mark.parametrize(
-    ("preset", "workers", "threads", "streams", "rtt_ms", "measured"),
-    [("scale", 15, 2, 400, 0.3, 1474), ("scale", 15, 2, 400, 2.4, 1171), ("slice", 2, 15, 54, 0.3, 218)],
+    ("shape", "rtt_ms", "rates", "measured"),
+    [
+        (SCALE, 2.4, ZEN_3, (1248, 362, 1663)),
+        (SCALE, 0.3, ZEN_3, (1646, 274, 745)),
+        (SLICE, 0.3, ZEN_3, (194, 383, 1753)),
+        (SCALE, 2.4, ZEN_5, (1769, 247, 1130)),
+        (SCALE, 0.3, ZEN_5, (2495, 190, 588)),
+    ],
 )
-def test_measured_rates_predict_the_runs_in_the_manual(preset, workers, threads, streams, rtt_ms, measured):
-    settings = [
-        f"workers.threads={threads}",
-        f"planned_streams={streams}",
-        "planned_context=800",
-        "workers.max_expert_share=1/1",
-        "core_multiply_adds_per_us=145000",
-        "core_bytes_per_us=4400",
-    ]
-    options = ("--preset", preset, "--expert-bits", 4, "--workers", workers, "--rtt-ms", rtt_ms)
-    gap = token_ms(*options, *(f"--set={it}" for it in settings))
-    assert 1000 * streams / gap == pytest.approx(measured, rel=0.25)
+def test_measured_rates_predict_the_runs_in_the_manual(shape, rtt_ms, rates, measured):
+    """The figures are tokens/s in all, and the p99 gap and the first token in ms."""
+    settings = ["planned_context=750", "workers.max_expert_share=1/1", *rates]
+    options = (*shape, "--expert-bits=4", f"--rtt-ms={rtt_ms}", *(f"--set={it}" for it in settings))
+    load = plan_one_stage(*options)["predictions"][-1]
+    rate = load["streams"] * load["tokens_per_second"]
+    assert rate == pytest.approx(measured[0], rel=0.25)
+    assert load["p99_gap_us"] / 1000 == pytest.approx(measured[1], rel=0.3 if shape == SLICE else 0.25)
+    assert load["first_token_us"] / 1000 == pytest.approx(measured[2], rel=0.25)
+
+
+def test_the_fernhollow_run_is_predicted_for_a_zen_3():
+    speeds = ["workers.threads=2", "workers.speed=55", "coordinators.speed=55"]
+    report = json.loads(moehub("plan", "--rtt-ms=0.3", "--json", *(f"--set={it}" for it in speeds)).stdout)
+    load = report["predictions"][-1]
+    predicted = (400 * load["tokens_per_second"], load["first_token_us"] / 1000)
+    assert predicted == pytest.approx((44_500, 111), rel=0.25)
+
+
+def test_without_measured_rates_the_plan_gives_a_range_that_holds_the_runs():
+    options = (*SCALE, "--expert-bits=4", "--rtt-ms=0.3", "--set=planned_context=750")
+    report = plan_one_stage(*options)
+    assert report["tokens_per_second_on_slow_threads"] < 1.1 * 1701
+    assert 400 * report["predictions"][-1]["tokens_per_second"] > 2495
+    assert plan_one_stage(*options, f"--set={ZEN_5[0]}")["tokens_per_second_on_slow_threads"] is None
+
+
+@pytest.mark.parametrize("name", real_models.MODELS)
+def test_a_published_model_fits_in_one_stage_of_15_servers(name):
+    report = real_models.plan(MOEHUB, name, 128, real_models.SERVERS[1], "--layout=mixed", "--set=spans=1")
+    assert all(0 in worker["parts"] for worker in report["workers"])
 
 
 def test_a_checkpoint_is_sized_for_servers_and_the_plan_says_which(tmp_path):
@@ -95,7 +131,6 @@ def test_a_file_without_a_cut_serves_large_experts(start_cluster, tmp_path):
     assert cluster.coordinators[0].stream(body).read().tokens == cluster.expected(body)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/planner-keeps-one-stage-on-slow-links.md")
 def test_a_few_streams_on_slow_links_get_spans():
     settings = [
         "workers.threads=8",

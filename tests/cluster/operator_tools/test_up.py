@@ -118,7 +118,7 @@ def cpu_seconds_per_wake_up(seconds):
 @pytest.mark.alone
 def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
     """No node takes 3% of a core. Most of that is the host's price for waking, so the rest is timed too."""
-    most_wake_ups_per_s = {"coordinator": 200, "worker": 40}
+    most_wake_ups_per_s = {"coordinator": 110, "worker": 40}
     larger_cost = 1.5  # of a node's wake-up, which also encrypts and finds more of its caches cold
     assert_answers(shared_cluster)
     began = time.monotonic()

@@ -1,4 +1,4 @@
-"""docs/backup.md, run as written."""
+"""docs/operating/backup.md, run as written."""
 
 import os
 import resource

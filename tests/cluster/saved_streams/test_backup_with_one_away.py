@@ -1,4 +1,4 @@
-"""docs/backup.md, for a group that can spare two coordinators."""
+"""docs/operating/backup.md, for a group that can spare two coordinators."""
 
 import resource
 

@@ -27,7 +27,8 @@ ClusterConfig eleven_machines(uint32_t streams, const std::string& layout = "aut
   return design_deployment(deployment, full()).value();
 }
 
-// What `init` writes for the machines of docs/full-model.md, with the settings that preflight then advises.
+// What `init` writes for the machines of docs/operating/operations.md, with the settings that preflight then
+// advises.
 ClusterConfig advised_on_sixteen_machines(uint32_t streams, const std::string& layout = "auto") {
   Deployment deployment{.model = "/model",
                         .machine_memory = uint64_t{32} << 30,
@@ -41,12 +42,15 @@ ClusterConfig advised_on_sixteen_machines(uint32_t streams, const std::string& l
     workers.emplace(worker->id(), WorkerRates{{116 * speeds[workers.size()], 200'677}, {2307, 1410, 1414}});
 
   std::vector<std::string> advice;
-  std::istringstream words(judge_cut(config, full(), workers).detail);
+  std::string file;
+  std::istringstream words(judge_cut(config, full(), workers, "its/file.toml").detail);
   for (std::string word; words >> word;) {
     if (word == "--set") words >> advice.emplace_back();
+    if (word == "--config") words >> file;
   }
+  EXPECT_EQ(file, advice.empty() ? "" : "its/file.toml");
   EXPECT_TRUE(apply_overrides(config, advice));
-  EXPECT_EQ(judge_cut(config, full(), workers).level, Finding::Level::kOk);
+  EXPECT_EQ(judge_cut(config, full(), workers, "its/file.toml").level, Finding::Level::kOk);
   return config;
 }
 
@@ -74,8 +78,7 @@ TEST(Deployment, PreflightsAdviceGivesEverySpanQuickAndSlowWorkers) {
 // Five spans fit only if the coordinators leave their memory to the workers beside them.
 TEST(Deployment, JudgesEachLayoutWithTheMemoryThatItWouldGet) {
   for (const uint32_t streams : {32, 36, 40, 48, 100}) {
-    EXPECT_LE(planned_token_us(eleven_machines(streams), full()),
-              planned_token_us(eleven_machines(streams, "spans"), full()))
+    EXPECT_GE(planned_gain(eleven_machines(streams, "spans"), eleven_machines(streams), full()), 1)
         << streams;
   }
 }

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
-#include "api/gatekeeper.h"
+#include "api/keys/gatekeeper.h"
 #include "support/temp_dir.h"
 #include "unit/api/server_fixture.h"
 

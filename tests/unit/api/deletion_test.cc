@@ -1,4 +1,4 @@
-#include "api/deletion.h"
+#include "api/erasing/deletion.h"
 
 #include <deque>
 #include <map>
@@ -6,8 +6,8 @@
 
 #include <gmock/gmock.h>
 
+#include "api/erasing/sources.h"
 #include "api/shapes/presentation.h"
-#include "api/sources.h"
 
 namespace moehub {
 namespace {

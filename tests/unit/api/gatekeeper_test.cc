@@ -1,4 +1,4 @@
-#include "api/gatekeeper.h"
+#include "api/keys/gatekeeper.h"
 
 #include <gtest/gtest.h>
 

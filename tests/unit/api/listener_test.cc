@@ -10,7 +10,7 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
-#include "api/monitor.h"
+#include "api/monitoring/monitor.h"
 
 namespace moehub {
 namespace {

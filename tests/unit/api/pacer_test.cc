@@ -1,4 +1,4 @@
-#include "api/pacer.h"
+#include "api/requests/pacer.h"
 
 #include <random>
 #include <vector>

@@ -1,4 +1,4 @@
-#include "api/work_queues.h"
+#include "api/lane/work_queues.h"
 
 #include <future>
 #include <thread>

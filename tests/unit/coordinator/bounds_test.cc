@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/probe.h"
-#include "coordinator/stream_service.h"
+#include "coordinator/serving/stream_service.h"
 #include "support/memory_store.h"
 #include "support/room_giver.h"
 #include "support/sim_network.h"

@@ -1,4 +1,4 @@
-#include "coordinator/budget.h"
+#include "coordinator/admitting/budget.h"
 
 #include <deque>
 #include <random>

@@ -1,4 +1,4 @@
-#include "coordinator/closure.h"
+#include "coordinator/upkeep/closure.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/condition.h"
+#include "coordinator/upkeep/condition.h"
 
 #include <gmock/gmock.h>
 

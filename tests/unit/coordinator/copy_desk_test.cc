@@ -1,4 +1,4 @@
-#include "coordinator/copy_desk.h"
+#include "coordinator/erasing/copy_desk.h"
 
 #include "unit/coordinator/simulated_coordinator.h"
 

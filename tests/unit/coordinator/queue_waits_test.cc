@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "coordinator/kept_streams.h"
+#include "coordinator/hosting/kept_streams.h"
 #include "unit/coordinator/simulated_coordinator.h"
 
 namespace moehub {

@@ -1,4 +1,4 @@
-#include "coordinator/room_requests.h"
+#include "coordinator/admitting/room_requests.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/row_seeker.h"
+#include "coordinator/hosting/row_seeker.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/scheduler.h"
+#include "coordinator/admitting/scheduler.h"
 
 #include "unit/coordinator/simulated_coordinator.h"
 

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "coordinator/stream_service.h"
+#include "coordinator/serving/stream_service.h"
 #include "support/memory_store.h"
 #include "support/room_giver.h"
 #include "support/sim_network.h"

@@ -1,4 +1,4 @@
-#include "coordinator/stream_service.h"
+#include "coordinator/serving/stream_service.h"
 
 #include <gmock/gmock.h>
 
@@ -536,6 +536,24 @@ TEST_F(StreamServiceTest, TakesOverFromADriverThatAnswersButMakesNothing) {
   begin_stream();
   first.hub.stuck = true;
   second.ask(Attach{1, kStream, kOwner});
+  expect_whole_answer(second);
+}
+
+TEST_F(StreamServiceTest, ANewDriverSkipsTokensOfTheOldOneThatAreSavedAfterItsStart) {
+  begin_stream();
+  for (const NodeId peer : {2, 3}) network.set_delay(1, peer, {.least = 500 * kMillisecond});
+  network.run_for(100 * kMillisecond);
+  second.hub.stuck = true;
+  second.ask(Attach{1, kStream, kOwner});
+  ASSERT_TRUE(network.run_until([&] { return !second.hub.starts.empty(); }));
+  network.pause(1);
+  network.run_for(kSecond);
+  const size_t saved = second.tokens().size();
+  ASSERT_GT(saved, second.hub.starts.back().tokens.size() + 10);
+
+  second.hub.stuck = false;
+  network.run_for(5 * kTokenTime);
+  EXPECT_GT(second.tokens().size(), saved);
   expect_whole_answer(second);
 }
 

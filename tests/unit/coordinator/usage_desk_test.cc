@@ -1,4 +1,4 @@
-#include "coordinator/usage_desk.h"
+#include "coordinator/upkeep/usage_desk.h"
 
 #include "unit/streams/usage_fixture.h"
 

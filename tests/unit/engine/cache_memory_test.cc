@@ -32,6 +32,17 @@ TEST_F(CacheMemory, StreamsThatBeginAlikeHaveOneCopyAndPayForOne) {
   EXPECT_EQ(first->lease().blocks()[0]->halves[kFullLayers].pages.use_count(), 3);
 }
 
+// One Idempotency-Key came with two bodies at once.
+TEST_F(CacheMemory, NoPrefixIsHeldInTheRoomOfARequestWithAnotherPrompt) {
+  finish("abcdef");
+  for (const char* other : {"x", "ax", "uvwxyz"}) {
+    reserve_for_a_twin(other);
+    EXPECT_EQ(blocks_offered("abcdef"), 0) << other;
+  }
+  reserve_for_a_twin("abc");
+  EXPECT_EQ(blocks_offered("abcdef"), 6);
+}
+
 TEST_F(CacheMemory, KeptBlocksFillOnlyWhatRunningStreamsLeave) {
   holdings_.cache_capacity_bytes = shape_.bytes_for(200 * kBlockRows);
   for (char letter = 'a'; letter <= 'z'; ++letter) finish(std::string(10, letter));

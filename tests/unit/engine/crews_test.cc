@@ -4,7 +4,9 @@
 
 #include <ranges>
 
-#include "engine/waits.h"
+#include <gtest/gtest-spi.h>
+
+#include "engine/tuning/waits.h"
 #include "engine_cluster.h"
 #include "plan/planner.h"
 #include "protocol/experts.h"
@@ -84,7 +86,6 @@ class CrewCluster : public EngineCluster {
   uint32_t given_up = 0;
   std::function<void(Address, const Envelope&)> on_send = [](Address, const Envelope&) {};
 
- private:
   static Layout one_stage(const ModelConfig& model) {
     Layout layout = make_layout({LayoutKind::kMixed, 1, 3}, model);
     layout.in_step = true;
@@ -110,6 +111,52 @@ TEST(Crews, AShortTailTakesNoRoundOfItsOwn) {
   cluster.expect_reference_answers();
   EXPECT_LT(cluster.plans.rbegin()->second.position, 2 * prompt_rows_in_a_pass(cluster.config()));
   EXPECT_EQ(cluster.shared_rows(), 2 * prompt_rows_in_a_pass(cluster.config()) + 4);
+}
+
+TEST(Crews, AidesTakeAPieceWithItsTailAsOneSliceOverSlowLinks) {
+  CrewCluster cluster(1, 30, small_model(), 3 * kMillisecond);
+  const uint32_t length = Tuning(cluster.config(), CrewCluster::one_stage(cluster.config())).longest_piece();
+  cluster.start(cluster.random_generation(length, 1));
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.plans.size(), 1);
+  EXPECT_EQ(cluster.shared_rows(), length);
+  EXPECT_EQ(cluster.given_up, 0);
+}
+
+// An earlier lead died while it was catching this mirror up, and the new one has come just as far.
+TEST(Crews, AnAideThatLacksItsWindowsTakesNoSlice) {
+  CrewCluster cluster;
+  const ModelConfig& model = cluster.config();
+  const Address aide = Address::of(EngineCluster::kFirstWorker);
+  SimLane& lead = cluster.network.lane(Address::of(99));
+  Mailbox mail(lead);
+  cluster.expect_reference_answers();
+  for (uint32_t length = kBlockRows; length < kBlockRows + model.window; length += model.window - 2) {
+    const Step step{
+        {length}, 0, {2, 1}, length, 8, 8 * kBlockRows, Outline{.names = {{1, 1}, {2, 2}, {3, 3}}}};
+    for (const RowBlock block : {RowBlock{0, kBlockRows, false}, RowBlock{kBlockRows, length, true}}) {
+      const Bytes rows((block.to - block.from) *
+                       SpanShape(model, 0, model.layers).row_bytes(block.with_window_layers));
+      const MirrorEntry entry{.name = step.name(),
+                              .stamp = {1, 1},
+                              .capacity = step.capacity,
+                              .block = block,
+                              .bytes = static_cast<uint32_t>(rows.size()),
+                              .outline = step.outline};
+      lead.send(aide, MirrorRows{{entry}, rows});
+    }
+    lead.send(aide, AskForAid{step, {lead.self(), {aide}}});
+    lead.send(
+        aide,
+        SlicePlan{
+            length, step.name(), length, {{aide, 4}, {lead.self(), 4}}, Bytes(4 * hidden_bytes(model))});
+    lead.send(aide, Dismissal{step.name()});
+    cluster.network.run_for(10 * kMillisecond);
+    EXPECT_EQ(mail.count<MirrorLength>(), 0) << "it has taken all the rows";
+    EXPECT_EQ(mail.count<SliceGivenUp>(), 1);
+    EXPECT_EQ(mail.count<SliceRows>(), 0);
+    mail.clear();
+  }
 }
 
 TEST(Crews, MirrorsInTheCrewAreSentNothingTwiceAndCanTakeOver) {
@@ -210,6 +257,17 @@ TEST(Crews, ShortPromptsAndStreamsKeepTheirPaceWhileALongPromptIsRead) {
   ASSERT_TRUE(cluster.run_to_token(120));
   EXPECT_LT(cluster.control().longest_pause, 5 * round);
   cluster.expect_reference_answers();
+}
+
+TEST(Crews, ShortPromptsDoNotTakeALongOnesCrew) {
+  CrewCluster cluster(1, 2000, small_model(), 150, 200);
+  ASSERT_TRUE(cluster.run_to_token(4));
+  const Micros alone = cluster.time_to_first_token(4000);
+  const Micros began = cluster.network.now();
+  const StreamId id = cluster.start(cluster.random_generation(4000, 1));
+  while (cluster.control().made[id].empty()) cluster.time_to_first_token(50);
+  // See journal/bugs/short-prompts-take-a-long-ones-crew.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster.network.now() - began, 1.5 * alone), "alone");
 }
 
 TEST(Crews, RandomFaultsChangeNoTokenAndLeaveNoLease) {

@@ -129,6 +129,13 @@ class DeskRig : public testing::Test {
     return cache->name().stream;
   }
 
+  // For another request with the same id as the next.
+  void reserve_for_a_twin(std::string_view text) {
+    deliver(Reserve{.name = {{last_id_ + 1}},
+                    .capacity = static_cast<uint32_t>(text.size() * kBlockRows),
+                    .names = names_of(text)});
+  }
+
   // For a new request.
   uint32_t blocks_offered(std::string_view text, bool only_in_memory = false) {
     const Step step = first_step(text);

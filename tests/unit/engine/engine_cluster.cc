@@ -136,6 +136,7 @@ void EngineCluster::kill(NodeId id) {
 void EngineCluster::publish_roster(NodeId leaving) {
   Roster roster;
   for (const auto& [id, node] : nodes_) {
+    if (unlisted.contains(id)) continue;
     Holder& holder = roster.holders.emplace_back(Holder{id, id});
     (id == leaving ? holder.leaving : holder.parts) = parts_of_[id];
   }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 #include <vector>
 
 #include <gtest/gtest.h>
@@ -124,6 +125,7 @@ class EngineCluster {
 
   SimNetwork network;
   std::map<StreamId, uint32_t> cached_tokens;  // of each request()
+  std::set<NodeId> unlisted;                   // by the next roster
   Micros saving_takes = 0;
   std::function<void(StartStream&)> while_saving = [](StartStream&) {};
 

@@ -1,7 +1,5 @@
 #include <set>
 
-#include <gtest/gtest-spi.h>
-
 #include "base/probe.h"
 #include "protocol/experts.h"
 #include "unit/engine/engine_cluster.h"
@@ -26,8 +24,7 @@ uint64_t count_of(const std::string& probe) { return probe_counts()[probe]; }
 
 class LaggingLinks : public testing::TestWithParam<Layout> {
  protected:
-  explicit LaggingLinks(const Settings& settings = {})
-      : cluster_(GetParam(), kWorkers, 2, 1, *find_preset("tiny"), settings) {}
+  LaggingLinks() : cluster_(GetParam(), kWorkers, 2) {}
 
   void SetUp() override {
     network_.set_delay(kUsual);
@@ -100,16 +97,6 @@ TEST_P(LaggingLinks, ALaggardStandsInForAFrozenHolder) {
   EXPECT_LT(longest_pause_in(kSecond / 2), 200 * kMillisecond);
 }
 
-// Its traffic is fixed, since other traffic may meet journal/bugs/jitter-makes-a-laggard.md.
-class EvenLinks : public LaggingLinks {
- protected:
-  EvenLinks() : LaggingLinks({.speculation = Speculation::kOff}) {}
-};
-
-INSTANTIATE_TEST_SUITE_P(Engine, EvenLinks,
-                         testing::Values(EngineCluster::spans_layout(), EngineCluster::per_layer_layout(),
-                                         EngineCluster::mixed_layout(), in_step_layout()));
-
 TEST(JitteryLinks, MakeNoLaggard) {
   const uint64_t before = count_of("delays.holder_lags");
   for (uint64_t seed = 1; seed <= 32 && count_of("delays.holder_lags") == before; ++seed) {
@@ -120,11 +107,10 @@ TEST(JitteryLinks, MakeNoLaggard) {
     cluster.network.set_delay({kMillisecond, 30 * kMillisecond});
     cluster.network.run_for(3 * kSecond);
   }
-  // See journal/bugs/jitter-makes-a-laggard.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_of("delays.holder_lags"), before), "holder_lags");
+  EXPECT_EQ(count_of("delays.holder_lags"), before);
 }
 
-TEST_P(EvenLinks, NobodyLagsWhenAllAreSlowAlikeOrBusy) {
+TEST_P(LaggingLinks, NobodyLagsWhenAllAreSlowAlikeOrBusy) {
   const uint64_t before = count_of("delays.holder_lags");
   for (const LinkDelay delay :
        {LinkDelay{20 * kMillisecond, kMillisecond}, kUsual, {kMillisecond, 30 * kMillisecond}, kUsual}) {
@@ -188,6 +174,24 @@ TEST_P(OneSlowLink, BetweenRunnersIsGoneRound) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Engine, OneSlowLink, testing::Values(EngineCluster::spans_layout()));
+
+TEST(SlowLinksToOtherRunners, CostARunnerItsStreamsWithinASecondHoweverManyTheyAre) {
+  constexpr uint32_t kCopies = 10;
+  EngineCluster cluster(EngineCluster::spans_layout(), 2 * kCopies, kCopies);
+  cluster.network.set_delay(kUsual);
+  cluster.start_many(kCopies, 10, 2000);
+  cluster.network.run_for(kSecond / 2);
+  int batches = 0;
+  cluster.network.on_send = [&](Address to, const Envelope& envelope) {
+    batches += to.node() == kFirst && envelope.kind == StepBatch::kKind;
+  };
+  for (NodeId next = kFirst + kCopies; next < kFirst + 2 * kCopies; ++next)
+    cluster.network.set_delay(kFirst, next, {20 * kMillisecond});
+  cluster.network.run_for(kSecond);
+  EXPECT_GT(std::exchange(batches, 0), 0);
+  cluster.network.run_for(kSecond);
+  EXPECT_EQ(batches, 0);
+}
 
 using FarExperts = LaggingLinks;
 

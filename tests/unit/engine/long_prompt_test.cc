@@ -1,5 +1,5 @@
 #include "base/probe.h"
-#include "engine/tuning.h"
+#include "engine/tuning/model_tuning.h"
 #include "protocol/scheduling.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"

@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 #include "engine/cache/shelf.h"
-#include "engine/waits.h"
+#include "engine/tuning/waits.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -119,7 +119,7 @@ TEST(LostCaches, AWorkerThatReturnsAfterTheOthersStillSavesTheReplay) {
   }
 }
 
-// The slots of a file of rows that hold the block with that number. docs/caches.md has the format.
+// The slots of a file of rows that hold the block with that number. docs/internals/caches.md has the format.
 std::vector<std::span<uint8_t>> slots_of(std::map<std::string, Bytes>& files, const std::string& stem,
                                          uint32_t number) {
   constexpr size_t kLabelBytes = 76;

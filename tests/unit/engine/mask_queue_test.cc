@@ -65,7 +65,7 @@ TEST_F(MaskQueueTest, CostlySchemasKeepToTheShareAndDelayOnlyThemselves) {
 
 TEST_F(MaskQueueTest, AStreamThatHasBegunToRecoverGetsNoMask) {
   add_stream(0, R"({"type": "string"})");
-  ++streams_.find(StreamId{})->route_serial;
+  ++streams_.find(StreamId{})->attempt;
   EXPECT_EQ(queue_.poll(), kNever);
   EXPECT_TRUE(ready_.empty());
 }

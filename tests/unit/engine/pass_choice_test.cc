@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/tuning/model_tuning.h"
 #include "model/presets.h"
 #include "plan/planner.h"
 

@@ -6,7 +6,8 @@
 #include "engine/hub/route_table.h"
 #include "engine/hub/start_point.h"
 #include "engine/runner/pass_choice.h"
-#include "engine/waits.h"
+#include "engine/tuning/model_tuning.h"
+#include "engine/tuning/waits.h"
 #include "model/presets.h"
 
 namespace moehub {

@@ -2,6 +2,7 @@
 
 #include "engine/experts/rendezvous.h"
 
+#include "engine/tuning/rounds.h"
 #include "plan/planner.h"
 #include "unit/engine/engine_cluster.h"
 

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/tuning/costs.h"
+#include "engine/tuning/rounds.h"
 #include "model/presets.h"
 #include "plan/stage_costs.h"
 

@@ -1,5 +1,5 @@
 #include "base/probe.h"
-#include "engine/tuning.h"
+#include "engine/tuning/model_tuning.h"
 #include "plan/planner.h"
 #include "protocol/head.h"
 #include "support/value_or_call.h"

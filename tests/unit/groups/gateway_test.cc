@@ -38,8 +38,9 @@ class Control final : public Actor {
       readers[request.reader] = {envelope.from, 0};
       lane_.send(envelope.from, Opened{request.reader});
     };
-    envelope.handle<FindKeyed>(
-        [&](const FindKeyed& find) { lane_.send(envelope.from, KeyedFound{find.reader}); });
+    envelope.handle<FindKeyed>([&](const FindKeyed& find) {
+      lane_.send(envelope.from, KeyedFound{.reader = find.reader, .has_rival = has_rival});
+    });
     envelope.handle<Submit>([&](const Submit& submit) {
       if (submit.key.digest == 0 || submit.sent_wall > lane_.wall() - kSecond) return open(submit);
       lane_.send(envelope.from, TooLate{submit.reader, lane_.wall()});
@@ -93,6 +94,7 @@ class Control final : public Actor {
   Micros gap = 10 * kMillisecond;
   bool starved = false;
   bool queues = false;
+  bool has_rival = false;
   std::optional<Refusal> refusal;
   std::map<ReaderId, std::pair<Address, uint32_t>> readers;
   NodeId told_failed = 0;
@@ -239,6 +241,25 @@ TEST_F(GatewayTest, RefusesAKeyedRequestThatKeepsOutwaitingItsSearchButNotAfterO
   }
   network_.run_for(kSecond);
   EXPECT_EQ(refusals_, std::vector{Refusal::kUnavailable});
+}
+
+TEST_F(GatewayTest, AWaitForARivalDoesNotCountAsGoingRound) {
+  for (Control& control : controls_) {
+    control.queues = control.has_rival = true;
+    control.read_ledger();
+  }
+  ASSERT_TRUE(network_.run_until([&] { return relay_.table().is_whole_for(lane_.now()); }));
+  relay_.begin_round(trips_.emplace_back(Submit{.reader = 1, .id = {1, 1}, .idempotent = true, .key = {9}}));
+  network_.run_for(2 * kLongestHoldUp);
+  for (Control& control : controls_) control.has_rival = false;
+  network_.run_for(kLongestHoldUp + kSecond);
+  for (Control& control : controls_) {
+    control.queues = false;
+    control.send_back_the_queued();
+  }
+  network_.run_for(kSecond);
+  EXPECT_TRUE(refusals_.empty());
+  EXPECT_TRUE(token_at_.contains(1));
 }
 
 TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {

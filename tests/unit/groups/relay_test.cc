@@ -444,6 +444,25 @@ TEST_F(RelayTest, AKeyIsNoLongerSoughtInAGroupThatHasBeenRemoved) {
   expect_asked(Submit::kKind, kAway);
 }
 
+TEST_F(RelayTest, AGatewayWaitsForAnAbsentGroupOnlyUntilItIsToldThatThatHasNoKeys) {
+  for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
+  GroupTable table = relay_.table();
+  table.gateway = true;
+  lane_.send(lane_.self(), table);
+  settle();
+  share_keys({KeysHeld{}, KeysHeld{}, std::nullopt}, {1});
+  submit_keyed();
+  answer(KeyedFound{});
+  network_.run_for(kSecond);
+  expect_asked(FindKeyed::kKind, kAway);
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}}, {1});
+  const size_t asked = asked_.size();
+  network_.run_until([&] { return asked_.size() > asked || refusal_; });
+  answer(KeyedFound{});
+  expect_asked(Submit::kKind, kAway);
+  EXPECT_EQ(refusal_, std::nullopt);
+}
+
 TEST_F(RelayTest, NoKeyIsSavedAndNoIdIsUnknownWhileTheListOfGroupsIsOld) {
   share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
   GroupTable table = relay_.table();

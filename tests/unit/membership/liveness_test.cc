@@ -48,6 +48,16 @@ TEST_F(Liveness, AWorkerThatOnlySmallPacketsReachCountsAsNoCopy) {
   }
 }
 
+TEST_F(Liveness, ADrainCountsOnNoHolderThatOnlySmallPacketsReach) {
+  const auto holders = holders_of(2);
+  for (const std::string& name : {holders[0], holders[1]}) network.drop_large_packets(node_id_of(name));
+  network.run_for(2 * config.settings.silence_timeout);
+  // See journal/bugs/port-that-drops-large-packets-is-found-late.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status_of(holders[2])["safe_to_stop"], false), "safe_to_stop");
+  network.run_for(kBallastPeriod);
+  EXPECT_EQ(status_of(holders[2])["safe_to_stop"], false);
+}
+
 TEST_F(Liveness, ACrashedWorkerIsGoneAtOnceAndBackAsSoonAsItHasLoaded) {
   const auto parts = host("w4").parts;
   crash("w4");

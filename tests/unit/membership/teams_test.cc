@@ -27,6 +27,7 @@ ClusterConfig team_of(uint32_t workers, uint64_t memory, uint32_t spans = 1) {
 
 size_t runners(SimulatedGroup& group) {
   return std::ranges::count_if(group.config.workers(0), [&](const NodeConfig* worker) {
+    if (!group.running(worker->name)) return false;
     const std::set<PartId>& parts = group.host(worker->name).parts;
     return !parts.empty() && group.layout.is_span(*parts.begin());
   });
@@ -45,6 +46,22 @@ TEST(Teams, EveryWorkerRunsThoughHalfStartedLate) {
   start_what_is_down(group);
   group.network.run_for(20 * kSecond);
   EXPECT_EQ(runners(group), 15);
+}
+
+TEST(Teams, EveryWorkerRunsThoughNoneHasRoomForAllTheCaches) {
+  const ModelConfig model = full_model(8);
+  ClusterConfig config = team_of(15, kMemoryOfEightLayers);
+  config.settings.planned_streams = 2000;
+  ASSERT_GT(part_needs(make_layout({LayoutKind::kMixed, 1, 15}, model), model, config.settings)[0].bytes(),
+            kMemoryOfEightLayers);
+  SimulatedGroup group(config, 1, model);
+  start_what_is_down(group);
+  group.network.run_for(20 * kSecond);
+  EXPECT_EQ(runners(group), 15);
+  group.crash("w3");
+  group.network.run_for(60 * kSecond);
+  EXPECT_EQ(runners(group), 14);
+  EXPECT_THAT(group.copies(), testing::Each(testing::Ge(2)));
 }
 
 TEST(Teams, EveryWorkerRunsAgainAfterRandomAbsences) {

@@ -56,7 +56,7 @@ class TamperedSource final : public TensorSource {
   std::string victim_;
 };
 
-// docs/model.md lists these. They come from the NumPy implementation in tests/spec.
+// docs/reference/model.md lists these. They come from the NumPy implementation in tests/spec.
 TEST(ReferenceTest, GivesTheKnownAnswers) {
   const std::pair<const char*, Known> known[] = {
       {"tiny", {0xac386ff1a22501f5, {3023, 3413, 1625, 1332, 713, 1760}}},

@@ -4,7 +4,7 @@
 #include <deque>
 #include <random>
 
-#include "api/deletion.h"
+#include "api/erasing/deletion.h"
 #include "unit/coordinator/simulated_coordinator.h"
 
 namespace moehub {

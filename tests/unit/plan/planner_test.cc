@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "model/head_share.h"
 #include "model/presets.h"
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
@@ -49,7 +50,7 @@ struct Planned {
       : config(std::move(cluster)),
         layout(settle_layout(config, model).value()),
         seats(place_group(config, 0, model, layout).value()),
-        copies(checked_copies(part_needs(layout, model, config.settings), seats)),
+        copies(checked_copies(part_needs(config, 0, model, layout), seats)),
         token_us(predict(config, model, layout, seats, 400).token_us) {}
 
   ClusterConfig config;
@@ -161,6 +162,64 @@ TEST(Planner, AnotherWorkerNeverLowersTheRate) {
   }
 }
 
+TEST(Planner, AnotherWorkerNeverLowersTheRateOfSmallTeams) {
+  const ModelConfig model = eight_large_layers();
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    ClusterConfig config = cluster_of(2 + random() % 4);
+    for (NodeConfig& node : config.nodes) draw_hardware(node, random);
+    config.cut = {LayoutKind::kMixed, 3, 4};
+    const double before = Planned(config, model).token_us;
+    draw_hardware(add_node(config, "another", Role::kWorker), random);
+    EXPECT_LE(Planned(config, model).token_us, before * (1 + 1e-9)) << seed;
+  }
+}
+
+TEST(Planner, BetterHardwareNeverLowersTheRate) {
+  const ModelConfig model = eight_large_layers();
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    ClusterConfig config = draw_unequal_servers(random);
+    config.cut = {static_cast<LayoutKind>(random() % 3), static_cast<uint32_t>(1 + random() % 2), 4};
+    const Planned plan(config, model);
+    const auto token_us = [&] {
+      return predict(config, model, plan.layout, plan.seats, config.settings.planned_streams).token_us;
+    };
+    const std::vector<uint32_t*> rates{
+        &config.nodes[random() % config.nodes.size()].threads, &config.settings.core_bytes_per_us,
+        &config.settings.core_multiply_adds_per_us, &config.settings.network_mbit_s};
+    for (uint32_t* rate : rates) {
+      const double before = token_us();
+      *rate *= 2;
+      EXPECT_LE(token_us(), before * (1 + 1e-9)) << seed;
+    }
+  }
+}
+
+// Such machines made 217 tokens/s in `spans`, and 90 in one stage.
+TEST(Planner, AnEvenGapIsNotWorthMostOfTheRate) {
+  const ClusterConfig cloud =
+      with(sixteen_machines(), {"core_multiply_adds_per_us=180000", "network_round_trip_us=2200",
+                                "network_spread_us=1100", "network_mbit_s=1450"});
+  for (const char* streams : {"planned_streams=8", "planned_streams=16", "planned_streams=32"})
+    EXPECT_EQ(Planned(with(cloud, {streams}), preset("full")).layout.kind, LayoutKind::kSpans) << streams;
+  EXPECT_EQ(Planned(cloud, preset("full")).layout.spans.size(), 1);
+}
+
+TEST(Planner, LargeExpertsGoPerLayerOnlyIfNothingElseFits) {
+  const ModelConfig model = eight_large_layers();
+  for (const uint32_t workers : {1, 2, 4}) {
+    for (const char* streams : {"planned_streams=2", "planned_streams=32", "planned_streams=400"}) {
+      const Planned plan(with(cluster_of(workers), {"workers.memory=64GiB", streams}), model);
+      EXPECT_NE(plan.layout.kind, LayoutKind::kPerLayer) << workers << streams;
+      EXPECT_TRUE(workers > 1 || plan.config.cut == (Cut{LayoutKind::kSpans, 1, 0})) << streams;
+    }
+  }
+  const ClusterConfig no_room_for_caches =
+      with(cluster_of(2), {"workers.memory=20GiB", "coordinators.memory=64GiB", "planned_streams=4000"});
+  EXPECT_EQ(Planned(no_room_for_caches, model).layout.kind, LayoutKind::kPerLayer);
+}
+
 // Releases may choose differently, so only a written cut is safe from an upgrade.
 TEST(Planner, ANodeKeepsAWrittenCutThatItWouldNotChoose) {
   ClusterConfig written = with(sixteen_machines(), {"layout=spans", "spans=7"});
@@ -265,6 +324,57 @@ TEST(Planner, EveryRunnerHasRoomForOneWholeContext) {
             4 * context);
 }
 
+// As 0.13.1 did wherever it ran every worker, so that no upgrade takes room from caches.
+TEST(Planner, RunnersInStepKeepRoomForAllTheStreamsIfTheyCan) {
+  const ModelConfig model = preset("full");
+  const Planned plan(sixteen_machines(), model);
+  EXPECT_EQ(part_needs(plan.config, 0, model, plan.layout)[0].cache_bytes,
+            400 * SpanCache::bytes_for(model, 0, model.layers, 3000));
+}
+
+TEST(Planner, OtherwiseHalfOfATeamHasRoomForEveryStreamAndItsMirror) {
+  const ModelConfig model = eight_large_layers();
+  uint32_t larger_than_a_worker = 0;
+  for (uint32_t seed = 0; seed < 60; ++seed) {
+    std::mt19937 random(seed);
+    ClusterConfig config = with(cluster_of(5 + random() % 20), {"layout=mixed", "spans=1"});
+    config.settings.planned_streams = 4000 + random() % 40'000;
+    for (NodeConfig& node : config.nodes) node.memory = (uint64_t{24} + random() % 16) << 30;
+    const Result<Layout> layout = settle_layout(config, model);
+    if (!layout) continue;
+    const uint64_t all = part_needs(*layout, model, config.settings)[0].cache_bytes;
+    const uint64_t each = part_needs(config, 0, model, *layout)[0].cache_bytes;
+    const auto runs = [](const WorkerSeat& seat) { return holds(seat.parts, 0); };
+    const size_t runners = std::ranges::count_if(place_group(config, 0, model, *layout).value(), runs);
+    EXPECT_GE(runners * each + runners, 2 * all) << seed;
+    larger_than_a_worker += all > uint64_t{40} << 30;
+  }
+  EXPECT_GE(larger_than_a_worker, 10);
+}
+
+TEST(Planner, TheRunnersOfOneSpanHoldASmallHead) {
+  const ModelConfig model = preset("full");
+  const auto span_bytes = [&](uint32_t spans) {
+    uint64_t bytes = 0;
+    for (const PartNeed& need : part_needs(make_layout({LayoutKind::kSpans, spans}, model), model, {}))
+      bytes += need.weight_bytes;
+    return bytes;
+  };
+  EXPECT_EQ(span_bytes(1) - span_bytes(2), HeadShare::bytes_for(model, {0, model.vocabulary}));
+}
+
+TEST(Planner, LatentAttentionsScratchMustFitToo) {
+  const ModelConfig model = preset("latent");
+  ClusterConfig config = with(cluster_of(2), {"layout=spans", "spans=1", "workers.threads=16"});
+  const uint64_t span = part_needs(make_layout(config.cut, model), model, config.settings)[0].bytes();
+  const auto fits_in = [&](uint64_t memory) {
+    for (NodeConfig& node : config.nodes) node.memory = memory;
+    return settle_layout(config, model).has_value();
+  };
+  EXPECT_FALSE(fits_in(span + (1 << 20)));
+  EXPECT_TRUE(fits_in(span + scratch_bytes(model, 16)));
+}
+
 TEST(Planner, LayersAreCutWhenNoWorkerCanHoldOne) {
   const Planned plan(cluster_of(200, {1, 80}), preset("fernhollow"));
   EXPECT_GE(plan.config.cut.shards_per_layer, 2);
@@ -337,10 +447,24 @@ TEST(CostModel, RanksTheFullModelsLayoutsAsSixteenRealMachinesDid) {
   EXPECT_GT(rate(spans, 32), 1.2 * rate(five_stages, 32));
   EXPECT_GT(rate(five_stages, 32), 1.2 * rate(one_stage, 32));
   EXPECT_GT(rate(one_stage, 32), rate(per_layer, 32));
-  // 438 to 507 and 372 to 598, against 356 and 358.
-  EXPECT_NEAR(rate(spans, 400) / rate(one_stage, 400), 1, 0.2);
+  // 438 to 507 and 372 to 598, against 356 and 358. One stage had no micro-batches then.
   for (const auto& slower : {five_stages, per_layer})
     EXPECT_LT(rate(slower, 400), std::min(rate(spans, 400), rate(one_stage, 400)));
+}
+
+TEST(CostModel, PredictsOneStageOnSixteenRealMachines) {
+  const ModelConfig model = find_preset("full", 0, 4).value();
+  const Planned plan(
+      with(sixteen_machines(), {"layout=mixed", "spans=1", "rtt_ms=0", "core_bytes_per_us=8800",
+                                "core_multiply_adds_per_us=60000", "network_round_trip_us=2790",
+                                "network_spread_us=2450", "network_mbit_s=519"}),
+      model);
+  const auto at = [&](uint32_t streams) {
+    return predict(plan.config, model, plan.layout, plan.seats, streams);
+  };
+  EXPECT_NEAR(400e6 / at(400).token_us / 297, 1, 0.2);
+  EXPECT_NEAR(at(400).first_token_us / 19.8e6, 1, 0.2);
+  EXPECT_NEAR(32e6 / at(32).token_us / 83, 1, 0.25);
 }
 
 TEST(Placement, ALargeWorkerTakesACopyOfEverythingWhenOnlyThatFits) {

@@ -1,7 +1,5 @@
 #include "streams/erasure/bars.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "streams/erasure/copy_marks.h"
 #include "streams/erasure/verdicts.h"
 #include "streams/ledger/ledger_exchange.h"
@@ -55,6 +53,13 @@ class BarsWithAPeerAway : public SavedBars {
   }
   bool is_found_free() { return is_found_free(a_->created_wall_of(kSource).value()); }
 
+  bool is_follow_up_acknowledged_at(auto& member) {
+    Request request = make_request(member->wall(), kMaxTokens);
+    request.sources = {kSource};
+    member->create(kId, request, false);
+    return network_.run_until([&] { return member->view(kId).has_value(); }, 10 * kSecond);
+  }
+
   void restart_b_without_c() {
     c_.crash();
     restart(b_);
@@ -105,31 +110,69 @@ TEST_F(BarsWithAPeerAway, AnErasureThatASnapshotHidTakesNoAcknowledgedFollowUp) 
   EXPECT_FALSE(is_lost);
 }
 
-// Expected to fail: journal/bugs/acknowledged-follow-up-waits-for-a-peer.md.
-TEST_F(BarsWithAPeerAway, AnAcknowledgedFollowUpThatHasNotBegunShouldOpenAfterAReboot) {
+TEST_F(BarsWithAPeerAway, AnAcknowledgedFollowUpThatHasNotBegunOpensAfterAReboot) {
   create(a_, kSource);
   wait();
-  Request request = make_request(a_->wall(), kMaxTokens);
-  request.sources = {kSource};
-  a_->create(kId, request, false);
-  ASSERT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
+  ASSERT_TRUE(is_follow_up_acknowledged_at(a_));
   wait();
   restart_b_without_c();
   EXPECT_EQ(open(b_, kSource), std::nullopt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(open(b_), OpenFailure::kUnavailable), "kUnavailable");
+  EXPECT_EQ(open(b_), std::nullopt);
   c_.start();
   wait();
   EXPECT_EQ(open(b_), std::nullopt);
+}
+
+TEST_F(BarsWithAPeerAway, OneDiskOfThoseThatAcknowledgedAFollowUpIsEnough) {
+  create(a_, kSource);
+  wait();
+  b_.crash();
+  ASSERT_TRUE(is_follow_up_acknowledged_at(c_));
+  c_.crash();
+  restart(a_);
+  b_.start();
+  wait(5 * kSecond);
+  EXPECT_EQ(open(b_), std::nullopt);
+  EXPECT_EQ(open(a_), std::nullopt);
+}
+
+TEST_F(BarsWithAPeerAway, AFollowUpThatOneDiskAloneHeldIsNotAcknowledgedPastAHiddenErasure) {
+  create(a_, kSource);
+  wait();
+  const auto snapshot = b_.disk.contents;
+  network_.on_send = [&](Address, const Envelope& envelope) {
+    if (envelope.kind == RecordCopies::kKind) network_.isolate(envelope.from.node());
+  };
+  ASSERT_FALSE(is_follow_up_acknowledged_at(a_));
+  ASSERT_TRUE(a_->holds(kId));
+  network_.on_send = nullptr;
+  bool is_saved = false;
+  c_->erase_follow_ups(0, {kSource}, [&](EraseOutcome outcome) { is_saved = outcome.saved; });
+  ASSERT_TRUE(network_.run_until([&] { return is_saved; }));
+  c_.crash();
+  restart(b_, snapshot);
+  network_.heal();
+  wait(5 * kSecond);
+  EXPECT_EQ(open(a_), OpenFailure::kUnavailable);
+  EXPECT_EQ(open(b_), OpenFailure::kUnavailable);
+}
+
+TEST_F(BarsWithAPeerAway, AFollowUpThatCannotBeAcknowledgedIsRefusedUnsaved) {
+  create(a_, kSource);
+  wait();
+  restart_b_without_c();
+  for (auto* member : {&a_, &b_}) {
+    EXPECT_FALSE(is_follow_up_acknowledged_at(*member));
+    EXPECT_EQ(member->failures.at(kId), OpenFailure::kUnavailable);
+    EXPECT_FALSE(a_->holds(kId) || b_->holds(kId));
+  }
 }
 
 TEST_F(BarsWithAPeerAway, AConversationThatBeganAfterTheRestartGoesOn) {
   restart_b_without_c();
   create(a_, kSource);
   wait();
-  Request request = make_request(a_->wall(), kMaxTokens);
-  request.sources = {kSource};
-  a_->create(kId, request, false);
-  EXPECT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
+  EXPECT_TRUE(is_follow_up_acknowledged_at(a_));
 }
 
 TEST_F(BarsWithAPeerAway, AnOlderStreamNeedsNoMoreThanACurrentMajority) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -301,6 +303,116 @@ TEST_F(Erasing, AMemberWithASlowClockTakesARequestJustAfterAnOrder) {
   create(c_);
   wait();
   EXPECT_EQ(open(a_), std::nullopt);
+}
+
+// a and b restart, and take the time from c, whose monotonic clock jumped while it was frozen.
+class AJumpedMemory : public Erasing {
+ protected:
+  void SetUp() override {
+    Erasing::SetUp();
+    wait(5 * kSecond);
+    network_.pause(c_.node);
+    network_.jump_clocks(c_.node, kJump);
+    network_.set_wall_error(c_.node, 0);
+    for (SimMember* member : {&a_, &b_}) member->crash();
+    for (SimMember* member : {&a_, &b_}) member->start();
+    wait();
+    network_.resume(c_.node);
+    const Micros before = a_->wall();
+    ASSERT_TRUE(network_.run_until([&] { return a_->wall() > before + kJump / 2; }));
+  }
+
+  static constexpr Micros kJump = 10'000 * kSecond;
+};
+
+TEST_F(AJumpedMemory, DatesNoDenial) {
+  ASSERT_TRUE(deny(a_) || deny(a_));
+  wait(120 * kSecond);
+  EXPECT_FALSE(a_->was_denied_since(kId, 0, a_->wall()));
+}
+
+TEST_F(AJumpedMemory, DatesNoCutOff) {
+  EraseOutcome outcome = erase_before(a_, 0, 0);
+  if (!outcome.saved) outcome = erase_before(a_, 0, 0);
+  ASSERT_TRUE(outcome.saved);
+  wait(120 * kSecond);
+  EXPECT_LT(outcome.cut_off_wall, a_->wall());
+}
+
+// a and b save the order. Then a is wiped and b is away, so nobody in reach knows of it.
+class AForgottenOrder : public Erasing {
+ protected:
+  void miss_it_at_c(Micros skew_of_b_meanwhile) {
+    wait(5 * kSecond);
+    network_.isolate(c_.node);
+    network_.set_wall_skew(b_.node, skew_of_b_meanwhile);
+    wait(5 * kSecond);
+    ASSERT_EQ(erase(b_, std::nullopt), 0);
+    b_.crash();
+    wipe(a_);
+    network_.heal();
+    wait(5 * kSecond);
+  }
+
+  bool spares_a_request_at(SimMember& member, const StreamId& id = kId) {
+    create(member, id);
+    b_.start();
+    wait(5 * kSecond);
+    return !open(c_, id).has_value();
+  }
+};
+
+TEST_F(AForgottenOrder, SparesALaterRequestAtAMemberWithASlowClock) {
+  network_.set_wall_skew(c_.node, -20 * kSecond);
+  miss_it_at_c(0);
+  EXPECT_TRUE(spares_a_request_at(c_));
+}
+
+TEST_F(AForgottenOrder, SparesALaterRequestAtTheWipedMemberBesideASlowClock) {
+  network_.set_wall_skew(c_.node, -20 * kSecond);
+  miss_it_at_c(0);
+  EXPECT_TRUE(spares_a_request_at(a_));
+}
+
+TEST_F(AForgottenOrder, SparesALaterRequestThoughTheAbsentMembersFastClockDatedIt) {
+  network_.set_wall_skew(b_.node, 20 * kSecond);
+  miss_it_at_c(20 * kSecond);
+  EXPECT_TRUE(spares_a_request_at(c_));
+}
+
+TEST_F(AForgottenOrder, SparesALaterRequestAtTheWipedMemberThatNeverReadTheFastClock) {
+  network_.set_wall_skew(b_.node, 20 * kSecond);
+  miss_it_at_c(20 * kSecond);
+  EXPECT_TRUE(spares_a_request_at(a_));
+}
+
+// Expected to fail: journal/bugs/forgotten-cut-off-erases-a-later-request.md.
+TEST_F(AForgottenOrder, ShouldSpareALaterRequestThoughNobodyInReachHasReadTheFastClock) {
+  miss_it_at_c(20 * kSecond);
+  const bool is_spared = spares_a_request_at(c_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_spared), "is_spared");
+}
+
+TEST_F(Erasing, ReachesARequestThatWasDatedAheadBesideAWipedDisk) {
+  network_.set_wall_skew(a_.node, 20 * kSecond);
+  c_.crash();
+  wipe(b_);
+  wait(5 * kSecond);
+  for (const MessageKind kind : {RecordCopies::kKind, RecordChanges::kKind}) {
+    for (SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, kind);
+  }
+  a_->create(kId, make_request(a_->wall(), kMaxTokens), false);
+  wait(200 * kMillisecond);
+  a_.crash();
+  a_.muted.clear();
+  ASSERT_TRUE(stored_lengths(a_.disk).contains(kId));
+  c_.start();
+  wait();
+  ASSERT_TRUE(b_->declare_lost(a_.node, /*accept_loss=*/true));
+  wait();
+  EXPECT_EQ(erase(b_, std::nullopt), 0);
+  a_.start();
+  expect_gone_everywhere();
 }
 
 TEST_F(Erasing, ACutOffThatIsNeverUsedKeepsNoAcknowledgedRequestOut) {

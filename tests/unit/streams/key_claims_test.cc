@@ -2,6 +2,7 @@
 
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/replication/key_claim_book.h"
+#include "streams/store/disk_format.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -418,15 +419,37 @@ TEST_F(OneKey, ARetryDoesNotTakeItsOwnLapsedAttemptForAnotherRequest) {
   EXPECT_FALSE(retry.is_taken);
 }
 
-TEST_F(OneKey, AnAttemptThatWasSavedButNeverChosenIsStillJoinedAfterARefusedBody) {
+// It is put to the asker's own group instead.
+TEST_F(OneKey, AQuestionForARemovedGroupDoesNotTakeItsOwnStreamForAnotherRequest) {
+  outcome_of(query_of(0));
+  save(a_, query_of(0));
+  wait();
+  const auto is_taken = [this](KeyQuery query) {
+    query.id = query.id.in_group(5);
+    query.unsalted_digest = query.digest += 1000;
+    return outcome_of(query).is_taken;
+  };
+  EXPECT_FALSE(is_taken(query_of(0)));
+  EXPECT_TRUE(is_taken(query_of(1)));
+}
+
+class OneKeyOnSomeDisks : public OneKey, public testing::WithParamInterface<int> {};
+
+TEST_P(OneKeyOnSomeDisks, AnAttemptThatWasSavedButNeverChosenIsStillJoinedAfterARefusedBody) {
   outcome_of(query_of(1));
   wait(kClaimLife);
   save(c_, query_of(0));
-  ASSERT_TRUE(network_.run_until([&] { return a_.replica().holds(kId) && b_.replica().holds(kId); }));
+  const auto stores_it = [](const auto& member) {
+    return member->disk.contents.contains(key_of(KeyKind::kOrigin, kId));
+  };
+  ASSERT_TRUE(network_.run_until([&] { return std::ranges::count_if(members_, stores_it) >= GetParam(); }));
+  ASSERT_FALSE(c_->view(kId));
   restart_all();
   wait(kClaimLife);
   EXPECT_EQ(outcome_of(query_of(0)).id, kId);
 }
+
+INSTANTIATE_TEST_SUITE_P(Disks, OneKeyOnSomeDisks, testing::Values(1, 2, 3));
 
 }  // namespace
 }  // namespace moehub

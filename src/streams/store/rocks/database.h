@@ -1,6 +1,7 @@
 #pragma once
 
-// Blocking access to the RocksDB folder. docs/records.md says how damage to each kind of file is found.
+// Blocking access to the RocksDB folder.
+// journal/replication-without-a-leader.md says how damage to each kind of file is found.
 
 #include <filesystem>
 #include <memory>

@@ -1,0 +1,15 @@
+# A second bad machine made an audit end a right stream
+
+Rank 2, fixed. No release had it.
+
+**Found by** a model on real processes: with two bad workers, three of 22 streams ended with `diverged` although their delivered tokens were right.
+With a second bad core in a third of its seeds, the simulator showed it in 10 of 400, first in `--bad-core --replay 38`.
+
+**Cause.** After a conviction each stream was computed once more, and the first difference ended it. That is one computation against another, and the new one was the spoiled one.
+
+**Fix.** A difference now only opens the question. The stream is computed again under names that no other computation has, until two outcomes agree, down to the hidden state's bits.
+It is ended no sooner than 8 s after the first difference, so that audits can find a machine that errs alike each time. [The design](../audits.md#a-second-bad-machine) has the options.
+
+**What no check can do.** If an unfound machine repeats one error in every computation for those 8 s, the stream still ends. Its next tokens would have come from the same machines, so an error is the safer outcome.
+
+**Tests.** The simulator's rule "diverged though right", and `StreamChecksTest`.
