@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(moehub VERSION 0.14.0 LANGUAGES CXX)
+project(moehub VERSION 0.15.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -15,9 +15,9 @@
 namespace moehub {
 
 // Each release that changes a message raises it.
-constexpr uint32_t kProtocolVersion = 11;
+constexpr uint32_t kProtocolVersion = 12;
 // The oldest that this release serves beside. It is never above that of the release before.
-constexpr uint32_t kOldestProtocolVersion = 10;
+constexpr uint32_t kOldestProtocolVersion = 11;
 
 // Each message struct has a kKind. Ranges: 0x01xx steps, 0x02xx driving, 0x03xx records, 0x04xx readers,
 // 0x05xx membership, 0x06xx groups.

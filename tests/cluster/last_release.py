@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness import REPOSITORY
 
-COMMIT = "4f246f8c74366c0208f4597266886aac5e10e7c1"
+COMMIT = "24f9e9b8cf864689aed1e2ff1dd85b6f44a2a6ce"
 FOLDER = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "moehub" / COMMIT
 
 
