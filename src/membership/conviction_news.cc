@@ -1,5 +1,7 @@
 #include "membership/conviction_news.h"
 
+#include <algorithm>
+
 #include <fmt/chrono.h>
 
 namespace moehub {
@@ -14,12 +16,21 @@ std::string name_of(NodeId node, const GroupView& view) {
   return config ? config->name : "a former node";
 }
 
+// A dispute says that one of two machines is bad. Once one is convicted, it says nothing of the other.
+bool is_settled(const Conviction& dispute, const GroupView& view) {
+  constexpr Micros kLastCasesEnd = 60 * kSecond;
+  return !dispute.is_proved() && std::ranges::any_of(view.convictions, [&](const Conviction& it) {
+    return it.is_proved() && (it.node == dispute.node || it.node == dispute.rival) &&
+           dispute.found_wall <= it.found_wall + kLastCasesEnd;
+  });
+}
+
 }  // namespace
 
 Micros miscomputed_at(const Member& member, const GroupView& view) {
   Micros latest = 0;
   for (const Conviction& conviction : view.convictions) {
-    if (conviction.node == member.id || conviction.rival == member.id)
+    if ((conviction.node == member.id || conviction.rival == member.id) && !is_settled(conviction, view))
       latest = std::max(latest, conviction.found_wall);
   }
   return latest;
@@ -28,6 +39,7 @@ Micros miscomputed_at(const Member& member, const GroupView& view) {
 std::vector<std::string> tell_of_convictions(const GroupView& view) {
   std::vector<std::string> lines;
   for (const Conviction& it : view.convictions) {
+    if (is_settled(it, view)) continue;
     const Member* member = view.find(it.node);
     if (it.is_dated && view.self().report.wall - it.heard_wall > kDay && (!member || member->live)) continue;
     if (!it.is_proved()) {

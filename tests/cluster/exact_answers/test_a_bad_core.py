@@ -9,29 +9,27 @@ from harness import MOEHUB, completion, moehub, wait_until
 
 BAD_CORE = Path(MOEHUB).with_name("moehub_bad_core")
 LAYER, EXPERTS, DRAW = range(3)
-ALWAYS_ALIKE = 0
+# The settings of moehub_bad_core.
+NOW_AND_THEN = {"ONE_IN": 10}
+ALWAYS_ALIKE = {"ONE_IN": 0}
+OFTEN_ALIKE = {"ONE_IN": 2, "ALL_ROWS": 1, "SAME_BIT": 1}
 ONE_STAGE = {"layout": "mixed", "set": "spans=1", "workers": 3}
 
 
-def restart_with_a_bad_core(node, kind, one_in):
+def restart_with_a_bad_core(node, kind, fault):
     sound_argv = node.argv
-    node.argv = [
-        "env",
-        f"MOEHUB_SPOIL_KIND={kind}",
-        f"MOEHUB_SPOIL_ONE_IN={one_in}",
-        BAD_CORE,
-        *node.argv[1:],
-    ]
+    settings = [f"MOEHUB_SPOIL_{name}={value}" for name, value in {"KIND": kind, **fault}.items()]
+    node.argv = ["env", *settings, BAD_CORE, *node.argv[1:]]
     node.restart()
     node.argv = sound_argv
 
 
-def give_a_bad_core(cluster, node, kind, one_in):
+def give_a_bad_core(cluster, node, kind, fault):
     cluster.wait_calm()
     node.kill()
     for other in cluster.serving():
         wait_until(lambda other=other: other.states()[node.name] == "down", "the node to be missed")
-    restart_with_a_bad_core(node, kind, one_in)
+    restart_with_a_bad_core(node, kind, fault)
     cluster.wait_calm()
 
 
@@ -64,21 +62,22 @@ def work_until(observer, condition, what):
 
 
 @pytest.mark.parametrize(
-    ("options", "name", "kind", "one_in"),
+    ("options", "name", "kind", "fault"),
     [
-        ({"set": "spans=2"}, "w1", LAYER, 10),
-        ({"layout": "per-layer"}, "w1", EXPERTS, 10),
-        ({"layout": "per-layer"}, "c0", LAYER, 10),
+        ({"set": "spans=2"}, "w1", LAYER, NOW_AND_THEN),
+        ({"set": "spans=2"}, "w1", LAYER, OFTEN_ALIKE),
+        ({"layout": "per-layer"}, "w1", EXPERTS, NOW_AND_THEN),
+        ({"layout": "per-layer"}, "c0", LAYER, NOW_AND_THEN),
         (ONE_STAGE, "w1", LAYER, ALWAYS_ALIKE),
-        (ONE_STAGE, "w1", EXPERTS, 10),
+        (ONE_STAGE, "w1", EXPERTS, NOW_AND_THEN),
         (ONE_STAGE, "w1", DRAW, ALWAYS_ALIKE),
     ],
-    ids=["spans", "per-layer", "coordinator", "attention", "experts", "draw"],
+    ids=["spans", "disputed-first", "per-layer", "coordinator", "attention", "experts", "draw"],
 )
-def test_it_is_found_and_its_streams_are_checked(start_cluster, options, name, kind, one_in):
+def test_it_is_found_and_its_streams_are_checked(start_cluster, options, name, kind, fault):
     cluster = start_cluster(rtt_ms=6, **options)
     observer, node = cluster.node("c1"), cluster.node(name)
-    give_a_bad_core(cluster, node, kind, one_in)
+    give_a_bad_core(cluster, node, kind, fault)
     node.expected_alive = False
     streams = endless_streams(observer)
 

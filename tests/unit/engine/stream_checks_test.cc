@@ -176,6 +176,30 @@ TEST_F(CheckedStreamTest, ARightOneIsCheckedOnlyOnce) {
   EXPECT_GE(earliest_, kPrompt);
 }
 
+TEST_F(CheckedStreamTest, ARightOneGoesOnThoughItIsRestartedMoreOftenThanItsCheckTakes) {
+  relay_reports();
+  cluster_.network.set_delay({.least = 20 * kMillisecond});
+  convict(1);
+  const Micros began = cluster_.network.now();
+  start_again();
+  ASSERT_EQ(await_token().index, kSaved);
+  const Micros whole_check = cluster_.network.now() - began;
+  made().clear();
+  tell(kHub, StopStream{order_.id});
+  cluster_.network.run_for(kSecond);
+
+  convict(2);
+  made().clear();
+  for (int turn = 0; turn < 10 && made().empty() && made(kOtherHub).empty(); ++turn) {
+    tell(turn % 2 == 0 ? kOtherHub : kHub, StopStream{order_.id});
+    start_again(turn % 2 == 0 ? kHub : kOtherHub);
+    cluster_.network.run_for(whole_check * 2 / 3);
+  }
+  made().insert(made().end(), made(kOtherHub).begin(), made(kOtherHub).end());
+  ASSERT_FALSE(made().empty());
+  EXPECT_EQ(made().front().index, kSaved);
+}
+
 TEST_F(CheckedStreamTest, ACheckVouchesForNoOtherTokensAndNoLaterEra) {
   relay_reports();
   cluster_.control().saves = false;
