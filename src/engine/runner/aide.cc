@@ -60,7 +60,7 @@ void Aide::on_plan(Address lead, SlicePlan plan) {
   uint64_t rows = 0;
   for (const SlicePart& part : plan.parts) rows += part.rows > 0 ? part.rows : UINT32_MAX;
   const auto own = std::ranges::find(plan.parts, context_.transport.self(), &SlicePart::runner);
-  const bool is_well_formed = rows <= context_.tuning.longest_piece() && own != plan.parts.end() &&
+  const bool is_well_formed = rows <= ring_slack(context_.config) && own != plan.parts.end() &&
                               plan.hidden.size() == own->rows * hidden_bytes(context_.config);
   if (!is_well_formed || !seat_ || seat_->lead != lead || seat_->cache->name() != plan.name ||
       !can_begin_at(plan.position) || !seat_->cache->rows().can_reach(plan.position + rows))

@@ -200,6 +200,7 @@ uint32_t StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<
     if (step.cache->is_retired()) {
       refuse(step, now);
     } else {
+      if (!decoding) shorten(step, std::min(step.rows(), ring_slack(context_.config)));
       taken += step.rows();
       out.push_back(std::move(step));
     }

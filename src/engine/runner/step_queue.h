@@ -73,7 +73,8 @@ class StepQueue {
   uint32_t leading_rows() const;
   // Of the first step in the line, which must not be empty.
   PartId next_span(bool decoding) const;
-  // Appends ready steps of `span` until they have `rows` rows or more. Returns how many.
+  // Appends ready steps of `span` until they have `rows` rows or more. Returns how many. A piece is
+  // cut to what a cache's rings can take at once.
   uint32_t take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now);
   // Leaves all but the first `rows` of a step that was taken for a later pass.
   void shorten(QueuedStep& step, uint32_t rows) const;

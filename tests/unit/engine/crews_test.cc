@@ -123,6 +123,47 @@ TEST(Crews, AidesTakeAPieceWithItsTailAsOneSliceOverSlowLinks) {
   EXPECT_EQ(cluster.given_up, 0);
 }
 
+// With so many experts for each chosen one, a piece with its tail is longer than a cache's rings can take.
+ModelConfig model_with_long_pieces() {
+  ModelConfig model = small_model(2);
+  model.experts = 64;
+  model.counts_as_large = true;
+  return model;
+}
+
+TEST(Crews, APromptOfAnyLengthIsAnsweredOverLinksOfAnyDelay) {
+  std::mt19937 random(1);
+  for (const ModelConfig& model : {small_model(2), model_with_long_pieces()}) {
+    const Tuning tuning(model, CrewCluster::one_stage(model));
+    for (const Micros delay : {Micros{150}, 3 * kMillisecond, 20 * kMillisecond}) {
+      for (const uint32_t limit : {tuning.pass_prompt_rows, ring_slack(model), tuning.longest_piece()}) {
+        for (const uint32_t length : {limit, limit + 1, limit + tuning.pass_prompt_rows}) {
+          SCOPED_TRACE(testing::Message() << length << " tokens, " << delay << " us");
+          CrewCluster cluster(random(), 4, model, delay);
+          for (uint32_t prompts = 1 + random() % 8; prompts > 0; --prompts)
+            cluster.start(cluster.random_generation(length, 1));
+          cluster.expect_reference_answers();
+        }
+      }
+    }
+  }
+}
+
+TEST(Crews, AnAideRefusesASliceThatItsRingsCannotTake) {
+  CrewCluster cluster(1, 4, model_with_long_pieces());
+  const uint32_t slack = ring_slack(cluster.config());
+  const Address aide = Address::of(EngineCluster::kFirstWorker);
+  SimLane& lead = cluster.network.lane(Address::of(99));
+  Mailbox mail(lead);
+  cluster.expect_reference_answers();
+  const Step step{{1}, 0, {2, 1}, 0, slack + 2, 8 * kBlockRows, Outline{.names = {{1, 1}, {2, 2}}}};
+  lead.send(aide, AskForAid{step, {lead.self(), {aide}}});
+  const Bytes hidden((slack + 1) * hidden_bytes(cluster.config()));
+  lead.send(aide, SlicePlan{1, step.name(), 0, {{aide, slack + 1}, {lead.self(), 1}}, hidden});
+  cluster.network.run_for(10 * kMillisecond);
+  EXPECT_EQ(mail.count<SliceGivenUp>(), 1);
+}
+
 // An earlier lead died while it was catching this mirror up, and the new one has come just as far.
 TEST(Crews, AnAideThatLacksItsWindowsTakesNoSlice) {
   CrewCluster cluster;
@@ -143,7 +184,7 @@ TEST(Crews, AnAideThatLacksItsWindowsTakesNoSlice) {
                               .block = block,
                               .bytes = static_cast<uint32_t>(rows.size()),
                               .outline = step.outline};
-      lead.send(aide, MirrorRows{{entry}, rows});
+      lead.send(aide, MirrorRows{{entry}, rows, Bytes{seal(rows).parity}});
     }
     lead.send(aide, AskForAid{step, {lead.self(), {aide}}});
     lead.send(
