@@ -139,7 +139,7 @@ On 15 workers of two cores, with 4-bit experts and 400 streams, the preset made 
 | A head's key rows of `kv_b_proj` | Its `fold`, transposed |
 | Its value rows | Its `unfold`, whose columns are mixed twice, since Weigh's result is still mixed |
 | The scale of scores, with YaRN's `mscale` and `mscale_all_dim` | In `queries` |
-| The inner norms' epsilon, which is always 1e-6 | Their inputs are scaled so that the model's one epsilon has that effect |
+| The inner norms' epsilon, which is 1e-6 [but for GLM's latents](bugs/glm-latents-ignore-their-epsilon.md) | Their inputs are scaled so that the model's one epsilon has that effect |
 | The index's LayerNorm | Norm, once the mean row is taken from `wk` |
 | DeepSeek's index, which pairs `j` with `j + 32` | Reordered, so that pairs are neighbours |
 | A channel that one tensor makes large and the next uses faintly | Evened out by a factor of up to 256. The inner norms' gains are such factors, and the checkpoint's go into the next matrix |

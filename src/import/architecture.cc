@@ -56,6 +56,8 @@ struct Family : Architecture {
   RopeSettings rope;
   double epsilon = 1e-6;  // of the norms
   double residual_scale = 1;
+  // GLM's makers train so, whereas transformers gives every family's latents DeepSeek's fixed epsilon.
+  bool latents_take_epsilon = false;
 };
 
 void read_granite(CheckpointSettings& settings, Family& family) {
@@ -170,12 +172,14 @@ void read_glm_lite(CheckpointSettings& settings, Family& family) {
   read_sigmoid_experts(settings, family, 1, 1.8);
   read_latent_attention(settings, family);
   family.epsilon = 1e-5;
+  family.latents_take_epsilon = true;
 }
 
 void read_glm_5(CheckpointSettings& settings, Family& family) {
   read_sigmoid_experts(settings, family, 3, 2.5);
   read_latent_attention(settings, family);
   family.epsilon = 1e-5;
+  family.latents_take_epsilon = true;
   settings.expect("indexer_rope_interleave", true);
   json types = settings.get("indexer_types");
   if (types.is_null()) {
@@ -215,7 +219,7 @@ void read_gpt_oss(CheckpointSettings& settings, Family& family) {
   });
   if (const json given = settings.get("layer_types", layer_types); given != layer_types)
     settings.refuse("layer_types", given, "sliding and full attention by turns");
-  if (settings.get("rope_scaling", settings.get("rope_parameters")).is_null())
+  if (settings.get("rope_scaling").empty() && settings.get("rope_parameters").empty())
     settings.refuse("rope_parameters", nullptr, "them to be given");
 
   family.gate_slope = settings.positive("swiglu_alpha", 1.702);
@@ -296,6 +300,8 @@ void settle_arithmetic(CheckpointSettings& settings, const Encoding& encoding, F
   if (epsilon < 1e-6 || epsilon > 1e-3) settings.refuse("rms_norm_eps", epsilon, "1e-6 to 1e-3");
   const double unit = kValueOne * family.residual_scale;
   config.norm_epsilon = std::lround(std::min(epsilon, 1.0) * unit * unit);
+  if (config.is_latent() && config.norm_epsilon != kFixedEpsilonUnits)
+    config.latent_norm_epsilon = family.latents_take_epsilon ? config.norm_epsilon : kFixedEpsilonUnits;
   family.embedding_multiplier *= family.residual_scale;
   family.residual_multiplier *= family.residual_scale;
   family.turned_pairs = rope.turned_pairs(config.head_size);
@@ -327,7 +333,7 @@ Result<Architecture> architecture_from_json(std::string_view text, const Encodin
   Family family;
   if (type.is_string() && kFamilies.contains(type)) {
     family.config = read_common(settings);
-    family.tied_head = settings.get("tie_word_embeddings") == true;
+    family.tied_head = settings.flag("tie_word_embeddings", false);
     kFamilies.at(type)(settings, family);
     read_quantization(settings, family);
     settle_arithmetic(settings, encoding, family);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <initializer_list>
@@ -14,17 +15,29 @@
 
 namespace moehub {
 
-// Reads settings, and keeps the first complaint. A null counts as absent; defaults are those of transformers.
+// Reads settings, and keeps the first complaint. Defaults are those of transformers.
 class CheckpointSettings {
  public:
   using json = nlohmann::json;
 
-  explicit CheckpointSettings(json object) : object_(std::move(object)) {}
-
-  json get(const std::string& key, const json& fallback = nullptr) const {
-    const json value = object_.value(key, json());
-    return value.is_null() ? fallback : value;
+  explicit CheckpointSettings(json object) : object_(std::move(object)) {
+    // A null asks for these to be worked out. The tensors' names and shapes show whether that was right.
+    for (const char* key :
+         {"head_dim", "num_key_value_heads", "layer_types", "mlp_layer_types", "num_nextn_predict_layers"}) {
+      if (get(key).is_null()) object_.erase(key);
+    }
   }
+
+  json get(const std::string& key, const json& fallback = nullptr) { return get_in(object_, key, fallback); }
+  // A family's code takes any other null for false, or fails on it. So it means the default only if that is
+  // off.
+  json get_in(const json& object, const std::string& key, const json& fallback) {
+    json value = object.value(key, fallback);
+    if (!value.is_null()) return value;
+    if (!fallback.empty() && fallback != false) refuse(key, value, "it to have a value, or to be left out");
+    return fallback;
+  }
+  bool is_null(const std::string& key) const { return object_.contains(key) && object_[key].is_null(); }
   uint32_t count(const std::string& key, const json& fallback = nullptr) {
     return whole(key, get(key, fallback));
   }
@@ -45,12 +58,16 @@ class CheckpointSettings {
     const std::string field = complaint.substr(0, complaint.find(" is "));
     return sources_.contains(field) ? sources_.at(field) + complaint.substr(field.size()) : complaint;
   }
-  // Of one setting's spellings, the first that is given, or else the first.
-  std::string spelling(std::initializer_list<const char*> keys) const {
+  // Of one setting's spellings, the first that is given, or else the first. Families differ in which wins.
+  std::string spelling(std::initializer_list<const char*> keys) {
+    const auto is_given = [this](const char* key) { return !get(key).is_null(); };
+    const auto first = std::ranges::find_if(keys, is_given);
+    if (first == keys.end()) return *keys.begin();
     for (const char* key : keys) {
-      if (!get(key).is_null()) return key;
+      if (is_given(key) && get(key) != get(*first))
+        refuse(key, get(key), fmt::format("it to equal `{}`", *first));
     }
-    return *keys.begin();
+    return *first;
   }
   uint32_t whole(const std::string& key, const json& value) {
     const double number = value.is_number() ? value.get<double>() : -1;
@@ -65,8 +82,8 @@ class CheckpointSettings {
     refuse(key, value, "a positive number");
     return 1;
   }
-  bool flag(const std::string& key, bool fallback) {
-    const json value = get(key, fallback);
+  bool flag(const std::string& key, bool fallback) { return boolean(key, get(key, fallback)); }
+  bool boolean(const std::string& key, const json& value) {
     if (!value.is_boolean()) refuse(key, value, "true or false");
     return value == true;
   }

@@ -17,8 +17,8 @@ using Channels = std::vector<double>;  // a number for each
 using Parts = std::map<LatentPart::Tensor, RealMatrix>;
 
 constexpr double kValueOne = 1 << kWholeRowRanges.value_bits;
-// Of the norms inside attention, whatever config.json says.
-constexpr double kInnerEpsilon = 1e-6;
+// Of the index's key, and of DeepSeek's latents, whatever config.json says.
+constexpr double kFixedEpsilon = 1e-6;
 // Attention's result is still mixed, which makes it up to 32 times as large as a latent.
 constexpr double kLatentShrinkage = 0.25;
 constexpr double kNoEnergy = 1e-40;
@@ -239,8 +239,10 @@ class LayerConversion {
 
   // The arithmetic has one epsilon for all norms. A larger input has the effect of a smaller one.
   void match_epsilons() {
-    const double factor = std::sqrt(config_.norm_epsilon / (kValueOne * kValueOne * kInnerEpsilon));
-    for (size_t row = 0; row < first_rotated(); ++row) scale(latents_[row], factor);
+    const double factor = std::sqrt(config_.norm_epsilon / (kValueOne * kValueOne * kFixedEpsilon));
+    if (config_.latent_norm_epsilon != config_.norm_epsilon) {
+      for (size_t row = 0; row < first_rotated(); ++row) scale(latents_[row], factor);
+    }
     for (size_t i = 0; config_.has_index(layer_) && i < kIndexSize; ++i)
       scale(latents_[first_index_key() + i], factor);
   }

@@ -10,6 +10,8 @@ namespace {
 using nlohmann::json;
 
 constexpr double kTurn = 2 * std::numbers::pi;
+constexpr const char* kShare = "partial_rotary_factor";
+constexpr const char* kKindsOfRope = "RoPE without scaling, or with plain YaRN";
 
 // From 0 for a pair that keeps its speed, to 1 for one that is slowed by the whole factor.
 double slowed_share(const RopeSettings::Yarn& yarn, double base, uint32_t pairs, uint32_t pair) {
@@ -42,7 +44,8 @@ void read_yarn(CheckpointSettings& settings, json& given, RopeSettings& rope) {
       .trained_context = number(kTrainedContext, settings.get("max_position_embeddings")),
       .fast_turns = number("beta_fast", 32),
       .slow_turns = number("beta_slow", 1),
-      .truncates = take(given, "truncate", true) != false};
+      .truncates = settings.boolean("truncate", given.value("truncate", json(true)))};
+  given.erase("truncate");
   if (yarn.factor < 1) settings.refuse("factor", yarn.factor, "1 or more");
   rope.yarn = yarn;
   const auto strength_at = [&](double rate) { return 1 + 0.1 * rate * std::log(yarn.factor); };
@@ -70,6 +73,44 @@ void read_slowdowns(CheckpointSettings& settings, json& given, RopeSettings& rop
   given.erase("original_max_position_embeddings");
 }
 
+// `key` may hold the base and the share too, which otherwise stand beside it.
+RopeSettings read_rope_from(CheckpointSettings& settings, const char* key, const RopeSettings& defaults) {
+  RopeSettings rope = defaults;
+  json given = settings.get(key, json::object());
+  if (!given.is_object()) {
+    settings.refuse(key, given, kKindsOfRope);
+    return defaults;
+  }
+  const auto inside_or = [&](const char* name, const json& fallback) {
+    const json value =
+        given.contains(name) ? settings.get_in(given, name, fallback) : settings.get(name, fallback);
+    given.erase(name);
+    return value;
+  };
+  const json base = inside_or("rope_theta", defaults.base);
+  // A null beside it keeps the family's own default out.
+  const bool turns_all = !given.contains(kShare) && settings.is_null(kShare);
+  const json share = turns_all ? json(1) : inside_or(kShare, defaults.turned_share);
+  const json type = settings.get_in(given, "rope_type", settings.get_in(given, "type", "default"));
+  given.erase("rope_type");
+  given.erase("type");
+  if (type == "yarn") read_yarn(settings, given, rope);
+  const bool has_slowdowns = type == "longrope" && rope.is_latent;
+  if (has_slowdowns) read_slowdowns(settings, given, rope);
+  if (!given.empty() || (type != "yarn" && type != "default" && !has_slowdowns))
+    settings.refuse(key, settings.get(key), kKindsOfRope);
+  rope.base = settings.whole("rope_theta", base);
+  if (rope.base < 2) settings.refuse("rope_theta", base, "2 or more");
+  // A family that turns whole heads has no code for anything else.
+  const bool may_turn_part = defaults.turned_share < 1;
+  if (share.is_number() && share > 0 && share <= 1 && (share == 1 || may_turn_part)) {
+    rope.turned_share = share;
+  } else {
+    settings.refuse(kShare, share, may_turn_part ? "a share of a head" : "1");
+  }
+  return rope;
+}
+
 }  // namespace
 
 // The last bit of pow() and log() may differ between machines, but it is 20 bits below what is kept.
@@ -85,34 +126,15 @@ std::vector<uint32_t> RopeSettings::turns(uint32_t head_size) const {
   return table;
 }
 
-// transformers 5 moved `rope_theta` and `partial_rotary_factor` into `rope_parameters`, and merged
-// `rope_scaling` with it.
+// In transformers `rope_scaling` replaces all of `rope_parameters`, even the base, which whoever added it may
+// not have meant.
 RopeSettings read_rope(CheckpointSettings& settings, const RopeSettings& defaults) {
-  RopeSettings rope = defaults;
-  json base = settings.get("rope_theta", defaults.base);
-  json share = settings.get("partial_rotary_factor", defaults.turned_share);
-  for (const char* key : {"rope_parameters", "rope_scaling"}) {
-    json given = settings.get(key, json::object());
-    if (given.is_object()) {
-      base = take(given, "rope_theta", base);
-      share = take(given, "partial_rotary_factor", share);
-      const json type = take(given, "rope_type", take(given, "type", "default"));
-      if (type == "yarn") read_yarn(settings, given, rope);
-      const bool has_slowdowns = type == "longrope" && rope.is_latent;
-      if (has_slowdowns) read_slowdowns(settings, given, rope);
-      if (given.empty() && (type == "yarn" || type == "default" || has_slowdowns)) continue;
-    }
-    settings.refuse(key, settings.get(key), "RoPE without scaling, or with plain YaRN");
-  }
-  rope.base = settings.whole("rope_theta", base);
-  if (rope.base < 2) settings.refuse("rope_theta", base, "2 or more");
-  // A family that turns whole heads has no code for anything else.
-  const bool may_turn_part = defaults.turned_share < 1;
-  if (share.is_number() && share > 0 && share <= 1 && (share == 1 || may_turn_part)) {
-    rope.turned_share = share;
-  } else {
-    settings.refuse("partial_rotary_factor", share, may_turn_part ? "a share of a head" : "1");
-  }
+  const bool has_scaling = !settings.get("rope_scaling").empty();
+  const RopeSettings rope =
+      read_rope_from(settings, has_scaling ? "rope_scaling" : "rope_parameters", defaults);
+  if (has_scaling && !settings.get("rope_parameters").empty() &&
+      read_rope_from(settings, "rope_parameters", defaults) != rope)
+    settings.refuse("rope_scaling", settings.get("rope_scaling"), "either that or `rope_parameters`");
   return settings.outcome() ? rope : defaults;
 }
 

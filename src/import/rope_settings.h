@@ -17,6 +17,8 @@ struct RopeSettings {
     double fast_turns = 32;
     double slow_turns = 1;
     bool truncates = true;
+
+    bool operator==(const Yarn&) const = default;
   };
 
   uint32_t base = 10'000;
@@ -33,6 +35,7 @@ struct RopeSettings {
   }
   // As ModelConfig::rope_turns.
   std::vector<uint32_t> turns(uint32_t head_size) const;
+  bool operator==(const RopeSettings&) const = default;
 };
 
 // `defaults` has the family's base and share.

@@ -22,6 +22,9 @@ constexpr std::array<int8_t, 16> kMxfp4Codes{0, 1, 2, 3, 4, 6, 8, 12, 0, -1, -2,
 // For experts whose inputs are not mixed. journal/arithmetic-4.md has what fewer or more would give.
 constexpr uint32_t outliers_for(uint32_t hidden) { return (hidden + 127) / 128; }
 
+// An epsilon of 1e-6, in the units of ModelConfig::norm_epsilon.
+constexpr uint32_t kFixedEpsilonUnits = 268;
+
 // Of docs/reference/latent-attention.md. All are 0 in a model with ordinary attention.
 struct LatentSizes {
   uint32_t query = 0;      // of the latent from which a row's queries are made
@@ -79,6 +82,9 @@ struct ModelConfig {
   ExpertGroups expert_groups;
   LatentSizes latent;  // with these, head_size is that of the part which RoPE turns
   Index index;
+  // What an import's weights make of norm_epsilon in the latents' norms. It changes no arithmetic. 0 if the
+  // import did not say, or norm_epsilon is kFixedEpsilonUnits.
+  uint32_t latent_norm_epsilon = 0;
 
   std::optional<Parity> sealed_parity;
   bool counts_as_large = false;  // for the simulator, whose experts must be cheap; not in config.json

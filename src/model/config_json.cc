@@ -76,6 +76,7 @@ void visit_optional_fields(auto& config, const auto& visit) {
   visit("latent_size", config.latent.cached, 0U);
   visit("plain_key_size", config.latent.plain_key, 0U);
   visit("value_size", config.latent.value, 0U);
+  visit("latent_norm_eps_units", config.latent_norm_epsilon, 0U);
   visit("index_heads", config.index.heads, 0U);
   visit("index_count", config.index.count, 0U);
   visit("index_layers", config.index.layers, std::vector<uint32_t>());

@@ -174,9 +174,15 @@ Result<ModelFolder> open_model(const fs::path& dir) {
   if (!tokenizer) return tl::unexpected(tokenizer.error());
 
   auto& [config, manifest, fingerprint, files] = *description;
-  ModelFolder model{
-      config,  fingerprint,         *tokenizer,
-      nullptr, manifest.weightless, manifest.tokenizer_version < (*tokenizer)->version_needed()};
+  ModelFolder model{config, fingerprint, *tokenizer, nullptr, manifest.weightless};
+  if (manifest.tokenizer_version < (*tokenizer)->version_needed()) {
+    model.flaws.emplace_back(
+        "gives some texts other ids than `transformers`, and may turn users' text into control tokens");
+  }
+  const bool is_imported = !manifest.text_files.empty();
+  if (is_imported && config.is_latent() && config.norm_epsilon != kFixedEpsilonUnits &&
+      config.latent_norm_epsilon == 0)
+    model.flaws.emplace_back("norms its latents with an epsilon of 1e-6, where GLM has `rms_norm_eps`");
   if (model.weightless) {
     model.weights = std::make_shared<SyntheticWeights>(config);
   } else {

@@ -6,6 +6,8 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "model/config.h"
@@ -25,8 +27,8 @@ struct ModelFolder {
   std::shared_ptr<const TensorSource> weights;
   // The folder has no weight files, and `weights` computes them.
   bool weightless = false;
-  // Importing its checkpoint again would give some texts other ids.
-  bool has_outdated_tokenizer = false;
+  // What importing its checkpoint again would mend. Each follows the folder's name in a sentence.
+  std::vector<std::string_view> flaws;
 };
 
 // Reads the configuration, manifest and tokenizer, but no weights: milliseconds for any model.

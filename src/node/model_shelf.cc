@@ -37,12 +37,8 @@ Result<std::shared_ptr<const ServedModel>> ModelShelf::open(const std::string& l
   if (known != opened_.end() && (!found || is_same_model(*found, known->second->folder)))
     return known->second;
   return found.map([&](const ModelFolder& folder) {
-    if (folder.has_outdated_tokenizer) {
-      spdlog::warn(
-          "{} gives some texts other ids than `transformers`, and may turn users' text into control tokens; "
-          "import its checkpoint again",
-          path);
-    }
+    for (const std::string_view flaw : folder.flaws)
+      spdlog::warn("{} is outdated: it {}; import its checkpoint again", path, flaw);
     return std::make_shared<const ServedModel>(
         ServedModel{folder, settings.allow_outdated_model != 0,
                     data_dir_.empty() ? std::set<uint64_t>() : note_tokenizer(data_dir_, folder)});

@@ -116,6 +116,10 @@ def float_logits(checkpoint):
 
     with torch.no_grad():
         model = AutoModelForCausalLM.from_pretrained(checkpoint, dtype=torch.float32)
+        # GLM's makers give these norms the model's epsilon, and transformers a fixed one.
+        for name, norm in model.named_modules():
+            if name.endswith("_a_layernorm") and model.config.model_type.startswith("glm"):
+                norm.variance_epsilon = model.config.rms_norm_eps
         return model(torch.tensor([PROMPT]), use_cache=False).logits[0].numpy()
 
 

@@ -24,10 +24,10 @@ from test_importing_families import FP8_SETTING, fingerprint
 from test_larger_families import rewrite
 
 FINGERPRINTS = {
-    "glm4_moe_lite": "4f813b50d3d7a903",
-    "glm_moe_dsa": "37ee95a3e6108828",
-    "deepseek_v3": "79045705e2e28171",
-    "deepseek_v32": "0d807ca5ee4a3073",
+    "glm4_moe_lite": "36720a3b91db3655",
+    "glm_moe_dsa": "19e72433a9fc3841",
+    "deepseek_v3": "26a8d0a1563317f0",
+    "deepseek_v32": "e02f3c481a8069ae",
 }
 # Of the median position. A selection that differs by a few positions from transformers' adds to it.
 MOST_ERROR = {"glm4_moe_lite": 0.023, "glm_moe_dsa": 0.03, "deepseek_v3": 0.023, "deepseek_v32": 0.034}
@@ -59,6 +59,22 @@ def test_logits_are_close_to_those_of_float32_transformers(tmp_path, family):
     assert np.median(errors[-64:]) < 1.5 * MOST_ERROR[family], "an index selects about a third here"
     assert errors[0] < 0.02, "the first token has the massive value"
     assert fingerprint(model) == FINGERPRINTS[family], "an import must be the same on every machine"
+
+
+@pytest.mark.parametrize("family", ["glm4_moe_lite", "glm_moe_dsa"])
+def test_a_folder_from_before_the_latents_took_the_epsilon_serves_and_says_so(
+    tmp_path, tmp_path_factory, family
+):
+    model = imported(tmp_path, family)
+    config = read_folder(model)[0]
+    for is_outdated in (False, True):
+        if is_outdated:
+            del config["latent_norm_eps_units"]
+            rewrite(model, config, lambda _, values: values)
+        with Cluster(tmp_path_factory.mktemp("cluster"), model=model, workers=2, coordinators=1) as cluster:
+            body = {"prompt": PROMPT[:9], "max_tokens": 3, "seed": 1, "stream": True}
+            assert cluster.coordinators[0].stream(body).read().done
+            assert ("is outdated: it norms its latents" in cluster.logs(1000)) == is_outdated
 
 
 def scaled(factor, *endings):
