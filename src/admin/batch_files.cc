@@ -12,6 +12,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
+#include "api/shapes/choices.h"
 #include "api/shapes/wording.h"
 #include "base/edit_lock.h"
 #include "base/files.h"
@@ -52,6 +53,16 @@ std::string body_to_send(const jinja::Value& body) {
   return jinja::to_json(fields, {.after_item = ",", .after_key = ":"});
 }
 
+// One if the cluster will refuse them.
+size_t choices_in(json line) {
+  const Shape shape = line["url"] == kUrls[0]   ? Shape::kCompletion
+                      : line["url"] == kUrls[1] ? Shape::kChat
+                                                : Shape::kResponse;
+  line["body"].erase("background");
+  const Parsed<Choices> choices = take_choices(line["body"], shape);
+  return choices ? choices->per_prompt * std::max<size_t>(choices->prompts.size(), 1) : 1;
+}
+
 Result<BatchRequest> request_in(std::string_view text) {
   Result<json> parsed = parse_json_line(text);
   if (!parsed) return tl::unexpected(parsed.error());
@@ -62,7 +73,8 @@ Result<BatchRequest> request_in(std::string_view text) {
     return fail(fmt::format("needs a `url` that is one of {}", fmt::join(kUrls, ", ")));
   const jinja::Value body = jinja::from_json(text, /*free_levels=*/1).field("body");
   if (!body.is<jinja::Dictionary>()) return fail("needs a `body` that is an object");
-  return BatchRequest{line["custom_id"], line["url"], body_to_send(body), line["body"]["store"] == false};
+  return BatchRequest{line["custom_id"], line["url"], body_to_send(body), line["body"]["store"] == false,
+                      choices_in(line)};
 }
 
 // Ends a line's `id`.

@@ -21,6 +21,7 @@ struct BatchRequest {
   std::string url;
   std::string body;          // flex and not streamed
   bool is_unstored = false;  // its stream is to be erased once its answer is safe
+  size_t choices = 1;
 };
 
 // How a Response object says that it was cut short. Empty for any other answer.

@@ -83,8 +83,7 @@ class BatchRun {
   }
 
   Result<> run() {
-    for (size_t client = 0; client < std::min<size_t>(options_.streams, requests_.size() - done_); ++client)
-      loop_.spawn(be_client(client));
+    add_clients();
     loop_.spawn(watch());
     loop_.spawn(erase_unstored());
     loop_.run();
@@ -96,11 +95,28 @@ class BatchRun {
   }
 
  private:
-  asio::awaitable<void> be_client(size_t client) {
+  // Null if there is none, or no room for it. A list's first choice begins at once and ages while the others
+  // wait, so lists must not wait behind more work than single requests do.
+  const BatchRequest* take_next() {
+    while (next_ < requests_.size() && output_.status_of(requests_[next_]) != 0) ++next_;
+    if (!outcome_ || next_ == requests_.size()) return nullptr;
+    if (choices_under_way_ > 0 && choices_under_way_ + requests_[next_].choices > options_.streams)
+      return nullptr;
+    choices_under_way_ += requests_[next_].choices;
+    return &requests_[next_++];
+  }
+
+  void add_clients() {
+    while (const BatchRequest* request = take_next()) loop_.spawn(be_client(request, clients_++));
+  }
+
+  asio::awaitable<void> be_client(const BatchRequest* request, size_t client) {
     ClientConnection connection(loop_);
-    while (outcome_ && next_ < requests_.size()) {
-      const BatchRequest& request = requests_[next_++];
-      if (output_.status_of(request) == 0) co_await ask(request, connection, client);
+    while (request != nullptr) {
+      co_await ask(*request, connection, client);
+      choices_under_way_ -= request->choices;
+      request = take_next();
+      add_clients();
     }
   }
 
@@ -226,6 +242,8 @@ class BatchRun {
   const std::vector<BatchRequest> requests_;
   BatchOutput output_;
   ClientLoop loop_;
+  size_t choices_under_way_ = 0;
+  size_t clients_ = 0;
   size_t next_ = 0;
   size_t done_ = 0;
   size_t refused_ = 0;

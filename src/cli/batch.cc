@@ -11,7 +11,8 @@ CommandAction declare(CLI::App& app) {
   app.add_option("input", options->input, "Requests in OpenAI's batch format, one a line")->required();
   app.add_option("--out", options->output, "Gets a line for each answer; if it exists, the batch goes on")
       ->required();
-  app.add_option("--streams", options->streams, "Requests under way at once [512]")
+  app.add_option("--streams", options->streams,
+                 "Answers under way at once, with each choice of a list as one [512]")
       ->check(CLI::Range(1, 10'000).description(""));
   app.add_option("--patience", options->patience_s,
                  "Stop at an error after this many seconds with no answer [3600]");

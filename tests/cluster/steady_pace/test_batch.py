@@ -1,7 +1,10 @@
 """`moehub batch` answers each request once, whatever is restarted."""
 
+import http.server
 import json
 import random
+import threading
+import time
 
 import pytest
 from harness import MOEHUB, completion, moehub, wait_until
@@ -48,6 +51,39 @@ def test_2000_requests_are_each_answered_and_charged_once_through_restarts(start
     assert {it["body"]["service_tier"] for it in responses.values()} == {"flex"}
     total = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["total"]
     assert (total["requests"], total["completion_tokens"]) == (2000, 2000 * 30)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_more_choices_are_under_way_than_streams_allows(tmp_path, seed):
+    """Or lists would wait behind each other until their first choices expired, and be charged again."""
+    dice, under_way, most, lock = random.Random(seed), [], [], threading.Lock()
+    sizes = [(dice.choice([1, 1, 4, 12]), dice.choice([1, 1, 2])) for _ in range(60)]
+    bodies = [{"prompt": ["Hi"] * prompts, "n": n} for n, prompts in sizes]
+
+    class Counter(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            with lock:
+                under_way.append(body["n"] * len(body["prompt"]))
+                most.append(sum(under_way) * (len(under_way) > 1))
+            time.sleep(0.02)
+            with lock:
+                under_way.remove(body["n"] * len(body["prompt"]))
+            self.send_response(200)
+            self.send_header("Content-Length", "2")
+            self.end_headers()
+            self.wfile.write(b"{}")
+
+    given, out = tmp_path / "in.jsonl", tmp_path / "out.jsonl"
+    given.write_text("\n".join(line(str(number), body) for number, body in enumerate(bodies)))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Counter) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        moehub(
+            "batch", given, "--out", out, "--url", f"http://127.0.0.1:{server.server_port}", "--streams", 20
+        )
+        server.shutdown()
+    assert len(responses_in(out)) == len(bodies)
+    assert max(most) <= 20
 
 
 def test_a_batch_leaves_a_frozen_coordinator(start_cluster, tmp_path):
