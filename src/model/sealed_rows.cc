@@ -6,7 +6,7 @@ namespace moehub {
 
 std::optional<SealedRows> accept_rows(ByteView rows, std::optional<uint8_t> parity) {
   const SealedRows found = seal(rows);
-  if (parity.value_or(found.parity) == found.parity) return found;
+  if (parity == found.parity) return found;
   spdlog::warn("refused cache rows that changed on their way here: test the memory of this group's machines");
   return std::nullopt;
 }

@@ -20,8 +20,8 @@ struct SealedRows {
 // Vouches for the bytes as they are now.
 inline SealedRows seal(ByteView rows) { return {rows, byte_parity(parity_of(rows))}; }
 
-// For rows from another node. Nothing if they no longer have the parity that they came with: either node's
-// memory may be at fault, so that stops neither. Release 0.13.1 sends none.
+// For rows from another node. Nothing unless they came with a parity and still have it: either node's
+// memory may be at fault, so that stops neither.
 std::optional<SealedRows> accept_rows(ByteView rows, std::optional<uint8_t> parity);
 
 }  // namespace moehub

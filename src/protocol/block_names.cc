@@ -10,8 +10,9 @@
 namespace moehub {
 namespace {
 
-// So that none can be spelt like another.
-enum class Hashed : uint8_t { kOwner, kTeam, kBlock };
+// So that none can be spelt like another. Chains that began with 0 or 1 may have rows that no parity ever
+// covered, and must not be found again.
+enum class Hashed : uint8_t { kBlock = 2, kOwner, kTeam };
 
 BlockName name_of(Hashed kind, const auto&... values) {
   Bytes input;

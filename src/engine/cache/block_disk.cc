@@ -20,7 +20,6 @@ constexpr Micros kLongestWait = 15 * kSecond;
 constexpr Micros kWipeDelay = 500 * kMillisecond;
 constexpr Micros kWipeRetry = 5 * kSecond;
 constexpr Micros kReadyRetry = kSecond;
-constexpr Micros kWaitForLabels = 200 * kMillisecond;
 
 SlotLabel label_of(const Block& block, const Claimant& claimant) {
   return {block.name, block.parent ? block.parent->name : BlockName{}, block.number, claimant};
@@ -71,7 +70,7 @@ void BlockDisk::take_up(Micros now) {
   };
   is_taken_up_ = true;
   if (sizes.empty()) return;
-  labels_due_at_ = now + kWaitForLabels;
+  labels_due_at_ = now + waits::kUntilDiskHangs;
   start(std::move(job), now);
 }
 

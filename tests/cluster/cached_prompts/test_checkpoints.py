@@ -189,6 +189,25 @@ def test_the_last_release_and_this_one_use_each_others(start_cluster, last_progr
     assert_a_stream_goes_on_from_a_disk(cluster, lambda keeper: install(reader, keeper), "restored")
 
 
+@pytest.mark.rebuilds
+def test_no_block_that_the_last_release_cached_is_used_again(start_cluster, last_program):
+    """It may have taken them over from a release that never looked for flipped bits."""
+    cluster = start_cluster(program=last_program, workers=2, set="spans=1")
+    body = completion(1, PAST_TWO_CHECKPOINTS, 2) | {"stream": False}
+
+    def cached_tokens():
+        usage = cluster.coordinators[0].post("/v1/completions", body).json()["usage"]
+        return usage["prompt_tokens_details"]["cached_tokens"]
+
+    wait_until(cached_tokens, "the last release to keep the prompt")
+    for node in cluster.coordinators:
+        node.argv[0] = MOEHUB
+        node.restart()
+        cluster.wait_calm()
+    assert cached_tokens() == 0
+    wait_until(cached_tokens, "this release to keep it")
+
+
 @pytest.mark.parametrize("copies", [2, 3])
 def test_chaos_among_caches(tmp_path, copies):
     faults = "kill-two-holders,kill-all-workers,damage-checkpoints,roll-back-checkpoints"

@@ -42,12 +42,14 @@ class DeskRig : public testing::Test {
     network_.on_send = [this](Address, const Envelope& envelope) {
       envelope.handle<AskWhichKept>([this](const AskWhichKept& it) { questions_.push_back(it); });
       std::ignore = envelope.read(held_);
+      has_located_ |= envelope.kind == Located::kKind;
     };
     restart();
   }
 
-  void restart() {
+  void restart(bool disk_hangs = false) {
     disk_thread_.emplace(network_, lane_, 1, kMillisecond);
+    disk_thread_->set_hung(disk_hangs);
     desk_.emplace(EngineContext{config_,
                                 layout_,
                                 settings_,
@@ -147,6 +149,12 @@ class DeskRig : public testing::Test {
     return starts.empty() ? 0 : starts.back().last;
   }
 
+  bool answers_a_hub() {
+    has_located_ = false;
+    deliver(Locate{{{++last_id_}}, {last_id_, 1}, kBlockRows});
+    return has_located_;
+  }
+
   // Its length tells later whether the disk gave all of `text` back.
   CachePtr begin_restore(std::string_view text) {
     const CachePtr cache = desk_->open(first_step(text), 0);
@@ -183,6 +191,7 @@ class DeskRig : public testing::Test {
   uint64_t last_id_ = 0;
   std::vector<AskWhichKept> questions_;
   PrefixesHeld held_;
+  bool has_located_ = false;
   std::multimap<char, std::weak_ptr<PageSet>> pages_;
 };
 

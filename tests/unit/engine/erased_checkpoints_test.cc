@@ -54,6 +54,17 @@ TEST_F(ErasedCheckpoints, ARestartedRunnerAsksBeforeItOffersWhatItsDiskHas) {
   EXPECT_FALSE(is_on_disk('e'));
 }
 
+TEST_F(ErasedCheckpoints, ARestartedRunnerAnswersOnlyOnceASlowDiskHasToldItsLabels) {
+  finish("eeee");
+  run_for(kSecond);
+  restart(/*disk_hangs=*/true);
+  run_for(1500 * kMillisecond);
+  EXPECT_FALSE(answers_a_hub());
+  disk_thread_->set_hung(false);
+  run_for(100 * kMillisecond);
+  EXPECT_TRUE(answers_a_hub());
+}
+
 TEST_F(ErasedCheckpoints, RowsWhoseLabelsAPowerCutLostAreWiped) {
   for (const char* text : {"aa", "ee", "oo", "zz"}) {
     finish(text);

@@ -98,7 +98,7 @@ TEST_F(FlippedBlocks, APrimaryReportsAFlipInRowsThatWaitForAMirror) {
   EXPECT_THAT(reports_.take(), HasSubstr("mirror"));
 }
 
-TEST_F(FlippedBlocks, AMirrorTakesTheLastReleasesRowsWhichHaveNoParity) {
+TEST_F(FlippedBlocks, AMirrorRefusesRowsThatComeWithNoParity) {
   const Step step = first_step("a");
   const Bytes rows(shape_.row_bytes(true), 1);
   deliver(MirrorRows{{{.name = step.name(),
@@ -108,11 +108,7 @@ TEST_F(FlippedBlocks, AMirrorTakesTheLastReleasesRowsWhichHaveNoParity) {
                        .bytes = static_cast<uint32_t>(rows.size()),
                        .outline = step.outline}},
                      rows});
-  const CachePtr cache = desk_->open(step, 0);
-  ASSERT_EQ(cache->rows().length(), 1);
-  Bytes exported;
-  cache->rows().export_block({0, 1, true}, exported);
-  EXPECT_EQ(exported, rows);
+  EXPECT_EQ(desk_->open(step, 0)->rows().length(), 0);
   EXPECT_EQ(reports_.take(), "");
 }
 
@@ -171,7 +167,7 @@ TEST_F(FlippedBlocks, AFlipInTheOutputsThatAPromptKeepsIsReportedWhenTheyAreUsed
   EXPECT_THAT(reports_.take(), HasSubstr("outputs"));
 }
 
-// As 0.13.1 wrote it: a checksum, and for each layer the exponents, the keys plus 128, and the values.
+// A checksum, and for each layer the exponents, the keys plus 128, and the values.
 TEST_F(FlippedBlocks, ASlotOnDiskHasNoParities) {
   finish("aaaa");
   run_for(10 * kSecond);

@@ -99,12 +99,19 @@ TEST_F(FullCaches, ARequestThatCanNeverFitIsToldAtOnce) {
   EXPECT_EQ(cluster().started(), 0);
 }
 
+// A prompt of a block or more has an usher, which a hub awaits if it has never heard it: see NewLinks.
 TEST_F(FullCaches, AFrozenWorkerDoesNotHoldUpARequest) {
-  make(2);
-  cluster().network.pause(kWorker);
-  cluster().request(generation());
-  cluster().network.run_for(kSecond);
-  EXPECT_EQ(cluster().control().made.size(), 1);
+  for (const NodeId frozen : {kWorker, kWorker + 1}) {
+    for (const bool has_been_heard : {false, true}) {
+      make(2);
+      if (has_been_heard) cluster().request(cluster().random_generation(kPrompt, 1));
+      cluster().network.run_for(has_been_heard ? 5 * kSecond : 0);
+      cluster().network.pause(frozen);
+      cluster().request(has_been_heard ? generation() : cluster().random_generation(kBlockRows, kAnswer));
+      cluster().network.run_for(kSecond);
+      EXPECT_EQ(cluster().control().made.size(), 1 + has_been_heard) << frozen;
+    }
+  }
 }
 
 TEST_F(FullCaches, MirrorsGiveWayToTheStreamsOfADeadWorker) {
