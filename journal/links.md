@@ -101,7 +101,7 @@ values that differ.
 | Group: 16 bits, absent for a spare worker | Never |
 | Coordinator list | It differs within a group |
 | Model fingerprint and layout | They differ within a group, or from a spare's. If either of two coordinators started without workers, only their hubs' links are refused. Supply lanes never compare them |
-| The oldest version with which it keeps [in step](../docs/operating/upgrading.md#a-group-in-step), or 0 | Either side is older than the other allows, and the link is a worker's or joins two hubs of a group |
+| The oldest version with which it keeps in step, or 0 | Either side is older than the other allows, and the link is a worker's or joins two hubs of a group |
 | Whether it is still fetching its model | Either side is, but for supply lanes |
 | Boot id: 64 random bits | Never; a new one replaces the peer's old link |
 | Addresses from and to | The dial reached another node than it meant to |

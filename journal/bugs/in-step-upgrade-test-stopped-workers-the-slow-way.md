@@ -6,7 +6,7 @@ Rank 3, fixed.
 
 **Showed** A new request got 503, "no live worker holds the experts".
 
-**Cause.** The test sent SIGTERM, and [the manual](../../docs/operating/upgrading.md#a-group-in-step) asks for SIGINT. Three workers left at once, and the last drained for 10 s. The pause lasted 11 s, and the manual says that new requests get 503 after 3.
+**Cause.** The test sent SIGTERM, and the manual of 0.14.0 asks for SIGINT. Three workers left at once, and the last drained for 10 s. The pause lasted 11 s, and the manual says that new requests get 503 after 3.
 So the test passed only while none of its six users was between two requests when the pause began.
 
 **Fix.** The test takes the manual's step, with the same assertions. `test_streams_outlast_a_group_in_step_whose_workers_all_drain` keeps the SIGTERM and its long pause, for streams that have begun.

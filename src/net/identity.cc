@@ -9,11 +9,6 @@ namespace {
 
 bool is_hub(Address address) { return address.lane() >= kFirstHubLane && address.lane() < kFirstApiLane; }
 
-// Coordinators of two releases still save streams together, and hand them to whichever has the workers.
-bool carries_rounds(const Hello& hello, const Identity& self) {
-  return !self.is_coordinator || !hello.identity.is_coordinator || (is_hub(hello.from) && is_hub(hello.to));
-}
-
 // A spare may work in any group, and a gateway has no layout.
 bool may_compute_together(const Hello& hello, const Identity& self) {
   const Identity& peer = hello.identity;
@@ -60,13 +55,6 @@ Result<Hello> check_hello(ByteView body, const Identity& self) {
     return differs("model fingerprint", fmt::format("{:016x}", peer.model_fingerprint),
                    fmt::format("{:016x}", self.model_fingerprint));
   if (peer.layout != self.layout) return differs("layout", peer.layout, self.layout);
-  if (carries_rounds(hello, self) &&
-      (version < self.oldest_in_step || self.protocol_version < peer.oldest_in_step)) {
-    return fail(
-        fmt::format("{:?} speaks protocol version {} and this node version {}, which cannot keep in step: "
-                    "restart all of the group's workers on one release",
-                    peer.name, version, self.protocol_version));
-  }
   return hello;
 }
 

@@ -9,10 +9,6 @@
 
 namespace moehub {
 
-// A round's messages have one form, so a release that changes them raises this to its own version. The
-// workers of a group in step then change release together.
-constexpr uint32_t kOldestProtocolVersionInStep = 11;
-
 // What a node says about itself when a link opens.
 struct Identity {
   uint32_t protocol_version = kProtocolVersion;
@@ -28,8 +24,7 @@ struct Identity {
   bool lacks_workers = false;
   std::string address;        // on which it listens for links; the door fills it in
   bool awaits_model = false;  // so it has only its supply lane
-  // Nodes that compute with it must speak at least this version. It is 0 unless its layout keeps in step.
-  uint32_t oldest_in_step = 0;
+  // 0.14.0 sends one more field, whose place no other may take.
 };
 
 // The first frame in each direction.

@@ -47,8 +47,6 @@ std::string coordinator_list(const ClusterConfig& config, GroupId group) {
 
 Identity identity_of(const NodeSpec& spec) {
   const NodeConfig& self = spec.self();
-  const bool is_coordinator = self.role == Role::kCoordinator;
-  const uint32_t oldest_in_step = spec.layout.in_step ? kOldestProtocolVersionInStep : 0;
   return {.name = spec.name,
           .model_fingerprint = spec.model_fingerprint,
           .group = self.spare ? std::nullopt : std::optional(self.group),
@@ -56,11 +54,8 @@ Identity identity_of(const NodeSpec& spec) {
                                 spec.layout.spans.size(), spec.layout.shards.size(),
                                 spec.config.settings.hub_lanes),
           .coordinators = coordinator_list(spec.config, self.group),
-          // A worker does nothing but compute. Saying so here lets any older node name the reason too.
-          .oldest_protocol_version = std::max(kOldestProtocolVersion, is_coordinator ? 0 : oldest_in_step),
-          .is_coordinator = is_coordinator,
-          .lacks_workers = spec.config.workers(self.group).empty(),
-          .oldest_in_step = oldest_in_step};
+          .is_coordinator = self.role == Role::kCoordinator,
+          .lacks_workers = spec.config.workers(self.group).empty()};
 }
 
 Directory directory_of(const ClusterConfig& config) {

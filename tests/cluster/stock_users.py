@@ -1,18 +1,13 @@
 """Load through a gateway, from clients that give up at the first error."""
 
-import contextlib
 import dataclasses
 import itertools
-import math
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import openai
 from harness import PATIENCE, completion, wait_until
-
-# Seconds for which a new request waits for a group that has no workers.
-HOLD_TIME = 3
 
 
 @dataclasses.dataclass
@@ -35,7 +30,6 @@ class Users:
         self._max_tokens = max_tokens
         self._seeds = itertools.count(100)
         self._stopping = threading.Event()
-        self._paused_until = -math.inf
         self.answers = []
         self._pool = ThreadPoolExecutor(count)
         self._users = [self._pool.submit(self._keep_asking) for _ in range(count)]
@@ -53,27 +47,7 @@ class Users:
         while not self._stopping.is_set():
             seed = next(self._seeds)
             headers = {"Idempotency-Key": str(seed)} if seed % 2 else {}
-            self.answers.append(
-                self._ask_through_pauses(completion(seed, max_tokens=self._max_tokens), headers)
-            )
-
-    def _ask_through_pauses(self, body, headers):
-        while True:
-            asked_at = time.monotonic()
-            try:
-                return self.ask(body, headers)
-            except openai.InternalServerError as refusal:
-                has_waited = time.monotonic() - asked_at >= HOLD_TIME
-                if not (refusal.status_code == 503 and has_waited and asked_at < self._paused_until):
-                    raise
-
-    @contextlib.contextmanager
-    def pause(self):
-        """A request that has not begun may get 503 after HOLD_TIME in it, and is sent again."""
-        self._paused_until = math.inf
-        yield
-        self.next_answers(1)
-        self._paused_until = time.monotonic()
+            self.answers.append(self.ask(completion(seed, max_tokens=self._max_tokens), headers))
 
     def ask(self, body, headers):
         answer = Answer(body, headers)

@@ -64,8 +64,7 @@ def run(name: str, arguments: argparse.Namespace) -> bool:
     seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
     earlier = arguments.upgrade_from if name == "cold" else None
     program = arguments.moehub.resolve()
-    referee = None if "latent" in TRIALS[name].base else arguments.upgrade_from  # 0.13.1 has no such model
-    trial = replace(TRIALS[name], earlier=earlier, referee=referee, successor=program)
+    trial = replace(TRIALS[name], earlier=earlier, referee=arguments.upgrade_from, successor=program)
     if name.startswith("upgrade"):
         program = arguments.upgrade_from or program
     if name == "any-shape":

@@ -306,11 +306,7 @@ TRIALS = {
         **TENANTS | {"faults": (*TENANTS["faults"], "lost_workers", "lost_keeper", "lost_host")},
         **UPGRADE,
     ),
-    "upgrade-split": Trial(f"--layout spans --workers 6 --set spans=2 {THREADED}", **SPLIT | UPGRADE),
-    "upgrade-split-step": Trial(
-        f"--layout mixed --workers 5 --set spans=1 {THREADED}",
-        **SPLIT | {"opening": ("calm", "upgrade_in_step"), "closing": ("everything",)},
-    ),
+    "upgrade-split": Trial(f"--layout mixed --workers 5 --set spans=1 {THREADED}", **SPLIT | UPGRADE),
     "upgrade-back": Trial(
         "--layout per-layer --preset tiny --workers 4 --rtt-ms 0.5 --gateway",
         **TENANTS | {"talkers": 1, "waiters": 2, "longest_prompt": 600, "longest_answer": 150},
@@ -383,8 +379,7 @@ TRIALS = {
         **IN_STEP | {"regulars": 8 * ("steady",), "faults": PLAIN_FAULTS},
         sdk_users=6,
         talkers=1,
-        opening=("calm", "upgrade_in_step", "upgraded_gateway"),
-        closing=("everything",),
+        **UPGRADE,
         mechanisms=("engine.second_micro_batch",),
     ),
     "upgrade-step-any-order": Trial(

@@ -163,9 +163,8 @@ def fresh(history: History):
 
 
 def idempotency(history: History):
-    """One key names one stream, and no two requests share a stream. Up to 0.13.1 each body had its own."""
+    """One key names one stream, and no two requests share a stream."""
     by_request, by_stream, by_key = defaultdict(set), defaultdict(set), defaultdict(set)
-    one_release = not history.record.periods_of("earlier", "two-releases")
     for number, r in enumerate(history.readings):
         if r.creates and r.stream:
             request = (r.exchange.idempotency_key or number, json.dumps(r.exchange.body), r.choice)
@@ -173,7 +172,7 @@ def idempotency(history: History):
             by_stream[r.stream].add(request)
             e, begun = r.exchange, by_key[request[0], r.choice]
             kept = {one for one in begun if not history.may_have_expired(history.first_sent(one), e.closed)}
-            if one_release and e.status == 200 and r.stream not in begun and kept:
+            if e.status == 200 and r.stream not in begun and kept:
                 yield f"{r}: its key already had {kept}"
             begun |= {r.stream} if e.status == 200 else set()
     yield from (f"key {key} made streams {ids}" for (key, *_), ids in by_request.items() if len(ids) > 1)

@@ -1,8 +1,6 @@
 """The steps of docs/operating/upgrading.md, forwards and back, which should go unnoticed."""
 
 import asyncio
-import signal
-import time
 from pathlib import Path
 
 from .faults import Faults, unnoticed
@@ -38,59 +36,11 @@ class UpgradeFaults(Faults):
     async def rest_of_an_upgrade(self) -> None:
         await self.roll(list(self.cluster.nodes.values()), self.cluster.successor)
 
-    async def change_release(
-        self, nodes: list[Node], release: Path, kind: str, number: int | None = None
-    ) -> None:
-        for node in nodes:
-            node.argv[0] = release
-            node.strike(kind, number)
-        for node in nodes:
-            while not await until(node.exited, self.patience_s):
-                if not self.is_answering(node):
-                    stuck = Period("undrained", time.monotonic(), node=node.name, note="it ran on, idle")
-                    self.record.periods.append(stuck)
-                    break
-        for node in nodes:
-            node.revive()
-
-    def is_answering(self, node: Node) -> bool:
-        """A draining coordinator finishes its answers, however long they are."""
-        since = time.monotonic() - self.record.slack_s
-        events = (event for e in self.record.exchanges if e.node == node.name for event in e.events)
-        return any(at > since and '"token_index"' in event for at, event in events)
-
-    async def await_catch_up(self, node: Node) -> None:
-        async with asyncio.timeout(self.patience_s):
-            while not (await self.current_status(node))["caught_up"]:
-                await asyncio.sleep(0.1)
-
-    def strand(self, node: Node) -> Period:
-        """No worker links with a coordinator of the other release, whose clients are then sent away."""
-        self.record.periods.append(Period("cut", time.monotonic(), node=node.name, note="nodes"))
-        return self.record.periods[-1]
-
-    async def upgrade_in_step(self) -> None:
-        """The three steps for a group in step, with time for its clients to notice each."""
-        cluster, release = self.cluster, self.cluster.successor
-        if release == cluster.program:
-            return
-        self.record.periods.append(Period("two-releases", 0))
-        first, *others = self.rng.sample(cluster.coordinators, len(cluster.coordinators))
-        await self.change_release([first], release, "draining")
-        stranded = self.strand(first)
-        await self.await_catch_up(first)
-        await asyncio.sleep(self.rng.choice([0, 5]))
-        left_behind = [self.strand(node) for node in others]
-        await self.change_release(cluster.workers, release, "dead", signal.SIGINT)
-        async with asyncio.timeout(self.patience_s):
-            while not (await self.current_status(first))["health"]["serving"]:
-                await asyncio.sleep(0.1)
-        stranded.end = time.monotonic()
-        await asyncio.sleep(self.rng.choice([0, 5]))
-        for node, period in zip(others, left_behind, strict=True):
-            await self.change_release([node], release, "draining")
-            await self.await_catch_up(node)
-            period.end = time.monotonic()
+    async def change_release(self, node: Node, release: Path) -> None:
+        node.argv[0] = release
+        node.strike("dead")
+        await until(node.exited, self.patience_s)
+        node.revive()
 
     async def upgrade_in_any_order(self) -> None:
         """It may cost time, but no answer. One coordinator stays behind at first, so that all can go back."""
@@ -104,7 +54,7 @@ class UpgradeFaults(Faults):
             (all_nodes, cluster.successor),
         ):
             for node in rng.sample(nodes, len(nodes)):
-                await self.change_release([node], release, "dead")
+                await self.change_release(node, release)
                 await asyncio.sleep(rng.uniform(0, 1.5))
             await asyncio.sleep(2)
 

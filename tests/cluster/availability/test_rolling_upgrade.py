@@ -41,31 +41,6 @@ def roll(cluster, nodes, program, users):
         retry_those_with_keys(users, answers)
 
 
-def restart_together(workers, program, how=signal.SIGINT):
-    """As docs/operating/upgrading.md says. After SIGTERM the last would wait for streams with no home."""
-    for worker in workers:
-        os.kill(worker.pid, how)
-        worker.expected_alive = False
-    for worker in workers:
-        wait_until(lambda worker=worker: not worker.alive(), f"{worker} to end")
-        install(worker, program)
-
-
-def is_listening(node):
-    try:
-        return bool(node.status())
-    except ConnectionError:
-        return False
-
-
-def wait_for_refusals(coordinator, workers, reason):
-    def are_named():
-        refused = {risk.split()[0] for risk in coordinator.status()["at_risk"] if reason in risk}
-        return refused == {worker.name for worker in workers}
-
-    wait_until(are_named, f"{coordinator} to say why it lacks {workers}")
-
-
 def finish_and_check(cluster, program, users, length=LENGTH):
     install(cluster.gateway, program)
     wait_until(cluster.gateway.healthy)
@@ -132,69 +107,16 @@ def test_the_last_release_rolls_to_this_one_under_load(start_cluster, last_progr
 
 
 @REBUILDS
-@pytest.mark.parametrize("layout", ["mixed", "per-layer"])
-def test_a_group_in_step_changes_its_workers_together_and_fails_no_stream(start_large, last_program, layout):
+@pytest.mark.parametrize("layout", ["mixed", "per-layer", "spans"])
+def test_a_large_model_rolls_one_node_at_a_time_and_back(start_large, last_program, layout):
     cluster = start_large(layout)
-    first, second, third = cluster.coordinators
-    with Users(cluster, max_tokens=LARGE_MODELS_LENGTH) as users:
-        roll(cluster, [first], MOEHUB, users)
-        wait_for_refusals(first, cluster.workers, "cannot keep in step")
-        for program in (MOEHUB, last_program, MOEHUB):
-            answers = users.next_answers(6)
-            with users.pause():
-                restart_together(cluster.workers, program)
-                retry_those_with_keys(users, answers)
-        wait_for_refusals(second, cluster.workers, "protocol version")
-        roll(cluster, [second, third], MOEHUB, users)
-        users.next_answers()
-    cluster.wait_calm()
-    finish_and_check(cluster, MOEHUB, users, LARGE_MODELS_LENGTH)
-
-
-@REBUILDS
-@pytest.mark.parametrize("layout", ["mixed", "per-layer"])
-def test_streams_outlast_a_group_in_step_whose_workers_all_drain(start_large, last_program, layout):
-    cluster = start_large(layout)
-    install(cluster.coordinators[0], MOEHUB)
-    wait_until(lambda: is_listening(cluster.coordinators[0]), "the coordinator")
-    wait_for_refusals(cluster.coordinators[0], cluster.workers, "cannot keep in step")
-    bodies = [completion(seed, max_tokens=200) for seed in range(6)]
-    streams = [cluster.gateway.stream(body).read(1) for body in bodies]
-    for program in (MOEHUB, last_program):
-        restart_together(cluster.workers, program, signal.SIGTERM)
-        for stream in streams:
-            stream.read(len(stream.indexes) + 70)
-    assert [stream.read().tokens for stream in streams] == [
-        answer["token_ids"] for answer in cluster.reference(bodies)
-    ]
-
-
-@REBUILDS
-@pytest.mark.parametrize("layout", ["mixed", "per-layer"])
-def test_a_group_in_step_that_is_restarted_one_by_one_only_pauses(start_large, layout):
-    cluster = start_large(layout)
-    first, *others = cluster.coordinators
-    with Users(cluster, max_tokens=LARGE_MODELS_LENGTH) as users:
-        users.next_answers(6)
-        install(cluster.workers[0], MOEHUB)
-        roll(cluster, [first], MOEHUB, users)
-        for upgraded, worker in enumerate(cluster.workers[1:], 1):
-            wait_for_refusals(first, cluster.workers[upgraded:], "cannot keep in step")
-            wait_for_refusals(others[0], cluster.workers[:upgraded], "protocol version")
-            install(worker, MOEHUB)
-        roll(cluster, others, MOEHUB, users)
-        users.next_answers()
-    cluster.wait_calm()
-    finish_and_check(cluster, MOEHUB, users, LARGE_MODELS_LENGTH)
-
-
-@REBUILDS
-def test_spans_of_a_large_model_roll_one_node_at_a_time(start_large):
-    cluster = start_large("spans")
     nodes = cluster.coordinators[:1] + cluster.workers + cluster.coordinators[1:]
     with Users(cluster, max_tokens=LARGE_MODELS_LENGTH) as users:
-        roll(cluster, nodes, MOEHUB, users)
+        roll(cluster, nodes[:3], MOEHUB, users)
+        roll(cluster, nodes[1:2], last_program, users)
+        roll(cluster, [nodes[1], *nodes[3:]], MOEHUB, users)
         users.next_answers()
+    cluster.wait_calm()
     finish_and_check(cluster, MOEHUB, users, LARGE_MODELS_LENGTH)
 
 

@@ -33,28 +33,5 @@ TEST_F(AnotherModel, MaySaveWithAGroupThatLacksWorkersButNotComputeWithIt) {
   EXPECT_FALSE(is_let_in());
 }
 
-TEST(AnotherRelease, InStepLinksOnlyCoordinatorsAndNotTheirHubs) {
-  const std::array<Lane, 3> lanes{kControlLane, kFirstHubLane, kFirstApiLane};
-  for (uint32_t choice = 0; choice < 16 * lanes.size() * lanes.size(); ++choice) {
-    const auto is_set = [&](int bit) { return (choice >> bit & 1) != 0; };
-    const bool is_in_step = is_set(0);
-    Identity self{.name = "a", .group = 0, .layout = "x", .is_coordinator = is_set(1)};
-    Identity peer{.name = "b", .group = 0, .layout = "x", .is_coordinator = is_set(2)};
-    (is_set(3) ? self : peer).protocol_version = kProtocolVersion + 1;
-    (is_set(3) ? self : peer).oldest_in_step = is_in_step ? kProtocolVersion + 1 : 0;
-    const Lane from = lanes[choice / 16 % lanes.size()];
-    const Lane to = lanes[choice / 16 / lanes.size()];
-    const auto is_let_in = [&] {
-      const Hello hello{peer, 1, Address::of(node_id_of("b"), from), Address::of(node_id_of("a"), to)};
-      return check_hello(encode_hello(hello), self).has_value();
-    };
-    const bool only_saves =
-        self.is_coordinator && peer.is_coordinator && (from != kFirstHubLane || to != kFirstHubLane);
-    EXPECT_EQ(is_let_in(), !is_in_step || only_saves) << choice;
-    peer.group = 1;
-    EXPECT_TRUE(is_let_in()) << choice;
-  }
-}
-
 }  // namespace
 }  // namespace moehub
