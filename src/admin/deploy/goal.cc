@@ -12,6 +12,7 @@
 #include "api/keys/keys.h"
 #include "base/files.h"
 #include "base/version.h"
+#include "model/config_json.h"
 #include "model/manifest.h"
 #include "model/model_folder.h"
 #include "node/link_setup.h"
@@ -122,13 +123,14 @@ Result<> read_models(const ClusterConfig& here, Goal& goal) {
     if (is_absent(fs::path(folder) / "manifest.json")) continue;
     const Result<ModelFolder> model = open_model(folder);
     if (!model) return tl::unexpected(model.error());
-    if (Result<> read = read_small_files(folder, goal.models[targets[i].folder]); !read) return read;
+    auto& [copy, files] = goal.models[targets[i].folder];
+    if (Result<> read = read_small_files(folder, files); !read) return read;
+    copy = describe_copy(files.front().second, files.back().second);
     for (const std::optional<GroupId> group : groups) {
       if (here.model_of(group) != folder) continue;
       ClusterConfig pool = pool_of(here, group);
       const Result<Layout> layout = settle_pool(pool, model->config);
       if (!layout) return fail("no node could start from this cluster file: " + layout.error().message);
-      goal.keeps_in_step[group] = layout->in_step;
     }
   }
   return {};
@@ -148,6 +150,15 @@ void check_certified_names(const ClusterConfig& here, Goal& goal) {
 }
 
 }  // namespace
+
+ModelCopy describe_copy(std::string_view config, std::string_view manifest) {
+  const Result<ModelConfig> model = config_from_json(config);
+  const Result<Manifest> listing = manifest_from_json(manifest);
+  if (!model || !listing) return {};
+  ModelCopy copy{listing->fingerprint(*model)};
+  for (const auto& [name, record] : listing->files) copy.listed_weights.insert(name);
+  return copy;
+}
 
 Release parse_release(const std::string& version) {
   Release release{};

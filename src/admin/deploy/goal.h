@@ -26,15 +26,27 @@ struct Package {
   std::string program_hash;
 };
 
+// A model folder on some machine.
+struct ModelCopy {
+  std::optional<uint64_t> fingerprint;  // none if it is damaged, which its nodes mend
+  std::set<std::string> listed_weights;
+  std::set<std::string> present_weights;
+};
+
+// From the contents of its config.json and manifest.json.
+ModelCopy describe_copy(std::string_view config, std::string_view manifest);
+
+struct ModelToSend {
+  ModelCopy copy;
+  std::vector<std::pair<std::string, std::string>> files;  // all but its weights. The manifest is last
+};
+
 struct Goal {
   ClusterConfig config;                      // with paths as the hosts read them
   std::vector<std::string> gateways;         // [USER@]HOST
   std::map<std::string, std::string> files;  // contents, by their names in /etc/moehub
   std::optional<Package> package;
-  // By folder: each model's files but its weights, if this machine has them. The manifest is last.
-  std::map<std::string, std::vector<std::pair<std::string, std::string>>> models;
-  // By group, and with none for the spares. It lacks those whose model is not on this machine.
-  std::map<std::optional<GroupId>, bool> keeps_in_step;
+  std::map<std::string, ModelToSend> models;  // by folder, those that this machine has
   std::vector<std::string> warnings;
 
   // The cluster file is last, since nodes act on it at once.

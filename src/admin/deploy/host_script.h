@@ -33,6 +33,14 @@ describe() {
   [ ! -f "$1/cluster.toml" ] || awk '{print "toml " $0}' "$1/cluster.toml"
 }
 
+describe_model() {
+  printf 'model %s\n' "$1"
+  for part in config manifest; do
+    [ ! -f "$1/$part.json" ] || awk -v part=$part '{print part " " $0}' < "$1/$part.json"
+  done
+  find -L "$1/" -maxdepth 1 -type f -name '*.safetensors' -printf 'weights %f\n'
+}
+
 survey() {
   echo
   echo "machine $(cat /proc/sys/kernel/random/boot_id) $(readlink /proc/1/ns/mnt)"
@@ -43,7 +51,7 @@ survey() {
   fi
   [ ! -e /etc/default/moehub-gateway ] || echo gateway-options
   [ ! -e $etc/gateways.txt ] && [ ! -e $etc/authority ] || echo original
-  while next folder; do [ ! -e "$folder/manifest.json" ] || printf 'model %s\n' "$folder"; done
+  while next folder; do [ ! -e "$folder/manifest.json" ] || describe_model "$folder"; done
   describe $etc
   list_units
   for unit in $units; do

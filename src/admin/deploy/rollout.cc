@@ -58,7 +58,7 @@ HostOrder order_for(const HostUpdate& update, const Goal& goal) {
     order.add_contents(goal.package->contents);
   }
   for (const std::string& folder : update.models) {
-    for (const auto& [name, contents] : goal.models.at(folder)) {
+    for (const auto& [name, contents] : goal.models.at(folder).files) {
       order.add({"model-file", folder, name});
       order.add_contents(contents);
     }
@@ -191,6 +191,23 @@ Result<> await(const Rollout& rollout, const ClusterClient& cluster, const Units
   return check_still_running(rollout, units, pids);
 }
 
+// A folder may have been replaced under nodes that run.
+Result<> check_models_run(const ClusterClient& cluster, const std::map<GroupId, uint64_t>& fingerprints) {
+  if (fingerprints.empty()) return {};
+  return cluster.status().and_then([&](const nlohmann::json& first) -> Result<> {
+    for (const nlohmann::json& status : cluster.group_statuses(first)) {
+      const auto wanted = fingerprints.find(status.value("group", GroupId{0}));
+      if (wanted == fingerprints.end() || status.contains("error") ||
+          status.at("model_fingerprint") == fmt::format("{:016x}", wanted->second))
+        continue;
+      return fail(fmt::format(
+          "group {} runs another model than its folder now holds; deploy with --restart --all-at-once",
+          wanted->first));
+    }
+    return {};
+  });
+}
+
 Result<> start(const Rollout& rollout, const Units& units) {
   return order(rollout, units, "start").map([] { std::this_thread::sleep_for(kUntilStatusIsFresh); });
 }
@@ -218,7 +235,9 @@ Result<> Rollout::carry_out(const Step& step, std::map<std::string, std::string>
       case Kind::kHalt:
         return order(*this, step.units, "halt");
       case Kind::kAwait:
-        return await(*this, cluster, step.units);
+        return await(*this, cluster, step.units).and_then([&] {
+          return check_models_run(cluster, step.fingerprints);
+        });
       case Kind::kRoll:
         return drain(*this, cluster, step.units.front().node)
             .and_then([&] { return start(*this, step.units); })

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/deploy/model_copies.h"
 #include "admin/deployment.h"
 #include "node/link_setup.h"
 #include "plan/config_changes.h"
@@ -15,10 +16,8 @@ namespace {
 using Kind = Step::Kind;
 using Units = std::vector<Unit>;
 
-// docs/operating/upgrading.md. The first goes with kOldestProtocolVersion, the second with
-// kOldestProtocolVersionInStep.
-constexpr Release kOldestReleaseThatRolls{0, 13, 1};
-constexpr Release kOldestReleaseInStep{0, 14, 0};
+// It goes with kOldestProtocolVersion.
+constexpr Release kOldestReleaseThatRolls{0, 14, 0};
 
 // A unit that should run, and how it differs from that.
 struct Due {
@@ -27,7 +26,6 @@ struct Due {
   bool runs = false;
   std::vector<std::string> changes;  // that a restart would put in force
   std::string splits_group;  // the one, if any, over which it and its old self would refuse each other
-  bool changes_round = false;
   bool goes_back = false;
 
   bool restarts() const { return runs && !changes.empty(); }
@@ -59,6 +57,28 @@ class Planner {
   }
 
   Result<Plan> run() {
+    return check_models_agree(goal_, survey_, /*only_new_paths=*/wishes_.files_only)
+        .and_then([this] { return check_weights(); })
+        .and_then([this] { return add_steps(); });
+  }
+
+ private:
+  // Of each node that is about to start.
+  Result<> check_weights() const {
+    if (wishes_.files_only || !knows_every_host()) return {};
+    std::set<std::string> folders;
+    for (const Due& due : due_) {
+      if (!due.node || (due.runs && !due.restarts())) continue;
+      if (due.node->spare || !config_.workers(due.node->group).empty())
+        folders.insert(config_.model_of(due.node->own_group()));
+    }
+    for (const std::string& folder : folders) {
+      if (Result<> whole = check_nodes_have_weights(goal_, survey_, folder); !whole) return whole;
+    }
+    return {};
+  }
+
+  Result<Plan> add_steps() {
     const Units strays = wishes_.files_only ? Units() : find_strays();
     Units serving_strays = strays;
     std::erase_if(serving_strays, [this](const Unit& stray) { return !may_be_needed(stray); });
@@ -72,7 +92,6 @@ class Planner {
     return wishes_.all_at_once ? all_at_once() : in_turn();
   }
 
- private:
   void add_due(const Unit& unit, const NodeConfig* node) {
     Due& due = due_.emplace_back(Due{unit, node, runs(unit)});
     if (!due.runs) return;
@@ -93,10 +112,9 @@ class Planner {
     const std::string from = state.replaced_version.value_or(host.version);
     const std::string& to = goal_.package ? goal_.package->version : host.version;
     due.changes.push_back(from == to ? "the program" : fmt::format("{} to {}", from, to));
-    const auto [older, newer] = std::minmax({parse_release(from), parse_release(to)});
     due.goes_back = parse_release(to) < parse_release(from);
-    due.changes_round = older < kOldestReleaseInStep && newer >= kOldestReleaseInStep;
-    if (older < kOldestReleaseThatRolls && due.node) due.splits_group = "release";
+    if (std::min(parse_release(from), parse_release(to)) < kOldestReleaseThatRolls && due.node)
+      due.splits_group = "release";
   }
 
   // Those that are read only at a start.
@@ -198,7 +216,7 @@ class Planner {
     const std::vector<std::string> needed = files_needed_on(host);
     if (needed.empty()) return {};
     HostUpdate update{&host, gets_package(host)};
-    for (const auto& [folder, files] : goal_.models) {
+    for (const auto& [folder, model] : goal_.models) {
       if (!host.models.contains(folder)) update.models.push_back(folder);
     }
     for (const std::string& name : needed) {
@@ -277,51 +295,26 @@ class Planner {
   }
 
   Result<Plan> in_turn() {
-    // Spares follow the top-level model, and may be standing in for a worker of any group that has it.
-    std::set<std::optional<GroupId>> together;
     for (const Due& due : due_) {
       if (!due.splits_group.empty())
         return fail(fmt::format(
             "{} runs with another {}, so its group cannot restart in turn. --all-at-once stops those nodes "
             "together, and the service pauses until the workers have loaded; --files-only restarts nothing",
             due.unit.name(), due.splits_group));
-      if (!due.node || !due.changes_round) continue;
-      const auto in_step = goal_.keeps_in_step.find(due.node->own_group());
-      if (in_step == goal_.keeps_in_step.end())
-        return fail(
-            fmt::format("the order of this upgrade depends on the model, so put {} on this machine; "
-                        "it needs no weight files",
-                        config_.model_of(due.node->own_group())));
-      if (in_step->second) together.insert(due.node->own_group());
     }
-    const auto waits_for_its_group = [&](const Due& due) {
-      return due.has_role(Role::kWorker) && together.contains(due.node->own_group());
-    };
-    add_preflight(together.empty());
+    add_preflight(true);
     add_gateways(true);
-    add_starts([&](const Due& due) { return !due.runs && !waits_for_its_group(due); });
-    // So that a change which keeps nodes from coming back goes no further at the next try. But until an
-    // upgrade is over, a node may lack peers that it can compute with or fetch from.
+    add_starts([](const Due& due) { return !due.runs; });
+    // So that a change which keeps nodes from coming back goes no further at the next try.
     const auto node_restarts = [](const Due& due) { return due.node && due.restarts(); };
-    if (std::ranges::any_of(due_, node_restarts) && std::ranges::none_of(due_, &Due::changes_round) &&
-        knows_every_host())
+    if (std::ranges::any_of(due_, node_restarts) && knows_every_host())
       add(Kind::kAwait, units_that([](const Due& due) { return due.node && !due.restarts(); }));
 
-    Units spares =
-        units_that([&](const Due& due) { return waits_for_its_group(due) && is_behind_spare(due); });
-    for (const GroupId group : config_.groups()) {
-      if (together.contains(group)) {
-        add_group_in_step(group, std::exchange(spares, {}));
-      } else {
-        add_rolls([&](const Due& due) { return due.node->own_group() == group; });
-      }
-    }
-    add_together(spares);
-    if (!together.contains(std::nullopt)) add_rolls([](const Due& due) { return due.node->spare; });
+    for (const GroupId group : config_.groups())
+      add_rolls([&](const Due& due) { return due.node->own_group() == group; });
+    add_rolls([](const Due& due) { return due.node->spare; });
     return with_last_steps();
   }
-
-  static bool is_behind_spare(const Due& due) { return due.node->spare && (due.restarts() || !due.runs); }
 
   void add_rolls(const auto& matches) {
     for (const Role role : {Role::kCoordinator, Role::kWorker}) {
@@ -331,37 +324,17 @@ class Planner {
     }
   }
 
-  // Its workers link only with nodes that have the same round, so one coordinator goes ahead to receive them.
-  void add_group_in_step(GroupId group, const Units& spares) {
-    const auto is_coordinator = [&](const Due& due) {
-      return due.has_role(Role::kCoordinator) && due.node->group == group;
-    };
-    const bool one_is_ahead =
-        std::ranges::any_of(due_, [&](const Due& due) { return is_coordinator(due) && !due.changes_round; });
-    const auto first = one_is_ahead ? due_.end() : std::ranges::find_if(due_, is_coordinator);
-    const Due* ahead = first == due_.end() ? nullptr : &*first;
-    add_rolls([&](const Due& due) { return &due == ahead; });
-    Units workers = units_that([&](const Due& due) {
-      return due.has_role(Role::kWorker) && due.node->own_group() == group && (due.restarts() || !due.runs);
-    });
-    workers.insert(workers.end(), spares.begin(), spares.end());
-    add_together(workers);
-    add_rolls([&](const Due& due) { return is_coordinator(due) && &due != ahead; });
-  }
-
-  void add_together(const Units& workers) {
-    Units running = workers;
-    std::erase_if(running, std::not_fn(runs));
-    add(Kind::kHalt, running, "workers in step change release together, and their streams pause");
-    add(Kind::kStart, workers);
-    add(Kind::kAwait, workers);
-  }
-
   // A coordinator is not up while one of its peers is away.
   Plan with_last_steps() {
     add(Kind::kAwait, units_that([this](const Due& due) {
           return knows_every_host() ? due.node != nullptr : due.has_role(Role::kWorker);
         }));
+    const std::map<std::string, ModelCopy> wanted = wanted_models(goal_, survey_);
+    for (const GroupId group : config_.groups()) {
+      const auto model = wanted.find(config_.model_of(group));
+      if (model == wanted.end() || config_.workers(group).empty() || plan_.steps.empty()) continue;
+      if (const auto& print = model->second.fingerprint) plan_.steps.back().fingerprints[group] = *print;
+    }
     add_gateways(false);
     return plan_;
   }

@@ -44,6 +44,7 @@ struct Step {
   std::string why;
   std::vector<HostUpdate> updates;
   bool checks_links = false;
+  std::map<GroupId, uint64_t> fingerprints;  // of the models that these groups must run after it
 };
 
 struct Wishes {

@@ -14,6 +14,12 @@ namespace {
 
 constexpr unsigned kHostsAtOnce = 64;
 
+struct ToldModel {
+  std::string config;
+  std::string manifest;
+  std::set<std::string> weights;
+};
+
 std::vector<Result<HostState>> ask(const std::vector<std::string>& destinations, const Goal& goal,
                                    const Ssh& ssh) {
   HostOrder order{"survey"};
@@ -56,6 +62,8 @@ Result<HostState> parse_host_state(const std::string& said) {
   HostState host;
   UnitState* unit = nullptr;
   std::map<FolderState*, std::string> cluster_files;
+  std::map<std::string, ToldModel> models;
+  ToldModel* model = nullptr;
   std::istringstream lines(said);
   // Any other line is a login script's.
   for (std::string line; std::getline(lines, line);) {
@@ -67,7 +75,10 @@ Result<HostState> parse_host_state(const std::string& said) {
     if (word == "program") host.program_hash = rest;
     if (word == "gateway-options") host.has_gateway_options = true;
     if (word == "original") host.is_operators_copy = true;
-    if (word == "model") host.models.insert(rest);
+    if (word == "model") model = &models[rest];
+    if (word == "config" && model) model->config += rest + "\n";
+    if (word == "manifest" && model) model->manifest += rest + "\n";
+    if (word == "weights" && model) model->weights.insert(rest);
     if (word == "file") folder.hashes[rest.substr(rest.find(' ') + 1)] = rest.substr(0, rest.find(' '));
     if (word == "toml") cluster_files[&folder] += rest + "\n";
     if (word == "unit") unit = &host.units[rest];
@@ -76,6 +87,10 @@ Result<HostState> parse_host_state(const std::string& said) {
     if (line != "end" || host.machine.empty()) continue;
     for (const auto& [folder, text] : cluster_files) {
       if (auto config = parse_cluster_config(text, kClusterFileOnHosts)) folder->config = std::move(*config);
+    }
+    for (const auto& [path, told] : models) {
+      host.models[path] = describe_copy(told.config, told.manifest);
+      host.models[path].present_weights = told.weights;
     }
     return host;
   }

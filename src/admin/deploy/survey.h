@@ -37,8 +37,8 @@ struct HostState {
   std::string version;          // empty if moehub is not there
   std::string program_hash;     // empty unless the package is wholly installed
   bool has_gateway_options = false;
-  bool is_operators_copy = false;  // its /etc/moehub is a folder that `moehub init` wrote
-  std::set<std::string> models;
+  bool is_operators_copy = false;           // its /etc/moehub is a folder that `moehub init` wrote
+  std::map<std::string, ModelCopy> models;  // by folder, where there is a manifest
   FolderState folder;
   std::map<std::string, UnitState> units;
 };

@@ -231,6 +231,25 @@ def import_another_model(operator, folder):
 
 
 @needs_machines
+def test_a_path_that_is_used_again_puts_no_other_model_in_service(package, tmp_path):
+    place = "/srv/moehub/model"
+    with installed(package, tmp_path, 4, hosts=4, place=place) as (operator, machines):
+        first, *others = machines
+        machines.new_events()
+        moehub("import", tmp_path / "checkpoint", "--out", tmp_path / "next", "--expert-bits", 4)
+        first.run("mv", place, "/srv/moehub/served")
+        first.run("cp", "-r", tmp_path / "next", place)
+        refused = operator.deploy("--all-at-once", "--restart", "--yes", check=False)
+        assert refused.returncode == 1 and f"holds another model on {others[0].address}" in refused.stderr
+
+        for machine in others:
+            machine.run("mv", place, "/srv/moehub/served")
+        unfinished = operator.deploy("--yes", check=False)
+        assert unfinished.returncode == 1 and "runs another model than its folder" in unfinished.stderr
+        assert not machines.new_events() and operator.ask(first) == 200
+
+
+@needs_machines
 def test_the_manuals_steps_change_the_model_while_serving(package, tmp_path):
     with installed(package, tmp_path, 6, hosts=3, place="/srv/moehub/model") as (operator, machines):
         first, second, third, *new_hosts = machines
@@ -294,7 +313,7 @@ def package_of(program, package, folder):
 
 @needs_machines
 @pytest.mark.rebuilds
-def test_an_upgrade_restarts_the_workers_of_a_group_in_step_together(package, last_program, tmp_path):
+def test_an_upgrade_restarts_a_group_in_step_in_turn(package, last_program, tmp_path):
     model = tmp_path / "model"
     moehub("synth", "--preset=scale", "--expert-bits=4", "--no-weights", "--out", model, program=last_program)
     shape = {"num_hidden_layers": 2, "num_experts": 8}
@@ -302,10 +321,6 @@ def test_an_upgrade_restarts_the_workers_of_a_group_in_step_together(package, la
     with Machines(tmp_path, 4) as machines:
         operator = Operator(machines, package, model, "/srv/moehub/model", 4)
         shutil.copy(package_of(last_program, package, tmp_path), operator.home.path(HOME))
-        # The first host's program is about to be replaced by the last release's, which has no `deploy`.
-        operator.home.run(
-            "sh", "-c", "mkdir -p new/bin new/lib; cp /usr/bin/moehub new/bin; cp -r /usr/lib/moehub new/lib"
-        )
         operator.home.run("dpkg", "--install", "last.deb")
         options = [
             "--hosts",
@@ -321,16 +336,14 @@ def test_an_upgrade_restarts_the_workers_of_a_group_in_step_together(package, la
             options += ["--set", setting]
         operator.key = operator.moehub("init", *options).stdout.split()[-1]
         operator.config.with_name("gateways.txt").write_text(machines[0].address)
-        operator.home.run(
-            *operator.argv("new/bin/moehub", "deploy", "--package", "last.deb"), user="moehub-ops"
-        )
+        operator.deploy("--package", "last.deb")
         machines.new_events()
 
         operator.home.run("dpkg", "--install", operator.package)
-        with operator.users(machines[0], refusals=[503]):
+        with operator.users(machines[0]):
             operator.deploy("--package", operator.package, "--yes")
         events = [re.sub(r"w\d", "w", event) for event in machines.new_events()]
-        assert events == [*in_turn("c0"), *["stop w"] * 3, *["start w"] * 3, *in_turn("c1", "c2", "gateway")]
+        assert events == in_turn("c0", "c1", "c2", "w", "w", "w", "gateway")
         assert {node["version"] for node in operator.status()["nodes"]} == {
             moehub("--version").stdout.split()[-1]
         }

@@ -13,8 +13,8 @@ namespace {
 
 using Kind = Step::Kind;
 
-const std::string kLast = "0.13.1";
-const std::string kThis = "0.14.0";
+const std::string kLast = "0.14.0";
+const std::string kThis = "0.15.0";
 
 Goal goal_for(uint32_t groups) {
   Deployment deployment{
@@ -25,6 +25,7 @@ Goal goal_for(uint32_t groups) {
   for (const std::string& name : goal.secrets()) goal.files[name] = name;
   goal.files[kClusterFileName] = text;
   goal.package = {.version = kLast, .program_hash = kLast};
+  goal.models["/model"].copy = goal.models["/other"].copy = {.fingerprint = 1};
   return goal;
 }
 
@@ -80,6 +81,7 @@ class World {
       its.version = goal_.package->version;
       its.program_hash = goal_.package->program_hash;
     }
+    for (const std::string& folder : update.models) its.models[folder] = goal_.models.at(folder).copy;
     for (const std::string& name : update.files) its.folder.hashes[name] = sha256_of(goal_.files.at(name));
     for (const std::string& name : update.removed_files) its.folder.hashes.erase(name);
     if (std::ranges::count(update.files, kClusterFileName) > 0) its.folder.config = goal_.config;
@@ -117,10 +119,6 @@ TEST(DeploySteps, HoweverItIsCutShortEachNodeRestartsOnceAndInASafeOrder) {
     const bool upgrades = random() % 4 != 0;
     if (upgrades) goal.package = {.version = kThis, .program_hash = kThis};
     if (!upgrades || random() % 2 == 0) edit_file(goal, "stall_timeout_s=40");
-    for (const GroupId group : config.groups()) goal.keeps_in_step[group] = random() % 2 == 0;
-    goal.keeps_in_step[std::nullopt] = goal.keeps_in_step[0];
-    const auto is_new = [&](const NodeConfig* node) { return world.version_of(*node) == kThis; };
-    const auto is_old = [&](const NodeConfig* node) { return world.version_of(*node) == kLast; };
     world.before_action = [&](Kind kind, const Unit& unit) {
       if (kind != Kind::kHalt && kind != Kind::kStart && kind != Kind::kRoll) return;
       const NodeConfig* node = config.find(unit.node);
@@ -129,22 +127,49 @@ TEST(DeploySteps, HoweverItIsCutShortEachNodeRestartsOnceAndInASafeOrder) {
           EXPECT_EQ(world.starts[other.name], 2) << "gateways go last";
         return;
       }
-      const bool together = upgrades && goal.keeps_in_step[node->own_group()];
-      EXPECT_EQ(kind != Kind::kRoll, together && node->role == Role::kWorker) << unit.node;
-      if (!together || node->spare) return;
-      const bool one_is_ahead = std::ranges::any_of(config.coordinators(node->group), is_new);
-      if (node->role == Role::kWorker) {
-        EXPECT_TRUE(one_is_ahead) << unit.node;
-        EXPECT_TRUE(kind == Kind::kHalt || std::ranges::none_of(config.workers(node->group), is_old));
-      } else {
-        EXPECT_TRUE(!one_is_ahead || std::ranges::all_of(config.workers(node->group), is_new)) << unit.node;
-      }
+      EXPECT_EQ(kind, Kind::kRoll) << unit.node;
     };
     while (!world.deploy({}, random() % 60)) continue;
     for (const auto& [name, count] : world.starts) EXPECT_EQ(count, 2) << name;
     const Plan last = plan_steps(goal, world.survey, {}).value();
     for (const Step& step : last.steps) EXPECT_EQ(step.kind, Kind::kAwait);
   }
+}
+
+// Hosts have anything at the new path: nothing, a retired model, a damaged folder, or some of the weights.
+TEST(DeploySteps, AChangeOfModelIsPlannedExactlyIfItsNodesCanOnlyRunTheWantedOne) {
+  const std::set<std::string> weights{"a", "b", "c"};
+  uint32_t planned = 0;
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    Goal goal = goal_for(1);
+    goal.models.erase("/other");
+    World world(goal);
+    world.deploy({});
+    edit_file(goal, "model=/other");
+    goal.models["/other"].copy = {2, weights};
+    bool has_another = false;
+    std::set<std::string> at_nodes;
+    for (HostState& host : world.survey.hosts) {
+      if (random() % 3 == 0) continue;
+      const bool is_another = random() % 12 == 0;
+      has_another |= is_another;
+      ModelCopy& copy = host.models["/other"] = {is_another ? 1 : 2, weights};
+      if (!is_another && random() % 8 == 0) copy = {};
+      std::ranges::copy_if(weights, std::inserter(copy.present_weights, copy.present_weights.end()),
+                           [&](const std::string&) { return random() % 2 == 0; });
+      if (host.destination != "door")
+        at_nodes.insert(copy.present_weights.begin(), copy.present_weights.end());
+    }
+    EXPECT_EQ(plan_steps(goal, world.survey, {.files_only = true}).has_value(), !has_another) << seed;
+    const Result<Plan> plan = plan_steps(goal, world.survey, {.all_at_once = true});
+    ASSERT_EQ(plan.has_value(), !has_another && at_nodes == weights) << seed;
+    if (!plan) continue;
+    ++planned;
+    const std::map<GroupId, uint64_t> wanted{{0, 2}};
+    EXPECT_EQ(std::ranges::count(plan->steps, wanted, &Step::fingerprints), 1) << seed;
+  }
+  EXPECT_GT(planned, 50);
 }
 
 class DeployedCluster : public testing::Test {
@@ -193,9 +218,15 @@ TEST_F(DeployedCluster, AWorkerThatMovesIsDrainedAndStoppedBeforeItStartsAgain) 
   EXPECT_TRUE(text.ends_with("Start w2\nRestart the gateway on door (secret)\n")) << text;
 }
 
+TEST_F(DeployedCluster, AReleaseBeforeTheLastDoesNotRoll) {
+  goal_.package = {.version = "0.13.1", .program_hash = "0.13.1"};
+  world_.deploy({.all_at_once = true});
+  goal_.package = {.version = kThis, .program_hash = kThis};
+  EXPECT_NE(plan().find("runs with another release"), std::string::npos);
+}
+
 TEST_F(DeployedCluster, GatewaysGoBackFirst) {
   goal_.package = {.version = kThis, .program_hash = kThis};
-  goal_.keeps_in_step = {{0, false}, {std::nullopt, false}};
   world_.deploy({});
   goal_.package = {.version = kLast, .program_hash = kLast};
   const std::string text = plan();
