@@ -26,8 +26,9 @@ def cluster_starter(tmp_path_factory, note_folder=lambda _: None):
         yield start
 
 
-@pytest.fixture(scope="session")
-def last_program():
+@pytest.fixture
+def last_program(request):
+    assert request.node.get_closest_marker("rebuilds"), "its build would starve the other tests' clusters"
     return os.environ.get("MOEHUB_LAST") or last_release.program()
 
 

@@ -1,5 +1,6 @@
 """Builds the release that rolls to this one from the repository's history, once on each machine."""
 
+import fcntl
 import os
 import shutil
 import subprocess
@@ -22,15 +23,20 @@ def build_program(sources, folder):
     draft.rename(folder)
 
 
+def build_from_history():
+    archive = subprocess.run(["git", "archive", COMMIT], cwd=REPOSITORY, stdout=subprocess.PIPE, check=False)
+    assert archive.returncode == 0, "the last release is missing: `git fetch --unshallow` gets it"
+    with tempfile.TemporaryDirectory() as sources:
+        subprocess.run(["tar", "-x"], cwd=sources, input=archive.stdout, check=True)
+        build_program(Path(sources), FOLDER)
+
+
 def program():
-    if not FOLDER.exists():
-        archive = subprocess.run(
-            ["git", "archive", COMMIT], cwd=REPOSITORY, stdout=subprocess.PIPE, check=False
-        )
-        assert archive.returncode == 0, "the last release is missing: `git fetch --unshallow` gets it"
-        with tempfile.TemporaryDirectory() as sources:
-            subprocess.run(["tar", "-x"], cwd=sources, input=archive.stdout, check=True)
-            build_program(Path(sources), FOLDER)
+    FOLDER.parent.mkdir(parents=True, exist_ok=True)
+    with FOLDER.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not FOLDER.exists():
+            build_from_history()
     return FOLDER / "moehub"
 
 

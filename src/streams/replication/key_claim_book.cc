@@ -11,10 +11,7 @@ KeyClaimBook::KeyClaimBook(const Clock& clock, const ReplicaOptions& options)
 bool KeyClaimBook::note(const KeyQuery& query) {
   forget_lapsed();
   const KeyClaim claim{query.digest, query.id.in_group(query.target()), query.claimant, query.key_hash};
-  if (query.withdraws) {
-    forget(claim);
-    forget({claim.digest, claim.id, claim.claimant});  // as 0.13.1 passes it on
-  }
+  if (query.withdraws) forget(claim);
   if (has_rival(claim)) return false;
   if (!query.withdraws) keep(claim, clock_.now() + claim_life_);
   return true;

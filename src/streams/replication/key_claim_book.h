@@ -26,7 +26,7 @@ class KeyClaimBook {
 
  private:
   enum class NameKind : uint8_t { kKey, kDigest, kIdInAnyGroup };
-  // Claims that share one are for one key. Those of 0.13.1 lack the first kind.
+  // Claims that share one are for one key.
   using Name = std::pair<NameKind, StreamId>;
 
   static std::vector<Name> names_of(const KeyClaim& claim);

@@ -158,19 +158,16 @@ def test_a_spare_with_an_empty_disk_stands_in(start_cluster, tmp_path):
     assert weights_in(tmp_path / "model")
 
 
-def test_among_the_last_release_it_waits_until_a_holder_is_upgraded(start_cluster, last_program, tmp_path):
+@pytest.mark.rebuilds
+def test_the_last_release_supplies_this_one(start_cluster, last_program, tmp_path):
     cluster = start_cluster(program=last_program, coordinators=1)
-    worker, coordinator = cluster.node("w0"), cluster.node("c0")
-    worker.argv[0] = coordinator.argv[0] = MOEHUB
+    worker = cluster.node("w0")
+    worker.argv[0] = MOEHUB
     use_folder(cluster, worker, tmp_path / "model")
     worker.restart()
-    wait_until(
-        lambda: "no answer from c0, w1, w2, w3" in log_of(cluster, "w0"), "w0 to say what it waits for"
-    )
-    assert cluster.finish(coordinator.stream(completion(1))) == cluster.expected(completion(1))
-    coordinator.restart()
+    wait_until(lambda: weights_in(tmp_path / "model"), "w0's weights")
     cluster.wait_calm()
-    assert weights_in(tmp_path / "model")
+    assert cluster.finish(cluster.node("c0").stream(completion(1))) == cluster.expected(completion(1))
 
 
 @pytest.mark.parametrize(("layout", "holder"), [("spans", "c0"), ("per-layer", "w3"), ("mixed", "c2")])

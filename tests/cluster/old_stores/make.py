@@ -13,12 +13,12 @@ from pathlib import Path
 from harness import Cluster, completion, wait_until
 
 
-def fill(cluster: Cluster, seed: int) -> list[dict]:
+def fill(cluster: Cluster, seed: int, key: str) -> list[dict]:
     node = cluster.coordinators[0]
     chat = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 5, "stream": True, "stop": ["zz"]}
     response = {"input": "Hi", "max_output_tokens": 5, "metadata": {"a": "b"}, "stream": True}
     whole = [
-        node.stream(completion(seed, max_tokens=8, top_k=7), headers={"Idempotency-Key": "k"}).read(),
+        node.stream(completion(seed, max_tokens=8, top_k=7), headers={"Idempotency-Key": key}).read(),
         node.post("/v1/chat/completions", chat).read(),
         node.post("/v1/responses", response).read(),
     ]
@@ -38,11 +38,11 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         with Cluster(scratch, env=far_future(), rtt_ms=20, set="reader_grace_s=0.1") as cluster:
             # The restart puts the first half into a table, and the kill leaves the second in the log.
-            streams = fill(cluster, 10)
+            streams = fill(cluster, 10, "k")
             for node in cluster.coordinators:
                 node.restart()
             cluster.wait_calm()
-            streams += fill(cluster, 20)
+            streams += fill(cluster, 20, "l")
             wait_until(lambda: cluster.coordinators[0].status()["running_streams"] == 0)
             for node in cluster.coordinators:
                 node.kill()

@@ -111,14 +111,3 @@ def test_a_retry_need_not_wait_for_the_last_releases_drain(start_cluster, last_p
 
     with ThreadPoolExecutor(16) as pool:
         assert set(pool.map(status_of_retry, range(16))) == {200}
-
-
-@pytest.mark.xfail(reason="the retry's claim must lapse first", raises=AssertionError, strict=True)
-def test_another_body_need_not_wait_for_a_retry_of_an_earlier_releases_stream(start_cluster, last_program):
-    cluster = start_cluster(program=last_program, workers=2, set="stall_timeout_s=3")
-    cluster.wait_calm()
-    node = cluster.coordinators[0]
-    send(node, 1).read()
-    upgrade(cluster, cluster.coordinators)
-    outcome(node, 1)
-    assert outcome(node, 1, max_tokens=6).status in (200, 409)

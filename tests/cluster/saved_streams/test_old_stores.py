@@ -16,7 +16,7 @@ from saved_streams.test_damage import health
 
 FIXTURES = Path(__file__).parents[1] / "old_stores"
 CONVERTED = ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"]
-TAGGED = ["1864137", "532b09e", "6c27d0a", "2c14c8c", "4f246f8"]
+TAGGED = ["1864137", "532b09e", "6c27d0a", "2c14c8c", "4f246f8", "24f9e9b"]
 RELEASES = CONVERTED + TAGGED
 
 
@@ -180,6 +180,22 @@ def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
     assert list(map(retry, requests)) == [(request["key"], request["id"]) for request in requests]
 
 
+@pytest.mark.xfail(reason="the retry's claim must lapse first", raises=AssertionError, strict=True)
+def test_another_body_need_not_wait_for_a_retry_of_an_earlier_releases_stream(start_cluster):
+    cluster = start_cluster(set="stall_timeout_s=3")
+    stop_and_replace_stores(cluster, "4f246f8-keyed")
+    for node in cluster.coordinators:
+        node.restart()
+    cluster.wait_calm()
+    request = json.loads((cluster.dir / "requests.json").read_text())[0]
+    node, headers = cluster.coordinators[0], {"Idempotency-Key": request["key"]}
+    node.post(request["path"], request["body"], headers=headers).read()
+    assert node.post(request["path"], request["body"] | {"max_tokens": 7}, headers=headers).status in (
+        200,
+        409,
+    )
+
+
 @pytest.mark.parametrize("release", ["86386fb", "7f1c8bc"])
 def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_cluster, tmp_path, release):
     moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
@@ -213,6 +229,7 @@ def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_clus
         ("6c27d0a", True),
         ("2c14c8c", True),
         ("4f246f8", True),
+        ("24f9e9b", True),
     ],
 )
 def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, release, changed):
