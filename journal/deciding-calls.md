@@ -1,6 +1,7 @@
 # Deciding a call only when it is known
 
 Two kinds of wrong answer had one cause. The server decided that something was a call, or a whole call, before the model had shown it.
+This page is about 0.14.0. [One idea of a call](one-idea-of-a-call.md) has what came after it.
 
 ## Whether a call is whole
 

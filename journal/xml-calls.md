@@ -7,7 +7,7 @@ Codex CLI lists `web_search` beside its functions, and got a 400 for it.
 
 ## Choices
 
-These were reasoned, and not measured.
+These were reasoned, and not measured. [Some were changed later](one-idea-of-a-call.md).
 
 - **The values are GLM's problem again:** a string has no quotes, so only the schema tells it from a number. `BareArguments` now does that for both readers, and
   the schema's grammar takes its tags from a `PairSyntax`. One reader for both was rejected, since GLM's keeps the readings of three earlier releases.

@@ -10,4 +10,4 @@ Rank 1, fixed.
 
 **Cost.** Four bytes a group in gossip. A cluster whose coordinators have never all been upgraded or declared lost still answers as 0.12.0 does, since an absent one may run it.
 
-**Tests.** `test_stop_strings_skip_headers_while_another_group_is_down`, `StoreFormat.NoLaterNewsOrGroupUndoesAnUpgrade`.
+**Tests.** `test_stop_strings_skip_headers_while_another_group_is_down`.

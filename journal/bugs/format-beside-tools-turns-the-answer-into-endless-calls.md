@@ -24,5 +24,5 @@ Either message turns needed calls into made-up answers. The bias chooses rightly
 **Fix.** Where both a call and the value may begin, [the token is first drawn with no mask](../deciding-calls.md). If the grammar forbids it, it is drawn again with calls
 forbidden too. That is saved with the grammar, and begins at store format 7.
 
-**Tests.** `ValueOrCall.AFormatBeginsACallJustWhereTheModelDoesWithoutOne`, `AnswerGrammarTest.TheForkTellsJustWhereACallBegins`, `SplitHeadTest.ARefusedTokenIsDrawnAgainAsInTheReference`,
+**Tests.** `ValueOrCall.AFormatBeginsACallJustWhereTheModelDoesWithoutOne`, `AnswerGrammarTest.ARedrawAllowsWhatTheFormatAloneWould`, `SplitHeadTest.ARefusedTokenIsDrawnAgainAsInTheReference`,
 `test_a_format_makes_a_call_no_likelier_than_it_is_without_one` in `tests/trained/test_answer_forms.py`, and `test_a_format_does_not_turn_its_answer_into_a_call` in `tests/trained/real_tools.py`.

@@ -14,5 +14,6 @@ Other requests with tools take the new reading at once.
 
 **Tried.** Those at first waited for a whole census too. But a new group that lacks a coordinator has none, so they all got 503.
 
-**Tests.** `test_a_new_cluster_that_lacks_coordinators_answers_as_its_reference_or_not_at_all` in `tests/trained/test_answer_forms.py`,
-`ToolCallsTest.AFormatBesideToolsWaitsUntilItIsKnownHowToDraw` and `StoreFormat.ANewClusterNeverReadsCallsAsAnEarlierRelease`.
+0.15.0 [has no such wait](new-cluster-refuses-tools-until-all-coordinators-have-met.md).
+
+**Tests.** `test_a_new_cluster_that_lacks_coordinators_answers_as_its_reference` in `tests/trained/test_answer_forms.py`.

@@ -78,8 +78,6 @@ class RequestReader {
                              limits_);
         })
         .and_then([&](ChatPrompt prompt) {
-          Bytes& grammar = prompt.rules.grammar;
-          if (prompt.format) std::ranges::copy(fork_of(grammar, *prompt.format), std::back_inserter(grammar));
           return parse_generation(body, std::move(prompt.tokens), std::move(prompt.rules), tokenizer_,
                                   limits_, {"messages"});
         });

@@ -9,7 +9,7 @@ namespace moehub {
 
 AnswerParts::AnswerParts(AnswerFormat format)
     : format_(std::move(format)),
-      list_(format_.shows_one_call),
+      list_(format_),
       reader_(format_.calls == CallSyntax::kHarmony ? read_harmony(format_, list_)
                                                     : read_tags(format_, list_)) {}
 
@@ -39,6 +39,7 @@ void AnswerParts::end(bool is_interrupted) {
   waiting_.clear();
   if (is_interrupted) reader_->interrupt();
   reader_->end();
+  list_.seal_call();
 }
 
 void AnswerParts::read(std::string_view text) {

@@ -57,7 +57,10 @@ struct AnswerFormat {
     kUnseen,
     kSeen,     // it is not whole
     kMarked,   // and its arguments gain a comma, even after text has followed. Only for a chat
-    kAwaited,  // what follows its brace is held back until that is known. 0.13.1 lacks it
+    kAwaited,  // what follows its brace is held back until that is known
+    // Any doubt makes it not whole, and no client can then run it. A custom call is held back until that is
+    // known. 0.14.0 lacks it.
+    kSealed,
   };
   struct Marker {
     Token token = 0;
@@ -82,13 +85,15 @@ struct AnswerFormat {
   bool shows_one_call = false;
   std::vector<Marker> markers;  // the control tokens that are part of the syntax
   std::vector<TextParameter> text_parameters;
-  bool text_is_json = false;  // so a tag inside it opens no call
+  bool text_is_json = false;  // if there is any, so a tag inside it opens no call
   // What does not fit a call's syntax is passed on too. Streams of 0.12.0 and earlier are read as they were.
   bool keeps_strays = false;
   std::vector<TypedParameter> typed_parameters;
   Slips slips = Slips::kUnseen;
   std::vector<FormedTool> formed_tools;  // those that are no plain functions
+  bool has_grammar = false;              // which lets no tag slip
 
+  bool seals_calls() const { return slips >= Slips::kSealed; }
   ToolForm form_of(std::string_view tool) const;
   // Null if it is not one.
   const TextParameter* find_text_parameter(std::string_view tool, std::string_view name) const;

@@ -268,10 +268,11 @@ std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& aske
                                              const Tokenizer& tokenizer) {
   AnswerFormat format{.has_think_tags = asked.format.has_think_tags,
                       .shows_one_call = !asked.demands.allows_several_calls,
-                      .text_is_json = asked.demands.text.has_value(),
+                      .text_is_json = asked.demands.text || asked.demands.needs_call,
                       .keeps_strays = true,
-                      .slips = AnswerFormat::Slips::kAwaited,
-                      .formed_tools = asked.formed_tools};
+                      .slips = AnswerFormat::Slips::kSealed,
+                      .formed_tools = asked.formed_tools,
+                      .has_grammar = !asked.demands.constraining_field().empty()};
   // With no tools on offer, what looks like a call is text. Harmony's markers are no text.
   if (!asked.tools.empty() || asked.format.calls == CallSyntax::kHarmony) format.calls = asked.format.calls;
   if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};

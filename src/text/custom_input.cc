@@ -1,5 +1,6 @@
 #include "text/custom_input.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/core.h>
@@ -38,6 +39,21 @@ std::string arguments_for_input(std::string_view input) {
   return arguments + '}';
 }
 
+std::optional<std::string> input_in(std::string_view arguments) {
+  CustomInput reader;
+  std::string input = reader.read(arguments);
+  if (reader.has_fitted()) return input;
+  const auto start = std::ranges::find_if_not(arguments, is_space);
+  if (start == arguments.end()) return {};
+  const bool is_sound = *start == '{' ? json::accept(arguments) && arguments.find('"') != arguments.npos
+                                      : arguments.find(R"("input")") == arguments.npos;
+  return is_sound ? std::optional(std::string(arguments)) : std::nullopt;
+}
+
+bool CustomInput::has_fitted() const {
+  return state_ == State::kClosing && !has_guessed_ && std::ranges::count(held_, '}') == 1;
+}
+
 std::string CustomInput::read(std::string_view arguments) {
   std::string input;
   for (const char next : arguments) read(next, input);
@@ -50,7 +66,10 @@ void CustomInput::read(char next, std::string& input) {
     state_ = state;
   };
   // The quotation mark was part of the text after all.
-  if (state_ == State::kClosing && next != '}' && !is_space(next)) pass_on(State::kInString);
+  if (state_ == State::kClosing && next != '}' && !is_space(next)) {
+    has_guessed_ = true;
+    pass_on(State::kInString);
+  }
   held_ += next;
   switch (state_) {
     case State::kOpening:
@@ -65,6 +84,7 @@ void CustomInput::read(char next, std::string& input) {
       return;
     case State::kInEscape:
       if (!is_whole_escape(held_)) return;
+      has_guessed_ |= held_.find('"', 2) != held_.npos;
       held_ = unescaped(held_);
       return pass_on(State::kInString);
     case State::kClosing:

@@ -31,6 +31,7 @@ void check_answer(CallSyntax calls, uint8_t choice, AnswerFormat::Slips slips, s
   format.keeps_strays = (choice & 64) == 0;
   if (format.keeps_strays) format.slips = slips;
   format.typed_parameters = {{"f", "c", choice}};
+  format.formed_tools = {{"g", {.is_custom = true}}};
   AnswerParts parts(format);
   std::vector<std::string> streamed;
   std::set<size_t> marked;
@@ -63,6 +64,8 @@ void check_answer(CallSyntax calls, uint8_t choice, AnswerFormat::Slips slips, s
                  part.tool.empty() == (part.kind != AnswerPart::Kind::kCall));
     // We write these arguments ourselves.
     if (part.is_whole_call && has_bare_values(format.calls)) MOEHUB_CHECK(nlohmann::json::accept(part.text));
+    if (format.seals_calls() && part.kind == AnswerPart::Kind::kCall && !part.is_whole_call)
+      MOEHUB_CHECK(!part.text.empty() && !nlohmann::json::parse(part.text, nullptr, false).is_object());
   }
 }
 
@@ -72,10 +75,11 @@ void check_answer(CallSyntax calls, uint8_t choice, AnswerFormat::Slips slips, s
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   if (size == 0) return 0;
   using enum moehub::AnswerFormat::Slips;
-  for (const auto slips : {kUnseen, kSeen, kMarked, kAwaited})
+  for (const auto slips : {kUnseen, kSeen, kMarked, kAwaited, kSealed})
     moehub::check_answer(static_cast<moehub::CallSyntax>(static_cast<uint8_t>(data[0]) % 5), data[0], slips,
                          {data + 1, size - 1});
-  moehub::check_answer(moehub::CallSyntax::kXml, data[0], kAwaited, {data + 1, size - 1});
+  for (const auto slips : {kAwaited, kSealed})
+    moehub::check_answer(moehub::CallSyntax::kXml, data[0], slips, {data + 1, size - 1});
   moehub::check_as_custom_input(moehub::valid_utf8({data + 1, size - 1}));
   return 0;
 }

@@ -15,8 +15,6 @@ inline Extras value_or_call() {
   const Demands demands{.text = Demands::Schema{"schema", jinja::from_json(R"({"type": "boolean"})")},
                         .tools = {{"f"}}};
   Extras extras{.grammar = *answer_grammar(demands, format, tokenizer, {.eos_token = tokenizer.eos_token()})};
-  const Bytes fork = fork_of(extras.grammar, format);
-  extras.grammar.insert(extras.grammar.end(), fork.begin(), fork.end());
   for (const auto& [text, amount] : {std::pair{"<", 30}, {"I", 32}, {"f", 28}, {"t", 28}})
     extras.biases.push_back({tokenizer.encode(text).at(0), amount << 16});
   return extras;

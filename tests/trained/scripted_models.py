@@ -23,13 +23,14 @@ class ScriptedModel:
         settings = {"max_position_embeddings": context, "eos_token_id": [256, 257], "logits_scaling": 50}
         checkpoint = write_checkpoint(folder / "checkpoint", "granitemoe", **settings)
         tokenizer = byte_tokenizer()
-        self.ids = {word: 256 + i for i, word in enumerate(dict.fromkeys([*CONTROLS[family], *words]))}
+        controls = CONTROLS["qwen3" if family == "nemotron_3_nano" else family]
+        self.ids = {word: 256 + i for i, word in enumerate(dict.fromkeys([*controls, *words]))}
         tokenizer["added_tokens"] = [
-            tokenizer["added_tokens"][0] | {"id": self.ids[name], "content": name}
-            for name in CONTROLS[family]
+            tokenizer["added_tokens"][0] | {"id": self.ids[name], "content": name} for name in controls
         ]
         for word, token in self.ids.items():
             tokenizer["model"]["vocab"][word.replace(" ", "Ġ").replace("\n", "Ċ")] = token
+        self.ids["\n"] = tokenizer["model"]["vocab"]["Ċ"]
         (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
         (checkpoint / "chat_template.jinja").write_text(template or real_templates()[family])
         moehub("import", checkpoint, "--out", self.path, program=program)

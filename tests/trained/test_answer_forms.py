@@ -119,12 +119,13 @@ def test_a_format_makes_a_call_no_likelier_than_it_is_without_one(tmp_path):
 
 
 @pytest.mark.parametrize("groups", [1, 2])
-def test_a_new_cluster_that_lacks_coordinators_answers_as_its_reference_or_not_at_all(tmp_path, groups):
+def test_a_new_cluster_that_lacks_coordinators_answers_as_its_reference(tmp_path, groups):
     call = '<tool_call>{"name": "f", "arguments": {"a": 1}},</tool_call>'
     model = ScriptedModel(tmp_path, "qwen3", ["So", "<tool_call>", "{}", call])
     tools = {"tools": [{"type": "function", "name": "f"}]}
     formatted = {"messages": MESSAGES, "response_format": {"type": "json_object"}, "return_token_ids": True}
     formatted |= tools | model.says("So", "<tool_call>", "{}") | {"max_tokens": 8}
+    custom = {"input": "Hi", "tools": [{"type": "custom", "name": "f"}], "max_output_tokens": 1}
     with Cluster(tmp_path, "--gateway", model=model.path, workers=2 * groups, groups=groups) as cluster:
         missing = cluster.coordinators[2:] if groups == 1 else cluster.coordinators[3:]
         for node in cluster.nodes:
@@ -136,8 +137,9 @@ def test_a_new_cluster_that_lacks_coordinators_answers_as_its_reference_or_not_a
         entrances = [cluster.coordinators[0], cluster.gateway]
         for node in entrances:
             wait_until(node.healthy)
-            refusal = node.post("/v1/chat/completions", formatted)
-            assert refusal.status == 503 and "store_format" in refusal.text()
+            answer = node.post("/v1/chat/completions", formatted).json()
+            assert answer["choices"][0]["token_ids"] == cluster.expected(formatted)
+            assert node.post("/v1/responses", custom).status == 200
             response = node.post("/v1/responses", {"input": "Hi"} | tools | model.says(call)).json()
             assert response["output"][0]["status"] == "completed"
         for node in missing:

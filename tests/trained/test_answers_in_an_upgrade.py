@@ -5,7 +5,7 @@ import json
 import conftest
 import pytest
 from availability.test_groups_in_an_upgrade import upgrade
-from availability.test_rolling_upgrade import REBUILDS, formats_of, install
+from availability.test_rolling_upgrade import REBUILDS, install
 from harness import MOEHUB, Cluster, wait_until
 from scripted_models import ScriptedModel
 
@@ -16,7 +16,7 @@ URL = {"type": "string", "format": "uri", "maxLength": 40}
 ITEMS = [URL, URL, {"type": "string", "maxLength": 30}, {"type": "number", "minimum": 0}]
 SCHEMA = {"type": "array", "prefixItems": ITEMS * 3, "minItems": 12, "items": False}
 TOOLS = [{"type": "function", "name": "f"}]
-COMMA_TOO_MANY = '<tool_call>{"name": "f", "arguments": {"a": 1}},</tool_call>'
+BRACE_TOO_FEW = '<tool_call>{"name": "f", "arguments": {"a": 1}</tool_call>'
 
 
 def constrained(seed):
@@ -39,13 +39,9 @@ def test_constrained_streams_keep_their_tokens_at_either_release(tmp_path, last_
         assert cluster.finish(begun) == cluster.expected(constrained(2))
 
 
-def status_of_call(response):
-    return response["output"][0]["status"]
-
-
 def test_a_malformed_call_is_read_as_it_began_or_not_at_all(tmp_path, last_program):
-    model = ScriptedModel(tmp_path, "qwen3", [COMMA_TOO_MANY], program=last_program)
-    body = {"input": "Hi", "tools": TOOLS} | model.says(COMMA_TOO_MANY)
+    model = ScriptedModel(tmp_path, "qwen3", [BRACE_TOO_FEW], program=last_program)
+    body = {"input": "Hi", "tools": TOOLS} | model.says(BRACE_TOO_FEW)
 
     def events_at(node, response):
         lines = node.get(f"/v1/responses/{response['id']}?stream=true").text().splitlines()
@@ -54,28 +50,27 @@ def test_a_malformed_call_is_read_as_it_began_or_not_at_all(tmp_path, last_progr
         return [[it.get(name) for name in ("sequence_number", "type", "delta", "item")] for it in events]
 
     with Cluster(tmp_path, "--gateway", program=last_program, model=model.path, workers=2) as cluster:
-        node = cluster.coordinators[0]
+        node, _, old = cluster.coordinators
         earlier = cluster.gateway.post("/v1/responses", body).json()
         upgrade(cluster, cluster.workers + cluster.coordinators[:2])
-        meanwhile = node.post("/v1/responses", body).json()
-        upgrade(cluster, cluster.coordinators[2:])
-        wait_until(lambda: min(formats_of(cluster)) >= 7)
-        wait_until(lambda: status_of_call(node.post("/v1/responses", body).json()) == "completed")
+        meanwhile = old.post("/v1/responses", body).json()
         for response in (earlier, meanwhile):
-            assert status_of_call(response) == "incomplete"
+            assert response["output"][0]["arguments"] == '{"a": 1}'
             assert events_at(node, response) == events_at(cluster.gateway, response)
         later = node.post("/v1/responses", body).json()
-        if cluster.gateway.get(f"/v1/responses/{later['id']}").status != 503:
-            assert events_at(cluster.gateway, later) == events_at(node, later)
+        assert later["output"][0]["arguments"] == '{"a": 1}]'
+        for reader in (old, cluster.gateway):
+            assert reader.get(f"/v1/responses/{later['id']}").status == 503
+        upgrade(cluster, [old])
         install(cluster.gateway, MOEHUB)
         wait_until(cluster.gateway.healthy)
         assert events_at(cluster.gateway, later) == events_at(node, later)
 
 
 def test_a_format_beside_tools_is_drawn_as_it_began(tmp_path, last_program):
-    model = ScriptedModel(tmp_path, "qwen3", ["So", "<tool_call>", "{}"], program=last_program)
+    model = ScriptedModel(tmp_path, "qwen3", ["<to", "ns of", "{}"], program=last_program)
     body = {"messages": [{"role": "user", "content": "Hi"}], "tools": TOOLS, "max_tokens": 8}
-    body |= model.says("So", "<tool_call>", "{}") | {"response_format": {"type": "json_object"}}
+    body |= model.says("<to", "ns of", "{}") | {"response_format": {"type": "json_object"}}
 
     def answer_at(node, **headers):
         answer = node.post("/v1/chat/completions", body | {"return_token_ids": True}, headers=headers).json()
@@ -85,14 +80,11 @@ def test_a_format_beside_tools_is_drawn_as_it_began(tmp_path, last_program):
     with Cluster(tmp_path, program=last_program, model=model.path, workers=2) as cluster:
         first, _, last = cluster.coordinators
         released = answer_at(last, **key)
-        assert released[0] == model.ids["<tool_call>"]
-        upgrade(cluster, cluster.coordinators[:2])
-        assert answer_at(first) == released
-        upgrade(cluster, [last])
         expected = cluster.expected(body)
-        assert expected[0] == model.ids["{}"]
-        wait_until(lambda: answer_at(first) == expected, "the newer way to draw")
-        assert answer_at(first, **key) == released
+        assert model.ids["{}"] in set(expected) - set(released)
+        upgrade(cluster, [first])
+        assert answer_at(first) == expected
+        assert answer_at(first, **key) == answer_at(last) == released
 
 
 @pytest.mark.parametrize("last_node", [0, 1])

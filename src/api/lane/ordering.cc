@@ -5,7 +5,6 @@
 
 #include "api/erasing/sources.h"
 #include "api/server.h"
-#include "api/shapes/store_format.h"
 #include "text/request_check.h"
 
 namespace moehub {
@@ -83,7 +82,6 @@ struct ApiServer::Ordering final : Origin, std::enable_shared_from_this<Ordering
   }
 
   bool names_have_moved() const { return catalogue != server.front_->models()->digest(); }
-  ApiResult<> fit_and_submit(Order order);
   ApiResult<> take_limits_and_submit(Order order);
   ApiResult<> take_room(size_t bytes, bool is_flex);
   void submit(Order order);
@@ -158,7 +156,7 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
           const ApiResult<> submitted =
               ordering->sources.give_to(only.request)
                   .map([&] { only.sources_read = ordering->sources.read_for(only.request); })
-                  .and_then([&] { return ordering->fit_and_submit(std::move(order)); });
+                  .and_then([&] { return ordering->take_limits_and_submit(std::move(order)); });
           if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
         },
         may_have_schema(ordering->request.body));
@@ -202,17 +200,6 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
                    .caller = ordering->reading.caller,
                    .key = ordering->reading.key,
                    .take_snapshot = take_snapshot});
-}
-
-ApiResult<> ApiServer::Ordering::fit_and_submit(Order order) {
-  for (Submission& choice : order.choices) {
-    if (std::optional<TableNeed> need = fit_to_store_formats(choice.request, server.readers_.table())) {
-      server.readers_.with_table(reading, std::move(*need),
-                                 [self = shared_from_this()] { self->server.parse_and_submit(self); });
-      return {};
-    }
-  }
-  return take_limits_and_submit(std::move(order));
 }
 
 // No choice is submitted unless the key's limits allow them all.

@@ -189,28 +189,15 @@ std::vector<GroupId> Readers::groups() const {
 
 void Readers::with_all_groups(std::shared_ptr<HttpExchange> exchange, std::function<void()> then) {
   if (knows_all_groups()) return then();
-  const Micros now = clock_.now();
-  table_waits_.push_back(
-      {{[now](const GroupTable& table) { return table.is_whole_for(now); }},
-       std::move(then),
-       [this, exchange = std::move(exchange)](const ApiError& error) { front_.send_error(*exchange, error); },
-       now});
-}
-
-void Readers::with_table(const Reading& reading, TableNeed need, std::function<void()> then) {
-  const auto refuse = [this, reading](const ApiError& error) {
-    limits_.give_back(reading.caller, reading.key, 1);
-    front_.send_error(*reading.exchange, error);
-  };
-  table_waits_.push_back({std::move(need), std::move(then), refuse, clock_.now()});
+  table_waits_.push_back({std::move(exchange), std::move(then), clock_.now()});
 }
 
 // One that has waited too long is refused even if it could now be served: this node may have been frozen.
 Micros Readers::end_table_waits() {
   for (TableWait& wait : std::exchange(table_waits_, {})) {
     if (clock_.now() >= wait.since + kHoldTime) {
-      wait.refuse({503, "unavailable", wait.need.refusal});
-    } else if (wait.need.is_met(relay_.table())) {
+      front_.send_error(*wait.exchange, {503, "unavailable", kGroupsUnknown});
+    } else if (relay_.table().is_whole_for(wait.since)) {
       wait.then();
     } else {
       table_waits_.push_back(std::move(wait));
@@ -234,7 +221,8 @@ void Readers::fail_all(const std::string& message) {
   slot_lines_.refuse_all({503, "unavailable", message});
   limits_.refuse_all({503, "unavailable", message});
   time_.give_up_waiting();
-  for (const TableWait& wait : std::exchange(table_waits_, {})) wait.refuse({503, "unavailable", message});
+  for (const TableWait& wait : std::exchange(table_waits_, {}))
+    front_.send_error(*wait.exchange, {503, "unavailable", message});
   for (const auto& [id, request] : requests_) request->give_up(message);
 }
 

@@ -13,7 +13,6 @@
 #include "api/requests/merged_choices.h"
 #include "api/requests/refusals.h"
 #include "groups/lane_time.h"
-#include "groups/table_need.h"
 
 namespace moehub {
 
@@ -49,8 +48,6 @@ class Readers final : public Actor, private RelayListener {
   bool knows_all_groups() const { return relay_.table().is_whole_for(clock_.now()); }
   // Calls `then` once that is so, or answers 503.
   void with_all_groups(std::shared_ptr<HttpExchange> exchange, std::function<void()> then);
-  // Calls `then` once the table meets that need, or gives back the request's one prompt and answers 503.
-  void with_table(const Reading& reading, TableNeed need, std::function<void()> then);
   KeyLimits& limits() { return limits_; }
   SlotLines& slot_lines() { return slot_lines_; }
   // Calls `then` with the time by which to date a request, or gives back its one prompt and answers 503.
@@ -64,9 +61,8 @@ class Readers final : public Actor, private RelayListener {
 
  private:
   struct TableWait {
-    TableNeed need;
+    std::shared_ptr<HttpExchange> exchange;
     std::function<void()> then;
-    std::function<void(const ApiError&)> refuse;
     Micros since = 0;
   };
 

@@ -192,7 +192,7 @@ ApiResult<Order> order_of(json body, const Posted& posted, const Served& served)
       choice.request.generation.sampling.seed += parsed->seed_given ? sample : order.choices.size() - 1;
       choice.id = key.empty() ? name_at_random(choice.request, presentation, parsed->seed_given, wall)
                               : name_by_key(choice.request, presentation, parsed->seed_given, key, wall);
-      choice.request.presentation += presentation.encode_rest(model.made_with);
+      presentation.complete(choice.request.presentation, model.made_with);
     }
   }
   return order;

@@ -74,7 +74,8 @@ std::vector<Turn> turns_of_answer(const StreamId& id, const EarlierStream& earli
   const std::vector<AnswerPart> streamed = read(false);
   std::vector<Turn> turns;
   for (AnswerPart& part : read(true)) {
-    part.text = turns.size() < streamed.size() ? streamed[turns.size()].text : "";
+    if (part.kind != AnswerPart::Kind::kCall || !format->seals_calls())
+      part.text = turns.size() < streamed.size() ? streamed[turns.size()].text : "";
     turns.push_back(turn_of(part, call_id(id, turns.size()), format));
   }
   if (turns.empty()) turns.push_back({"assistant"});

@@ -15,12 +15,18 @@ std::string call_id(const StreamId& id, size_t index) {
   return fmt::format("call_{}_{}", id.to_string().substr(8), index);
 }
 
+ToolForm form_of(const AnswerPart& call, const AnswerFormat& format) {
+  ToolForm form = format.form_of(call.tool);
+  form.is_custom &= call.is_whole_call || !format.seals_calls();
+  return form;
+}
+
 Turn turn_of(const AnswerPart& part, std::string call_id, const std::optional<AnswerFormat>& format) {
   Turn turn{"assistant"};
   if (part.kind == kText) turn.content = part.text;
   if (part.kind == kReasoning) turn.details.reasoning = part.text;
   if (part.kind == kCall && format)
-    turn.details.calls = {{std::move(call_id), part.tool, part.text, format->form_of(part.tool)}};
+    turn.details.calls = {{std::move(call_id), part.tool, part.text, form_of(part, *format)}};
   return turn;
 }
 

@@ -22,6 +22,9 @@ constexpr std::string_view item_prefix(AnswerPart::Kind kind) {
   return kind == AnswerPart::Kind::kText ? "msg" : kind == AnswerPart::Kind::kReasoning ? "rs" : "fc";
 }
 
+// A custom call that is not whole is given as a function's, whose arguments then stop a client.
+ToolForm form_of(const AnswerPart& call, const AnswerFormat& format);
+
 Turn turn_of(const AnswerPart& part, std::string call_id, const std::optional<AnswerFormat>& format);
 
 // An assistant's turn may have reasoning, text and calls together. Each of these has only one of them.

@@ -13,8 +13,8 @@ namespace moehub {
 namespace {
 
 constexpr uint8_t kPresentationVersion = 1;
-// The same form. 0.12.0 takes only the first version, and 0.13.1 only the first two.
-constexpr uint8_t kGuardedVersion = 3;
+// The same form. A release refuses a later version than its own, whose calls it would read wrongly.
+constexpr uint8_t kVersionWithSealedCalls = 4;
 
 // 0.13.1 also saved this as the `answered_call` of the first system message that does not lead. A stream
 // that 0.13.0 made from one of those has only this mark.
@@ -95,7 +95,7 @@ std::optional<Saved> decode_saved(const std::string& text) {
   Saved saved;
   const Head& head = saved.head;
   if (!wire::decode_prefix(rest, saved.head) || head.version < kPresentationVersion ||
-      head.version > kGuardedVersion || head.shape > Shape::kResponse)
+      head.version > kVersionWithSealedCalls || head.shape > Shape::kResponse)
     return std::nullopt;
   if (!rest.empty() && !wire::decode_prefix(rest, saved.made_with.emplace())) return std::nullopt;
   if (!rest.empty() && !tagged::decode(rest, saved.tail)) return std::nullopt;
@@ -141,6 +141,12 @@ std::string Presentation::encode_rest(const MadeWith& made_with) const {
   return encoded(made_with).append(rest.begin(), rest.end());
 }
 
+void Presentation::complete(std::string& named, const MadeWith& made_with) const {
+  if (format && format->calls != CallSyntax::kNone && format->seals_calls())
+    named.at(0) = kVersionWithSealedCalls;
+  named += encode_rest(made_with);
+}
+
 void Presentation::save_over(std::string& saved) const {
   saved = saved.at(0) + encode().substr(1) + encode_rest(made_with_in(saved).value_or(MadeWith()));
 }
@@ -176,8 +182,6 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
   if (head.turns) presentation.turns = std::move(turns);
   return presentation;
 }
-
-void keep_from_earlier_releases(std::string& saved) { saved.at(0) = kGuardedVersion; }
 
 std::optional<MadeWith> made_with_in(const std::string& saved) {
   std::optional<Saved> read = decode_saved(saved);

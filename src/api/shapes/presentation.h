@@ -37,16 +37,15 @@ struct Presentation {
 
   // What a keyed id is hashed from, so it has only what every release had: no format, and no turn's details.
   std::string encode() const;
-  // What is saved after that. It is added after naming, so that it changes no stream's id.
+  // What is saved after that.
   std::string encode_rest(const MadeWith& made_with) const;
+  // Adds that and the version that it needs, after naming, so that they change no stream's id.
+  void complete(std::string& named, const MadeWith& made_with) const;
   // Replaces the saved form that it was decoded from.
   void save_over(std::string& saved) const;
   // Empty if another version wrote it.
   static std::optional<Presentation> decode(const std::string& saved);
 };
-
-// Makes a gateway of 0.13.1 refuse to read the stream, where it would word it wrongly.
-void keep_from_earlier_releases(std::string& saved);
 
 // Empty for a stream that 0.7.0 or earlier saved.
 std::optional<MadeWith> made_with_in(const std::string& saved);

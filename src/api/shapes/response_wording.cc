@@ -156,7 +156,7 @@ class ResponseWording final : public Wording {
 
   bool is_custom_call(const AnswerPart& part) const {
     const std::optional<AnswerFormat>& format = subject_.presentation.format;
-    return part.kind == Kind::kCall && format && format->form_of(part.tool).is_custom;
+    return part.kind == Kind::kCall && format && form_of(part, *format).is_custom;
   }
 
   std::string_view events_of(const AnswerPart& part) const {
@@ -202,7 +202,9 @@ class ResponseWording final : public Wording {
     for (const AnswerParts::Growth& growth : growths_) {
       const AnswerPart& part = output.parts[growth.part];
       if (growth.is_new && growth.part > 0) close_item(growth.part - 1, output, events);
-      if (growth.is_new) open_item(growth.part, {.kind = part.kind, .tool = part.tool}, events);
+      if (growth.is_new)
+        open_item(growth.part, {.kind = part.kind, .tool = part.tool, .is_whole_call = part.is_whole_call},
+                  events);
       const bool is_last = &growth == &growths_.back();
       if (growth.is_new) custom_input_ = {};
       const std::string text =

@@ -3,17 +3,20 @@
 #include <algorithm>
 #include <functional>
 #include <map>
-#include <set>
 
+#include "text/grammar/any_bare_value.h"
 #include "text/grammar/schema.h"
 #include "text/grammar/token_index.h"
 #include "text/jinja/conversions.h"
+#include "text/syntax/bare_value.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
 namespace {
 
 using State = Sketch::State;
+
+constexpr std::string_view kOpening = "<tool_call>";
 
 class AnswerWriter {
  public:
@@ -26,17 +29,6 @@ class AnswerWriter {
     add_end(sketch_.add_state());
     format_.calls == CallSyntax::kHarmony ? add_messages() : add_tagged_answer();
     check_each_schema_has_a_value();
-    return sketch_.finish();
-  }
-  // What an answer with no call may begin with, as far as the first byte that only its value can follow.
-  Grammar write_lead_to_value() {
-    if (format_.calls == CallSyntax::kHarmony) {
-      sketch_.text(add_analysis(), "final", Sketch::kEnd);
-      return sketch_.finish();
-    }
-    const State start = add_start(add_reasoning());
-    for (const Interval bytes : without({{' ', 0xFF}}, {{'<', '<'}}))
-      sketch_.step(start, bytes, Sketch::kEnd);
     return sketch_.finish();
   }
   // The one that was being written.
@@ -157,40 +149,91 @@ class AnswerWriter {
     return start;
   }
 
+  // Text that begins a call. The model may mean something else by its start, so `give_up` adds a way out of
+  // each part. Returns the state after all of it.
+  State add_lead_to_call(State from, std::string_view text, const auto& give_up) {
+    const State first = sketch_.next_state();
+    State state = from;
+    for (size_t size = 0; size < text.size(); ++size) {
+      if (size > 0) give_up(state);
+      state = sketch_.text(state, text.substr(size, 1));
+    }
+    sketch_.mark_leading_to_call(first);
+    sketch_.mark_undecided(first);
+    return state;
+  }
+
+  // Where `instead` may come in a call's place. The reader leaves out a tag that a line break cuts short.
+  State add_optional_opening(State from, State instead) {
+    const State opened =
+        add_lead_to_call(from, kOpening, [&](State part) { sketch_.text(part, "\n", instead); });
+    add_marker(from, kOpening, opened);
+    return opened;
+  }
+
+  bool has_free_text() const { return !demands_.text && !demands_.needs_call; }
+
   void add_tagged_answer() {
+    const bool is_list = format_.calls == CallSyntax::kList;
+    const bool is_value_or_call = demands_.text && !demands_.needs_call && !demands_.tools.empty();
     const State reasoned = add_reasoning();
     const State start = add_start(reasoned);
+    if (is_value_or_call) sketch_.mark_undecided(Sketch::kStart);
     const State end = sketch_.add_state();
     add_end(end);
-    if (demands_.text && !demands_.needs_call) add_by_schema(start, *demands_.text, add_json, end);
+    State value = start;
+    if (is_value_or_call) sketch_.skip(start, value = sketch_.add_state());
+    if (demands_.text && !demands_.needs_call) add_by_schema(value, *demands_.text, add_json, end);
     if (demands_.tools.empty()) return;
-    const State opened = add_tag(start, "<tool_call>");
-    if (format_.calls == CallSyntax::kList) add_marker(start, "<|tool_call|>", opened);
-    if (!demands_.text && !demands_.needs_call) sketch_.skip(add_free_text(reasoned, end), opened);
-    const bool is_list = format_.calls == CallSyntax::kList;
+    const State opened = is_value_or_call ? add_optional_opening(start, value) : add_tag(start, kOpening);
+    if (is_list) add_marker(start, "<|tool_call|>", opened);
     const State call = sketch_.add_state();
-    sketch_.skip(is_list ? sketch_.text(opened, "[") : sketch_.optional_text(opened, "\n"), call);
-    const State called = has_bare_values(format_.calls) ? add_paired_call(call) : add_json_call(call);
-    if (is_list) {
-      if (demands_.allows_several_calls) sketch_.skip(add_separator(sketch_, called, ","), call);
-      return sketch_.text(called, "]", end);
-    }
+    sketch_.skip(opened, call);
+    if (has_free_text()) sketch_.skip(add_free_text(reasoned, end), call);
+    is_list ? add_list_of_calls(call, end) : add_tagged_calls(call, end);
+  }
+
+  void add_list_of_calls(State opened, State end) {
+    const State braced = sketch_.text(opened, "[{");
+    const State inside = sketch_.add_state();
+    sketch_.skip(braced, inside);
+    const State called = add_json_call(inside);
+    sketch_.text(called, "]", end);
+    if (!demands_.allows_several_calls) return;
+    const State first = sketch_.next_state();
+    const State comma = add_comma(sketch_, called);
+    sketch_.mark_undecided(called);
+    sketch_.skip(sketch_.text(comma, "{"), inside);
+    sketch_.mark_leading_to_call(first);
+    sketch_.text(comma, "]", end);
+  }
+
+  void add_tagged_calls(State opened, State end) {
+    const State call = sketch_.optional_text(opened, "\n");
+    const State called =
+        has_bare_values(format_.calls) ? add_paired_call(call) : add_json_call(sketch_.text(call, "{"));
+    const State first = sketch_.next_state();
     const State closed = add_tag(sketch_.optional_text(called, "\n"), "</tool_call>");
-    sketch_.skip(closed, end);
-    if (demands_.allows_several_calls)
-      sketch_.skip(add_tag(sketch_.optional_text(closed, "\n"), "<tool_call>"), opened);
+    if (demands_.allows_several_calls && has_free_text())
+      return sketch_.skip(add_text_until(closed, {kOpening, "<|tool_call|>"}, end), opened);
+    const State after = add_line_breaks(closed);
+    sketch_.skip(after, end);
+    if (!demands_.allows_several_calls) return;
+    sketch_.mark_undecided(first);
+    sketch_.skip(add_optional_opening(after, end), opened);
   }
 
   // Returns the state after a call's tag.
   State add_free_text(State reasoned, State end) {
-    const std::vector<std::string_view> tags{"<tool_call>", "<|tool_call|>"};
+    const std::vector<std::string_view> tags{kOpening, "<|tool_call|>"};
     if (!may_skip_reasoning()) return add_text_until(reasoned, tags, end);
     // Text must not pass for reasoning, in which a tag would open no call.
     return add_text_until(reasoned, tags, end, "<think>");
   }
 
+  // From just after its opening brace.
   State add_json_call(State from) {
-    const State name = add_separator(sketch_, sketch_.text(from, R"({"name")"), ":");
+    const State name = add_separator(sketch_, sketch_.text(from, R"("name")"), ":");
     const State written = sketch_.add_state();
     for (const Demands::Tool& tool : demands_.tools) {
       const State named = add_separator(sketch_, sketch_.text(name, jinja::to_json(tool.name)), ",");
@@ -200,18 +243,36 @@ class AnswerWriter {
     return sketch_.text(written, "}");
   }
 
+  void add_any_value(State from, bool may_have_keys, State to) {
+    const auto marker =
+        std::ranges::find(format_.markers, closing_tag_of_value(format_.calls), &AnswerFormat::Marker::name);
+    const bool is_token = marker != format_.markers.end() && !limits_.ends_answer(marker->token);
+    add_any_bare_value(sketch_, from,
+                       {format_.calls, may_have_keys, is_token ? std::optional(marker->token) : std::nullopt},
+                       to);
+  }
+
   PairSyntax pair_syntax() {
     const auto on_a_line = [this](std::string_view tag) {
       return [this, tag](State from) { return add_tag(sketch_.optional_text(from, "\n"), tag); };
     };
+    const auto any_value = [this](State from, State to) { add_any_value(from, /*may_have_keys=*/false, to); };
     if (is_xml()) {
-      return {on_a_line("<parameter="), [this](State key) { return sketch_.text(key, ">\n"); },
-              [this](State value) { return sketch_.text(value, "\n</parameter>"); }, ">", "</param"};
+      return {on_a_line("<parameter="),
+              [this](State key) { return sketch_.text(key, ">\n"); },
+              [this](State value) { return sketch_.text(value, "\n</parameter>"); },
+              any_value,
+              ">",
+              "</param",
+              /*has_python_constants=*/true};
     }
     return {
         on_a_line("<arg_key>"),
         [this, opening = on_a_line("<arg_value>")](State key) { return opening(add_tag(key, "</arg_key>")); },
-        [this](State value) { return add_tag(value, "</arg_value>"); }, "<", "</arg_"};
+        [this](State value) { return add_tag(value, "</arg_value>"); },
+        any_value,
+        "<",
+        "</arg_"};
   }
 
   State add_paired_call(State from) {
@@ -243,8 +304,7 @@ class AnswerWriter {
     const uint32_t closing = static_cast<uint8_t>(syntax.not_in_key[0]);
     for (const Interval bytes : without(without({{' ', 0xFF}}, {{'<', '<'}}), {{closing, closing}}))
       sketch_.step(key, bytes, key);
-    sketch_.skip(add_text_until(syntax.before_value(key), {is_xml() ? "</parameter>" : "</arg_value>"}),
-                 between);
+    add_any_value(syntax.before_value(key), /*may_have_keys=*/true, between);
     return between;
   }
 
@@ -268,17 +328,32 @@ class AnswerWriter {
     sketch_.text(add_marker(add_marker(body, "<|end|>"), "<|start|>"), "assistant", Sketch::kStart);
   }
 
-  // Returns the state before a channel's name.
-  State add_analysis() {
-    const State channel = add_marker(Sketch::kStart, "<|channel|>");
-    add_free_message(channel, "analysis");
-    return channel;
+  struct Recipients {
+    State before_channel = 0;
+    State after_channel = 0;
+  };
+
+  // Returns the states after ` to=`. A header that is given up has a further channel, which the reader takes.
+  Recipients add_leads_to_recipient(State channel, State last_channel) {
+    const auto to_channel = [this](State to) {
+      return [this, to](State part) { add_marker(part, "<|channel|>", to); };
+    };
+    if (demands_.needs_call)
+      return {sketch_.text(Sketch::kStart, " to="), sketch_.text(channel, "commentary to=")};
+    return {add_lead_to_call(Sketch::kStart, " to=", to_channel(channel)),
+            add_lead_to_call(channel, "commentary to=", to_channel(last_channel))};
   }
 
   void add_messages() {
-    const State channel = add_analysis();
+    const State channel = add_marker(Sketch::kStart, "<|channel|>");
+    add_free_message(channel, "analysis");
+    State last_channel = channel;
+    if (!demands_.needs_call && !demands_.tools.empty()) {
+      sketch_.mark_undecided(Sketch::kStart);
+      sketch_.skip(channel, last_channel = sketch_.add_state());
+    }
     if (!demands_.needs_call) {
-      const State body = add_json_header(sketch_.text(channel, "final"));
+      const State body = add_json_header(sketch_.text(last_channel, "final"));
       const State end = demands_.text ? sketch_.add_state() : add_any_text(body);
       demands_.text ? add_by_schema(body, *demands_.text, add_json, end)
                     : add_free_message(channel, "commentary");
@@ -286,10 +361,13 @@ class AnswerWriter {
     }
     const State called = sketch_.add_state();
     add_end(add_marker(called, "<|call|>"));
+    if (demands_.tools.empty()) return;
+    const Recipients recipients = add_leads_to_recipient(channel, last_channel);
     for (const Demands::Tool& tool : demands_.tools) {
-      const std::string recipient = " to=functions." + tool.name;
-      const State header = sketch_.text(channel, "commentary" + recipient);
-      sketch_.text(add_marker(sketch_.text(Sketch::kStart, recipient), "<|channel|>"), "commentary", header);
+      const std::string name = "functions." + tool.name;
+      const State header = sketch_.text(recipients.after_channel, name);
+      sketch_.text(add_marker(sketch_.text(recipients.before_channel, name), "<|channel|>"), "commentary",
+                   header);
       add_by_schema(add_json_header(header), tool.arguments, add_json_object, called);
     }
   }
@@ -343,38 +421,6 @@ std::string name_of(const Demands& demands, const AnswerFormat& format) {
   return name;
 }
 
-// Follows both grammars together. Wherever only `whole` goes on, a call has begun.
-std::optional<Grammar::Fork> find_fork(const Grammar& whole, const Grammar& lead) {
-  const auto in_lead = [&](uint32_t symbol) -> uint32_t {
-    if (symbol < Grammar::kFirstControl) return symbol;
-    const Token token = whole.controls.at(symbol - Grammar::kFirstControl);
-    return Grammar::kFirstControl + (std::ranges::find(lead.controls, token) - lead.controls.begin());
-  };
-  std::set<uint32_t> undecided;
-  std::set<uint32_t> calling;
-  bool has_value = false;
-  std::set<std::pair<uint32_t, uint32_t>> seen{{0, 0}};
-  for (std::vector waiting(seen.begin(), seen.end()); !waiting.empty();) {
-    const auto [state, lead_state] = waiting.back();
-    waiting.pop_back();
-    undecided.insert(state);
-    for (const Grammar::Edge& edge : whole.edges_of(state)) {
-      for (uint32_t symbol = edge.first; symbol <= edge.last && symbol < Grammar::kFirstOutcome; ++symbol) {
-        const Grammar::Edge* led = lead.find_edge(lead_state, in_lead(symbol));
-        if (led == nullptr) {
-          calling.insert(edge.target);
-        } else if (lead.edges_of(led->target).empty()) {
-          has_value = true;
-        } else if (seen.emplace(edge.target, led->target).second) {
-          waiting.emplace_back(edge.target, led->target);
-        }
-      }
-    }
-  }
-  if (!has_value || calling.empty()) return {};
-  return Grammar::Fork{{undecided.begin(), undecided.end()}, {calling.begin(), calling.end()}};
-}
-
 }  // namespace
 
 std::string Demands::constraining_field() const {
@@ -391,17 +437,6 @@ Parsed<Bytes> answer_grammar(const Demands& demands, const AnswerFormat& format,
   const auto [found, is_new] = known->try_emplace(name_of(demands, format));
   if (is_new) found->second = translate(demands, format, tokenizer, limits);
   return found->second;
-}
-
-Bytes fork_of(ByteView grammar, const AnswerFormat& format) {
-  if (!format.text_is_json || format.calls == CallSyntax::kNone) return {};
-  const std::optional<Grammar> whole = Grammar::decode(grammar, UINT32_MAX);
-  if (!whole) return {};
-  const TokenLimits limits{.eos_token = whole->controls.front()};
-  const Grammar lead = AnswerWriter({}, format, limits).write_lead_to_value();
-  Bytes bytes;
-  wire::encode(wire::Added<Grammar::Fork>{find_fork(*whole, lead)}, bytes);
-  return bytes;
 }
 
 }  // namespace moehub

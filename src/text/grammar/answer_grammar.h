@@ -42,8 +42,4 @@ using KnownGrammars = std::map<std::string, Parsed<Bytes>>;
 Parsed<Bytes> answer_grammar(const Demands& demands, const AnswerFormat& format, const Tokenizer& tokenizer,
                              const TokenLimits& limits, KnownGrammars* known = nullptr);
 
-// What Grammar::fork adds to the end of such an encoding. Empty unless a format stands beside tools. It comes
-// apart, since a keyed stream's id is hashed from the rest.
-Bytes fork_of(ByteView grammar, const AnswerFormat& format);
-
 }  // namespace moehub

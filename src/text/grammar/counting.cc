@@ -299,6 +299,16 @@ class LengthCounter {
     if (counted.edges.size() > Sketch::kMaxEdges) refuse_size();
     redirect(counted.edges, twins);
     redirect(counted.edges, numbers);
+    const auto renumbered = [&](const std::vector<uint32_t>& states) {
+      std::set<uint32_t> found;
+      for (const uint32_t state : states) {
+        if (const auto id = ids_.find({.state = state}); id != ids_.end())
+          found.insert(numbers[twins[id->second]]);
+      }
+      return std::vector(found.begin(), found.end());
+    };
+    if (grammar_.fork)
+      counted.fork.emplace(renumbered(grammar_.fork->undecided), renumbered(grammar_.fork->calling));
     return counted;
   }
 

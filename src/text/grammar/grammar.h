@@ -32,10 +32,10 @@ struct Grammar {
     uint32_t target = 0;
   };
 
-  // Where an answer may still become either a value or a call. Both lists of states rise.
+  // Where an answer may still go on either with a call or without. Both lists of states rise.
   struct Fork {
     std::vector<uint32_t> undecided;
-    std::vector<uint32_t> calling;  // a step from those, after which only a call can follow
+    std::vector<uint32_t> calling;  // a step to these begins a call, or goes on with its start
   };
 
   // Empty unless it is safe to follow, with a vocabulary of this size.
@@ -51,7 +51,7 @@ struct Grammar {
   std::vector<Token> controls;  // the tokens that stand for themselves, such as those that end an answer
   std::vector<uint32_t> edge_starts;  // for each state, and one more. An answer starts in state 0
   std::vector<Edge> edges;            // a state's are in rising order
-  wire::Added<Fork> fork{};           // it needs store format 7
+  wire::Added<Fork> fork{};
 };
 
 }  // namespace moehub

@@ -30,10 +30,11 @@ constexpr uint64_t kLongestUnsharedString = 255;
 // What a value may be, and how it is spelt.
 struct ValueSlot {
   unsigned types = kAny;
-  bool is_bare = false;            // a string has no quotes, and an object is pairs
-  bool is_key = false;             // of a pair
-  bool is_arguments = false;       // of a call
-  const Schema* format = nullptr;  // its own, or that beside a choice that it is in
+  bool is_bare = false;             // a string has no quotes, and an object is pairs
+  bool is_key = false;              // of a pair
+  bool is_arguments = false;        // of a call
+  const Schema* format = nullptr;   // its own, or that beside a choice that it is in
+  std::optional<State> after_pair;  // if it is all of a pair's value
 };
 
 // Each of these stands for the whole value, so only `type` and `format` may be beside it.
@@ -193,9 +194,9 @@ class SchemaWriter {
 
   void add_by_type(State from, const Schema& schema, ValueSlot slot, State to) {
     const unsigned types = slot.types;
-    if ((types & kNull) != 0) sketch_.text(from, "null", to);
+    if ((types & kNull) != 0) add_word(from, nullptr, slot, to);
     if ((types & kBoolean) != 0) {
-      for (const char* word : {"true", "false"}) sketch_.text(from, word, to);
+      for (const bool truth : {true, false}) add_word(from, truth, slot, to);
     }
     naming_the_place(schema.place, [&] {
       if ((types & kWhole) != 0) add_number(sketch_, from, number_rules(schema, types), to);
@@ -205,6 +206,12 @@ class SchemaWriter {
     if (slot.is_arguments) arguments_.insert(schema.value.as<Dictionary>());
     if ((types & kObject) != 0)
       slot.is_bare ? add_paired_members(from, schema, to) : add_bracket(from, schema, '{', to);
+  }
+
+  // For null and the booleans.
+  void add_word(State from, const Value& value, ValueSlot slot, State to) {
+    sketch_.text(from, jinja::to_json(value), to);
+    if (slot.after_pair && pairs_->has_python_constants) sketch_.text(from, jinja::printed(value), to);
   }
 
   static NumberRules number_rules(const Schema& schema, unsigned types) {
@@ -266,6 +273,9 @@ class SchemaWriter {
 
   void add_string_of(State from, const Schema& schema, ValueSlot slot, State to) {
     const Count length{schema.at("minLength").count().value_or(0), schema.at("maxLength").count()};
+    if (slot.is_bare && slot.after_pair && length.least == 0 && !length.most && slot.format == nullptr &&
+        !schema.at("pattern").is_given())
+      return pairs_->any_value(from, *slot.after_pair);
     StringUses string{pattern_of(schema, slot, length),
                       length,
                       {.is_quoted = !slot.is_bare, .forbidden = forbidden_in(slot)},
@@ -315,10 +325,11 @@ class SchemaWriter {
 
   void add_constant(State from, const Schema& constant, ValueSlot slot, State to) {
     if (pairs_ != nullptr) check_spelling(constant, jinja::to_json(constant.value), slot);
+    if (constant.value.is_none() || constant.value.is<bool>())
+      return add_word(from, constant.value, slot, to);
     if (!slot.is_bare) return add_literal(from, constant.value, to);
-    if (!constant.value.is<Text>() && !constant.value.is_none())
-      constant.refuse("cannot stand for all the arguments with this model");
-    sketch_.text(from, constant.value.is_none() ? "null" : constant.text(), to);
+    if (!constant.value.is<Text>()) constant.refuse("cannot stand for all the arguments with this model");
+    sketch_.text(from, constant.text(), to);
   }
 
   void add_literal(State from, const Value& value, State to) {
@@ -334,13 +345,6 @@ class SchemaWriter {
     }
     sketch_.open(from, object != nullptr ? '{' : '[', inside, to);
     sketch_.close(last, object != nullptr ? '}' : ']', inside);
-  }
-
-  State add_comma(State from) {
-    const State comma = sketch_.text(from, ",");
-    const State to = add_line_break(sketch_, comma);
-    sketch_.text(comma, " ", to);
-    return to;
   }
 
   // Returns the state from which the bracket closes.
@@ -360,11 +364,11 @@ class SchemaWriter {
       if (count >= size.least) sketch_.skip(last, closing);
       if (count == size.most) return;
       const State item = sketch_.add_state();
-      sketch_.skip(count == 0 ? add_line_break(sketch_, inside) : add_comma(last), item);
+      sketch_.skip(count == 0 ? add_line_break(sketch_, inside) : add_comma(sketch_, last), item);
       last = sketch_.add_state();
       add_value(item, count < first_items.size() ? first_items[count] : others, {}, last);
       if (size.most || count < first_items.size() || count + 1 < size.least) continue;
-      sketch_.skip(add_comma(last), item);
+      sketch_.skip(add_comma(sketch_, last), item);
       return sketch_.skip(last, closing);
     }
   }
@@ -405,7 +409,7 @@ class SchemaWriter {
     State some = sketch_.add_state();
     for (const auto& [name, member, is_required] : *members) {
       check_spelling(member, name, {});
-      const State key = add_comma(some);
+      const State key = add_comma(sketch_, some);
       sketch_.skip(none, key);
       const State earlier = std::exchange(some, sketch_.add_state());
       add_value(add_key(key, name), member, {}, some);
@@ -425,15 +429,17 @@ class SchemaWriter {
     const State last = sketch_.add_state();
     add_value(key, schema.at("propertyNames"), {kString}, colon);
     add_value(add_separator(sketch_, colon, ":"), schema.at("additionalProperties"), {}, last);
-    for (const State before : {add_line_break(sketch_, inside), add_comma(last)}) sketch_.skip(before, key);
+    for (const State before : {add_line_break(sketch_, inside), add_comma(sketch_, last)})
+      sketch_.skip(before, key);
     const State closing = add_closing('}', inside);
     for (const State end : {inside, last}) sketch_.skip(end, closing);
   }
 
   State close_pair(State after_key, const Schema& schema, ValueSlot slot) {
     const State after_value = sketch_.add_state();
+    const State closed = slot.after_pair.emplace(pairs_->after_value(after_value));
     add_value(pairs_->before_value(after_key), schema, slot, after_value);
-    return pairs_->after_value(after_value);
+    return closed;
   }
 
   void add_paired_members(State from, const Schema& schema, State to) {
@@ -486,6 +492,13 @@ void add_pairs(Sketch& sketch, State from, const Value& schema, State to, const 
 
 State add_separator(Sketch& sketch, State from, std::string_view separator) {
   return sketch.optional_text(sketch.text(from, separator), " ");
+}
+
+State add_comma(Sketch& sketch, State from) {
+  const State comma = sketch.text(from, ",");
+  const State to = add_line_break(sketch, comma);
+  sketch.text(comma, " ", to);
+  return to;
 }
 
 }  // namespace moehub

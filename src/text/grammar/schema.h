@@ -23,9 +23,12 @@ struct PairSyntax {
   Tags before_key;
   Tags before_value;
   Tags after_value;
+  // Any text and then `after_value`. It allows more than `not_in_value` does.
+  std::function<void(Sketch::State from, Sketch::State to)> any_value;
   // Pairs have no escapes, so what could begin a closing tag is never written.
   std::string_view not_in_key;
   std::string_view not_in_value;
+  bool has_python_constants = false;  // also True, False and None, as whole values
   std::function<const AnswerFormat::TextParameter*(std::string_view)> find_text_parameter;
 };
 void add_pairs(Sketch& sketch, Sketch::State from, const jinja::Value& schema, Sketch::State to,
@@ -33,5 +36,7 @@ void add_pairs(Sketch& sketch, Sketch::State from, const jinja::Value& schema, S
 
 // A comma or a colon, and maybe a space.
 Sketch::State add_separator(Sketch& sketch, Sketch::State from, std::string_view separator);
+// A comma between items, and the white space that may follow it.
+Sketch::State add_comma(Sketch& sketch, Sketch::State from);
 
 }  // namespace moehub

@@ -39,6 +39,9 @@ class Subsets {
       grammar.edges.insert(grammar.edges.end(), subset.edges.begin(), subset.edges.end());
       grammar.edge_starts.push_back(grammar.edges.size());
     }
+    if (Grammar::Fork fork{marked(&Sketch::Node::is_undecided), marked(&Sketch::Node::leads_to_call)};
+        !fork.calling.empty())
+      grammar.fork.emplace(std::move(fork));
     return built;
   }
 
@@ -60,6 +63,15 @@ class Subsets {
     return states;
   }
 
+  std::vector<uint32_t> marked(bool Sketch::Node::* mark) const {
+    std::vector<uint32_t> ids;
+    for (uint32_t id = 0; id < subsets_.size(); ++id) {
+      if (std::ranges::any_of(subsets_[id].states, [&](State state) { return sketch_.node(state).*mark; }))
+        ids.push_back(id);
+    }
+    return ids;
+  }
+
   bool is_live(const Sketch::Edge& edge) const {
     return edge.move == Move::kClose ||
            (live_[edge.target] && (edge.move == Move::kStep || live_[edge.inside]));
@@ -74,7 +86,7 @@ class Subsets {
       waiting.pop_back();
       if (!live_[state] || std::exchange(seen_at_[state], visit_) == visit_) continue;
       const Sketch::Node& node = sketch_.node(state);
-      if (!node.edges.empty()) states.push_back(state);
+      if (!node.edges.empty() || node.is_undecided || node.leads_to_call) states.push_back(state);
       waiting.insert(waiting.end(), node.skips.begin(), node.skips.end());
     }
     drop_overlong_strings(states);
@@ -293,6 +305,14 @@ void Sketch::move_ends_into_strings() {
     std::ranges::copy(nodes_[*end].edges, std::back_inserter(node.edges));
     node.skips.erase(end);
   }
+}
+
+void Sketch::mark_undecided(State first) {
+  for (Node& node : std::span(nodes_).subspan(first)) node.is_undecided = true;
+}
+
+void Sketch::mark_leading_to_call(State first) {
+  for (Node& node : std::span(nodes_).subspan(first)) node.leads_to_call = true;
 }
 
 void Sketch::add(State from, Edge edge) {

@@ -55,6 +55,9 @@ class Sketch {
     std::vector<State> skips;
     Tally tally;
     int32_t characters = 0;  // the fewest before it, in a string that is not counted in blocks
+    // As in Grammar::Fork.
+    bool is_undecided = false;
+    bool leads_to_call = false;
   };
 
   State add_state();
@@ -76,6 +79,10 @@ class Sketch {
   // state, which will have no skips. Returns whether any string is within the limit.
   bool limit_length(std::span<const std::pair<State, Tally::Place>> between, int32_t limit, int32_t block);
   void set_characters(State state, int32_t characters) { nodes_[state].characters = characters; }
+  // From `first` on, all the states so far.
+  void mark_undecided(State first);
+  void mark_leading_to_call(State first);
+  State next_state() const { return nodes_.size(); }
 
   void spend(size_t work);
   // For each state, whether its closing bracket or kEnd can be reached.

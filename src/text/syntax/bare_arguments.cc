@@ -1,5 +1,7 @@
 #include "text/syntax/bare_arguments.h"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include <nlohmann/json.hpp>
@@ -69,6 +71,74 @@ void BareArguments::begin_value(std::string_view key) {
                       (kind_ == Kind::kText ? ": \"" : ": "));
 }
 
+BareArguments::Next BareArguments::take(char byte, std::string_view line_break) {
+  using enum BareValue::Found;
+  const BareValue::Found found = follower_.take(byte);
+  held_ += byte;
+  closing_bytes_ = found == kClosingTag ? closing_tag_of_value(format_.calls).size() : closing_bytes_ + 1;
+  if (found == kNextKey || found == kEndOfCall) {
+    end_closed_value(line_break);
+    return found == kNextKey ? Next::kKey : Next::kEndOfCall;
+  }
+  holds_inner_key_ |= found == kInnerKey && format_.has_grammar && !is_strict();
+  if (holds_inner_key_ && end_at_inner_key()) return Next::kValue;
+  if (holds_inner_key_) return Next::kSameValue;
+  const size_t undecided =
+      follower_.follows_closing_tag() ? closing_bytes_ : follower_.bytes_of_unfinished_tag();
+  // With a grammar, the line break before a key is that key's in either syntax.
+  pass_on_all_but(undecided, line_break.empty() && format_.has_grammar && !follower_.follows_closing_tag()
+                                 ? "\n"
+                                 : line_break);
+  return Next::kSameValue;
+}
+
+void BareArguments::end_closed_value(std::string_view line_break) {
+  pass_on_all_but(closing_bytes_, line_break);
+  end_value();
+}
+
+void BareArguments::pass_on_all_but(size_t last_bytes, std::string_view line_break) {
+  std::string_view passed = held_;
+  passed.remove_suffix(last_bytes);
+  for (const char each : std::views::reverse(line_break))
+    passed.remove_suffix(passed.ends_with(each) ? 1 : 0);
+  add_text(passed);
+  held_.erase(0, passed.size());
+}
+
+// A call that a grammar has written must be whole. So there a key of the tool's own ends a value whose
+// closing tag was left out, and any other is text.
+bool BareArguments::end_at_inner_key() {
+  const bool is_xml = format_.calls == CallSyntax::kXml;
+  const std::string_view opening = is_xml ? "<parameter=" : "<arg_key>";
+  if (!held_.ends_with(is_xml ? ">" : "<arg_value>")) return false;
+  holds_inner_key_ = false;
+  const size_t start = held_.rfind(opening);
+  if (start == held_.npos) return false;
+  const std::string rest = held_.substr(start + opening.size());
+  const std::string key = rest.substr(0, rest.find_first_of(is_xml ? "<>\n" : "<\n"));
+  const std::string_view after = std::string_view(rest).substr(key.size());
+  const bool is_tag =
+      is_xml ? after == ">" : after == "</arg_key><arg_value>" || after == "</arg_key>\n<arg_value>";
+  if (!is_tag || !may_be_key(key)) return false;
+  pass_on_all_but(held_.size() - start, "\n");
+  end_value();
+  begin_value(key);
+  return true;
+}
+
+// Any, if the tool names none.
+bool BareArguments::may_be_key(std::string_view text) const {
+  std::vector<std::string_view> names;
+  for (const auto& parameter : format_.text_parameters) {
+    if (parameter.tool == tool_) names.push_back(parameter.name);
+  }
+  for (const auto& parameter : format_.typed_parameters) {
+    if (parameter.tool == tool_ && parameter.name) names.push_back(*parameter.name);
+  }
+  return names.empty() || std::ranges::count(names, text) > 0;
+}
+
 void BareArguments::add_text(std::string_view text) {
   value_ += text;
   if (kind_ != Kind::kText) return;
@@ -77,17 +147,26 @@ void BareArguments::add_text(std::string_view text) {
 }
 
 void BareArguments::end_value() {
+  if (std::exchange(follower_, BareValue(format_.calls)).may_have_run_on())
+    add_doubt(closing_tag_of_value(format_.calls));
+  held_.clear();
+  holds_inner_key_ = false;
   const std::string value = std::exchange(value_, {});
   if (kind_ == Kind::kText) return list_.add_arguments("\"");
-  // A grammar writes only JSON's constants, so with one these words are text.
-  const std::string_view json =
-      format_.calls == CallSyntax::kXml && !is_strict() ? from_python(value) : value;
+  // Earlier grammars wrote only JSON's constants, so with one of those these words are text.
+  const std::string_view json = format_.calls == CallSyntax::kXml && (format_.seals_calls() || !is_strict())
+                                    ? from_python(value)
+                                    : value;
   const bool stands = kind_ == Kind::kTextOrNull ? json == "null" : stands_as_json(json, allowed_types_);
   list_.add_arguments(stands ? std::string(json) : json_string_of(value));
 }
 
 void BareArguments::add_stray(std::string_view text) {
   if (format_.slips != AnswerFormat::Slips::kUnseen) strays_ += text;
+}
+
+void BareArguments::add_doubt(std::string_view text) {
+  if (!format_.has_grammar) add_stray(text);
 }
 
 void BareArguments::end_call() {

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "text/syntax/bare_value.h"
 #include "text/syntax/syntax_reader.h"
 
 namespace moehub {
@@ -15,12 +16,20 @@ class BareArguments {
 
   void begin_call(std::string tool);
   void begin_value(std::string_view key);
+  // What a byte of a value has led to.
+  enum class Next : uint8_t { kSameValue, kKey, kValue, kEndOfCall };
+  // A `line_break` before the tag that ends the value is that tag's.
+  Next take(char byte, std::string_view line_break);
+  bool follows_end_of_function() const { return follower_.follows_end_of_function(); }
+  void end_closed_value(std::string_view line_break);
+  // These two are for the readings before Slips::kSealed, which find a value's end themselves.
   void add_text(std::string_view text);
-  // All of the open value so far.
   std::string_view value() const { return value_; }
   void end_value();
   // What was out of place. The call is then not whole.
   void add_stray(std::string_view text);
+  // The same for what only looks out of place, unless a grammar has placed it.
+  void add_doubt(std::string_view text);
   void end_call();
   // Nothing is closed, so that a call that was cut short is no JSON.
   void cut_in_value();
@@ -33,10 +42,18 @@ class BareArguments {
   // What the schema allows the open value to be.
   enum class Kind : uint8_t { kText, kTextOrNull, kJsonOrText };
 
+  void pass_on_all_but(size_t last_bytes, std::string_view line_break);
+  bool end_at_inner_key();
+  bool may_be_key(std::string_view text) const;
+
   const AnswerFormat& format_;
   PartList& list_;
   std::string tool_;
   std::string value_;
+  BareValue follower_{format_.calls};
+  std::string held_;          // what may yet be the value's end
+  size_t closing_bytes_ = 0;  // of that, from a closing tag on
+  bool holds_inner_key_ = false;
   std::string strays_;  // they come last, where they add no event
   size_t keys_ = 0;
   Kind kind_ = Kind::kJsonOrText;

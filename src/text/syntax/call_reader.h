@@ -21,9 +21,13 @@ class CallReader {
 
   virtual ~CallReader() = default;
   virtual Step take(char byte) = 0;
+  // Before end(), if the model had more to write.
+  virtual void interrupt() {}
   // The answer ends within the call.
   virtual void end() = 0;
   virtual bool has_appeared() const = 0;
+  // If a brace is left over at its end, one may have come too soon and put a member in the wrong object.
+  virtual bool has_member_after_object() const { return false; }
 };
 
 // {"name": N, "arguments": {...}}, in either order.

@@ -21,6 +21,10 @@ class JsonCallReader final : public CallReader {
       escaped_ = !escaped_ && byte == '\\';
       return keep(byte);
     }
+    if (depth_ > 1 && kBlanks.find(byte) == kBlanks.npos) {
+      has_member_after_object_ |= last_marks_ == std::pair('}', ',') && byte == '"';
+      last_marks_ = {last_marks_.second, byte};
+    }
     if (depth_ <= 1 && kBlanks.find(byte) != kBlanks.npos) {
       member_ += byte;
       return Step::kMore;
@@ -48,6 +52,7 @@ class JsonCallReader final : public CallReader {
     if (has_appeared_) list_.add_arguments(strays_);
   }
   bool has_appeared() const override { return has_appeared_; }
+  bool has_member_after_object() const override { return has_member_after_object_; }
 
  private:
   enum class Field : uint8_t { kOther, kName, kArguments, kBracketedArguments };
@@ -148,6 +153,8 @@ class JsonCallReader final : public CallReader {
   std::string id_;
   std::string strays_;
   bool has_appeared_ = false;
+  std::pair<char, char> last_marks_;  // outside strings
+  bool has_member_after_object_ = false;
 };
 
 }  // namespace

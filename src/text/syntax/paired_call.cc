@@ -14,7 +14,8 @@ constexpr std::string_view kEndOfKey = "</arg_key>";
 constexpr std::string_view kStartOfValue = "<arg_value>";
 constexpr std::string_view kEndOfValue = "</arg_value>";
 
-// The tag that closed it was a later argument's. A value that quotes a whole pair closes that itself.
+// Before Slips::kSealed: the tag that closed it was a later argument's. A value that quotes a whole pair
+// closes that itself.
 bool has_run_on(std::string_view value) {
   const size_t start = value.rfind(kStartOfValue);
   if (start == value.npos || value.find(kEndOfValue, start) != value.npos) return false;
@@ -35,6 +36,7 @@ class PairedCallReader final : public CallReader {
         if (tags_.take(byte, {kStartOfValue, kEndOfCall}, text_)) return end_key();
         return Step::kMore;
       default:
+        if (format_.seals_calls()) return take_in_value(byte);
         const bool ends = ends_value(byte);
         arguments_.add_text(std::exchange(text_, {}));
         return ends ? end_value() : Step::kMore;
@@ -51,7 +53,19 @@ class PairedCallReader final : public CallReader {
  private:
   enum class Place : uint8_t { kName, kKey, kValue };
 
-  // A value has no escapes, so its closing tag counts only before another tag.
+  Step take_in_value(char byte) {
+    const BareArguments::Next next = arguments_.take(byte, /*line_break=*/"");
+    if (next == BareArguments::Next::kKey) place_ = Place::kKey;
+    if (next != BareArguments::Next::kEndOfCall) return Step::kMore;
+    arguments_.end_call();
+    return Step::kEnded;
+  }
+
+  bool has_tag_of_argument(std::string_view text) const {
+    return format_.seals_calls() && (text.find("<arg_") != text.npos || text.find("</arg_") != text.npos);
+  }
+
+  // Before Slips::kSealed.
   bool ends_value(char byte) {
     if (!format_.keeps_strays) {
       return tags_.take(byte,
@@ -75,6 +89,7 @@ class PairedCallReader final : public CallReader {
     const std::string tool = boost::trim_copy(std::exchange(text_, {}));
     if (tool.empty() || tool.find_first_of(kBlanks) != std::string::npos) return Step::kBroken;
     if (format_.keeps_strays && tool.find("<tool_call>") != std::string::npos) return Step::kBroken;
+    if (has_tag_of_argument(tool)) return Step::kBroken;
     arguments_.begin_call(tool);
     return after_tag();
   }
@@ -88,6 +103,7 @@ class PairedCallReader final : public CallReader {
     const size_t rest = text_.find_first_not_of(kBlanks, key.size() + kEndOfKey.size());
     if (rest != text_.npos) arguments_.add_stray(text_.substr(key.size()));
     if (key.size() == text_.size()) arguments_.add_stray(kStartOfValue);
+    if (has_tag_of_argument(key)) arguments_.add_doubt(kEndOfKey);
     text_.clear();
     arguments_.begin_value(key);
     place_ = Place::kValue;

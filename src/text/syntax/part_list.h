@@ -2,9 +2,12 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "text/chat_format.h"
 
 namespace moehub {
 
@@ -31,7 +34,8 @@ class PartList {
     size_t end = 0;
   };
 
-  explicit PartList(bool keeps_one_call) : keeps_one_call_(keeps_one_call) {}
+  // `format` must outlive it.
+  explicit PartList(const AnswerFormat& format) : format_(format) {}
 
   // For each token, before any of its bytes are read.
   void add_token(Extent extent) { extents_.push_back(extent); }
@@ -46,12 +50,18 @@ class PartList {
   void complete_call();
   // Undoes that, even if text has followed, and adds `mark` to its arguments.
   void break_call(std::string_view mark);
+  // Nothing more can become of the last call. The next part implies it.
+  void seal_call();
 
   const std::vector<AnswerPart>& parts() const { return parts_; }
 
  private:
-  const bool keeps_one_call_;
+  AnswerPart& last_call();
+
+  const AnswerFormat& format_;
   std::vector<AnswerPart> parts_;
+  std::optional<AnswerPart> custom_call_;  // until it is sealed, since a client runs any text as its input
+  bool has_unsealed_call_ = false;
   std::deque<Extent> extents_;  // of the tokens whose bytes may still be added
   uint32_t first_extent_ = 0;
   size_t text_end_ = 0;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "text/syntax/bare_value.h"
 #include "text/syntax/call_reader.h"
 
 namespace moehub {
@@ -29,13 +30,15 @@ class TagReader final : public SyntaxReader {
 
   // More members may have been about to follow.
   void interrupt() override {
-    if (!after_brace_.empty()) judge_call(true);
+    if (follows_brace_ && (format_.seals_calls() || !after_call_.empty())) judge_call(true);
+    if (call_) call_->interrupt();
   }
 
   void end() override {
-    if (!after_brace_.empty()) judge_call(false);
+    if (!after_call_.empty()) judge_call(false);
     while (call_) {
       call_->end();
+      if (format_.seals_calls()) judge_nameless_object();
       leave_call("");
     }
     const std::string held = tags_.release();
@@ -52,7 +55,8 @@ class TagReader final : public SyntaxReader {
 
   void take(char byte) {
     const bool is_blank = kBlanks.find(byte) != kBlanks.npos;
-    if (follows_brace_ && format_.slips == Slips::kAwaited) return take_after_brace(byte, is_blank);
+    if (follows_brace_ && format_.slips >= Slips::kAwaited) return take_after_brace(byte, is_blank);
+    if (follows_bare_call_) return take_after_bare_call(byte, is_blank);
     if (follows_brace_ && !is_blank && byte != '}') check_as_earlier_releases(byte);
     switch (place_) {
       case Place::kOpening:
@@ -64,9 +68,16 @@ class TagReader final : public SyntaxReader {
       case Place::kText:
         in_json_ |= format_.text_is_json && tags_.is_empty() && !is_blank && byte != '<';
         if (format_.calls == CallSyntax::kNone || in_json_) return say({&byte, 1}, offset_);
+        // That is how a grammar lets the model give up a tag that it has begun.
+        if (format_.seals_calls() && format_.text_is_json && byte == '\n' && !tags_.is_empty())
+          return move_past_tag(Place::kText);
         if (find_tag(byte, {"<tool_call>", "<|tool_call|>"})) begin_call(tags_.release());
         return;
       case Place::kBeforeList:
+        if (format_.seals_calls() && byte == ']' && unread_.starts_with(',')) {
+          call_.reset();
+          return move_past_tag(Place::kAfterCall);
+        }
         if (!is_blank) place_ = Place::kCall;
         if (!is_blank && byte != '[') return take(byte);
         unread_ += byte;
@@ -91,14 +102,30 @@ class TagReader final : public SyntaxReader {
   // known, since a response closes the call's item then.
   void take_after_brace(char byte, bool is_blank) {
     const bool is_filler = is_blank || byte == '}';
-    if (after_brace_.empty() && is_filler) return;
-    after_brace_ += byte;
-    if (after_brace_.size() == 1) {
+    if (after_call_.empty() && byte == '}' && minds_spare_brace_) return judge_call(true);
+    if (after_call_.empty() && is_filler) return;
+    after_call_ += byte;
+    if (after_call_.size() == 1) {
       if (!is_stray(byte)) judge_call(byte == '{');
     } else if (!is_filler && byte != ',') {
-      may_be_arguments_ = byte == '{' && format_.calls == CallSyntax::kList && after_brace_[0] == ',';
-      judge_call(goes_on_after_stray(after_brace_[0], byte));
+      may_be_arguments_ = byte == '{' && format_.calls == CallSyntax::kList && after_call_[0] == ',';
+      judge_call(goes_on_after_stray(after_call_[0], byte));
     }
+  }
+
+  // If a tag of an argument comes before the next call, this one ended too soon or within a value.
+  void take_after_bare_call(char byte, bool is_blank) {
+    if (after_call_.empty() && is_blank) return;
+    after_call_ += byte;
+    const auto ends_with = [this](std::string_view tag) { return after_call_.ends_with(tag); };
+    if (ends_with("<tool_call>") || ends_with("<|tool_call|>")) return judge_call(false);
+    if (ends_with(format_.calls == CallSyntax::kXml ? "<parameter=" : "<arg_key>") ||
+        ends_with(closing_tag_of_value(format_.calls)))
+      judge_call(true);
+  }
+
+  void judge_nameless_object() {
+    if (may_be_arguments_ && !call_->has_appeared()) list_.break_call(",");
   }
 
   // They passed a stray on as text at once, so only a chat's call could wait for what follows.
@@ -115,10 +142,10 @@ class TagReader final : public SyntaxReader {
   }
 
   void judge_call(bool has_slipped) {
-    follows_brace_ = false;
+    follows_brace_ = follows_bare_call_ = false;
     stray_ = 0;
     if (has_slipped) list_.break_call(format_.slips >= Slips::kMarked ? "," : "");
-    read_again(std::exchange(after_brace_, {}));
+    read_again(std::exchange(after_call_, {}));
   }
 
   bool find_tag(char byte, std::initializer_list<std::string_view> tags) {
@@ -172,17 +199,19 @@ class TagReader final : public SyntaxReader {
       if (!call_->has_appeared()) unread_ += byte;
       return;
     }
-    if (may_be_arguments_ && !call_->has_appeared()) list_.break_call(",");
+    judge_nameless_object();
     leave_call(step == CallReader::Step::kBroken ? std::string{byte} : "");
   }
 
   // What never became a call is text after all. `rest` was read after it.
   void leave_call(std::string rest) {
+    minds_spare_brace_ = format_.seals_calls() && call_->has_member_after_object();
     const bool has_appeared = std::exchange(call_, nullptr)->has_appeared();
     may_be_arguments_ = false;
     place_ = has_appeared ? Place::kAfterCall : Place::kText;
     if (has_appeared) {
       follows_brace_ = format_.slips != Slips::kUnseen && !has_bare_values(format_.calls);
+      follows_bare_call_ = format_.seals_calls() && has_bare_values(format_.calls) && !format_.has_grammar;
       drops_line_breaks_ = true;
     } else {
       // What was taken for a name may have the tag of a real call.
@@ -208,8 +237,10 @@ class TagReader final : public SyntaxReader {
   std::string line_breaks_;
   bool drops_line_breaks_ = false;
   bool in_json_ = false;
-  bool follows_brace_ = false;     // that ended a call
-  std::string after_brace_;        // held back, from the first stray on
+  bool follows_brace_ = false;  // that ended a call
+  bool minds_spare_brace_ = false;
+  bool follows_bare_call_ = false;
+  std::string after_call_;         // held back until the call is judged
   bool may_be_arguments_ = false;  // the list's next object, if it turns out to have no name
   char stray_ = 0;                 // the first byte after that brace, in the earlier readings
   size_t stray_offset_ = 0;

@@ -19,8 +19,8 @@ constexpr size_t kMostBlanks = 16;
 
 enum class Match : uint8_t { kNo, kSoFar, kWhole };
 
-// A value has no escapes, so its closing tag counts only before another tag. A line break before it is its
-// own.
+// This and the next are for the readings before Slips::kSealed. A closing tag counts only before another tag,
+// and a line break before it is its own.
 Match match_end_of_value(std::string_view text) {
   if (text.starts_with('\n')) text.remove_prefix(1);
   if (kEndOfParameter.starts_with(text)) return Match::kSoFar;
@@ -42,7 +42,8 @@ bool has_run_on(std::string_view value) {
 
 class XmlCallReader final : public CallReader {
  public:
-  XmlCallReader(const AnswerFormat& format, PartList& list) : arguments_(format, list) {}
+  XmlCallReader(const AnswerFormat& format, PartList& list)
+      : is_sealed_(format.seals_calls()), arguments_(format, list) {}
 
   Step take(char byte) override {
     switch (place_) {
@@ -53,20 +54,28 @@ class XmlCallReader final : public CallReader {
       case Place::kBeforeFirst:
         if (!tags_.take(byte, {kStartOfParameter, kEndOfFunction, kEndOfCall}, text_)) return Step::kMore;
         arguments_.add_stray(boost::trim_copy(std::exchange(text_, {})));
-        return after_tag(tags_.release());
+        return after_first_tag(tags_.release());
       case Place::kKey:
         return take_in_key(byte);
       case Place::kBeforeValue:
-        place_ = Place::kValue;
-        return byte == '\n' ? Step::kMore : take_in_value(byte);
+        return take_before_value(byte);
       default:
         return take_in_value(byte);
     }
   }
 
+  void interrupt() override { is_interrupted_ = true; }
+
   // The start of a tag is no argument.
   void end() override {
-    if (place_ == Place::kValue) arguments_.cut_in_value();
+    const bool is_in_value = place_ == Place::kValue;
+    const bool has_closed = is_in_value ? arguments_.follows_end_of_function()
+                                        : place_ == Place::kBeforeFirst && has_closed_function_;
+    if (is_in_value)
+      has_closed && !is_interrupted_ ? arguments_.end_closed_value(line_break_) : arguments_.cut_in_value();
+    if (!has_closed || is_interrupted_) return;
+    arguments_.add_stray(boost::trim_copy(text_));
+    arguments_.end_call();
   }
 
   bool has_appeared() const override { return place_ > Place::kName; }
@@ -103,14 +112,36 @@ class XmlCallReader final : public CallReader {
       return Step::kMore;
     }
     // Its own bracket was left out, so this one is a later tag's.
-    if (!arguments_.is_strict() && text_.find('<') != text_.npos) arguments_.add_stray(">");
+    if (is_sealed_ && text_.find_first_of("<\n") != text_.npos) arguments_.add_doubt(">");
+    if (!is_sealed_ && !arguments_.is_strict() && text_.find('<') != text_.npos) arguments_.add_stray(">");
     arguments_.begin_value(std::exchange(text_, {}));
     place_ = Place::kBeforeValue;
+    line_break_ = "\n";
     return Step::kMore;
   }
 
-  // `text_` holds back what may yet be the value's end.
+  Step take_before_value(char byte) {
+    if (is_sealed_ && byte == '\r' && line_break_ == "\n") {
+      line_break_ = "\r\n";
+      return Step::kMore;
+    }
+    place_ = Place::kValue;
+    if (byte == '\n') return Step::kMore;
+    if (std::exchange(line_break_, "\n") != "\n") take_in_value('\r');
+    return take_in_value(byte);
+  }
+
   Step take_in_value(char byte) {
+    if (!is_sealed_) return take_as_earlier_releases(byte);
+    using Next = BareArguments::Next;
+    const Next next = arguments_.take(byte, line_break_);
+    if (next == Next::kValue) place_ = Place::kBeforeValue;
+    if (next == Next::kKey) return after_tag(kStartOfParameter);
+    return next == Next::kEndOfCall ? after_tag(kEndOfCall) : Step::kMore;
+  }
+
+  // `text_` holds back what may yet be the value's end.
+  Step take_as_earlier_releases(char byte) {
     text_ += byte;
     size_t passed = 0;
     while (match_end_of_value(std::string_view(text_).substr(passed)) == Match::kNo) ++passed;
@@ -121,6 +152,12 @@ class XmlCallReader final : public CallReader {
     return after_tag(std::exchange(text_, {}));
   }
 
+  // Parameters may still follow an end that came too soon.
+  Step after_first_tag(std::string_view tag) {
+    has_closed_function_ = is_sealed_ && tag == kEndOfFunction;
+    return has_closed_function_ ? Step::kMore : after_tag(tag);
+  }
+
   Step after_tag(std::string_view ending_in_tag) {
     place_ = Place::kKey;
     if (ending_in_tag.ends_with(kStartOfParameter)) return Step::kMore;
@@ -128,10 +165,14 @@ class XmlCallReader final : public CallReader {
     return Step::kEnded;
   }
 
+  const bool is_sealed_;
   BareArguments arguments_;
   Place place_ = Place::kOpening;
   TagFinder tags_;
-  std::string text_;  // since the last tag, unless it has been passed on
+  std::string text_;             // since the last tag, unless it has been passed on
+  std::string_view line_break_;  // as after the open value's key
+  bool has_closed_function_ = false;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace

@@ -44,7 +44,6 @@ class ToolCallsTest : public ServerFixture {
   void SetUp() override {
     tokenizer_ = ascii_tokenizer();
     start();
-    reply(GroupTable{.groups = {{.store_format = 7}}});
     tokens_ = tokenizer_->encode(kAnswer);
     tokens_.push_back(kEnd);
   }
@@ -236,39 +235,20 @@ TEST_F(ToolCallsTest, AChatAndAResponseAgreeOnEveryCallWhateverFollowsItsBrace) 
   }
 }
 
-TEST_F(ToolCallsTest, AKeyedFormatBesideToolsKeepsItsIdAndSeedInEitherStoreFormat) {
-  const json body = json::parse(R"({"input": "hi", "tools": [{"type": "function", "name": "stock"}],
-                                    "text": {"format": {"type": "json_object"}}})");
-  std::vector<Submit> submits;
-  for (const uint32_t format : {6, 7}) {
-    control_.clear();
-    reply(GroupTable{.groups = {{.store_format = format}}, .common_format = format});
-    call("POST", "/v1/responses", body, {{"idempotency-key", "a"}});
-    submits.push_back(accept());
-    finish_with(submits.back().reader, {kEnd}, Finish::kStop);
-    const Request& request = submits.back().request;
-    EXPECT_EQ(Grammar::decode(request.generation.extras.value().grammar, UINT32_MAX).value().fork.has_value(),
-              format == 7);
-    EXPECT_TRUE(request.prompt_is_dated);
-  }
-  EXPECT_EQ(submits[0].id, submits[1].id);
-  EXPECT_EQ(submits[0].request.generation.sampling, submits[1].request.generation.sampling);
+TEST_F(ToolCallsTest, EveryKindOfToolIsServedWhileAGroupHasNeverStarted) {
+  reply(GroupTable{.groups = {{.store_format = 7}, {.group = 1}}});
+  ask("responses", json::parse(R"({"tools": [{"type": "custom", "name": "stock"}],
+                                   "text": {"format": {"type": "json_object"}}})"));
+  EXPECT_TRUE(
+      Grammar::decode(last<Submit>().request.generation.extras.value().grammar, UINT32_MAX).value().fork);
 }
 
-TEST_F(ToolCallsTest, AFormatBesideToolsWaitsUntilItIsKnownHowToDraw) {
-  const json body = json::parse(R"({"input": "hi", "tools": [{"type": "function", "name": "stock"}],
-                                    "text": {"format": {"type": "json_object"}}})");
-  for (const GroupTable& unsure : {GroupTable{.groups = {{.store_format = 6}}},
-                                   {.groups = {{.store_format = 7}, {.group = 1}}},
-                                   {.groups = {{.store_format = 6}}, .whole_at = 0, .common_format = 6}}) {
-    control_.clear();
-    reply(unsure);
-    call("POST", "/v1/responses", body);
-    reply(GroupTable{.groups = {{.store_format = 7}}});
-    const Submit submit = accept();
-    EXPECT_TRUE(Grammar::decode(submit.request.generation.extras.value().grammar, UINT32_MAX).value().fork);
-    finish_with(submit.reader, {kEnd}, Finish::kStop);
-  }
+TEST_F(ToolCallsTest, OnlyAStreamThatMayHaveCallsIsKeptFromTheReleaseBefore) {
+  constexpr char kItsNewestVersion = 3;
+  ask("responses");
+  EXPECT_GT(last<Submit>().request.presentation.at(0), kItsNewestVersion);
+  ask("responses", {{"tool_choice", "none"}});
+  EXPECT_LE(last<Submit>().request.presentation.at(0), kItsNewestVersion);
 }
 
 TEST_F(ToolCallsTest, AFollowUpIsTheSameHoweverItNamesTheEarlierTurn) {
@@ -407,6 +387,30 @@ TEST_F(FormedToolsTest, AFollowUpIsTheSameWithItemsOrAnIdAndListsThem) {
   for (size_t i = 1; i < items.size(); ++i) {
     for (const auto& [field, value] : items[i].items())
       EXPECT_TRUE(field == "id" || listed[i][field] == value) << field;
+  }
+}
+
+TEST_F(FormedToolsTest, ACustomCallIsGivenAsOneOnlyIfItsInputIsCertain) {
+  const std::pair<std::string, json> cases[] = {{R"({"input": "a"})", "a"},
+                                                {R"({"input": "a\d"})", R"(a\d)"},
+                                                {R"({"patch": "a"})", R"({"patch": "a"})"},
+                                                {R"("a b")", "a b"},
+                                                {R"({"input": "a"}}, "b": 1)", nullptr},
+                                                {R"({"input": "a", "b": 1})", R"({"input": "a", "b": 1})"},
+                                                {R"({"input": "say "hi"."})", nullptr},
+                                                {R"({"input": "a\ud83d"})", nullptr},
+                                                {"{}", nullptr}};
+  for (const auto& [arguments, input] : cases) {
+    tokens_ =
+        tokenizer_->encode(R"(<tool_call>{"name": "patch", "arguments": )" + arguments + "}</tool_call>");
+    tokens_.push_back(kEnd);
+    const json item = answered("responses", tools_)->json()["output"][0];
+    EXPECT_EQ(item.value("input", json()), input) << arguments;
+    EXPECT_EQ(item["status"], input.is_null() ? "incomplete" : "completed") << arguments;
+    EXPECT_FALSE(json::accept(item.value("arguments", ""))) << arguments;
+    for (const json& event : read_again("/v1/streams/{}")->events())
+      EXPECT_FALSE(input.is_null() && event.dump().find("custom_tool_call") != std::string::npos)
+          << arguments;
   }
 }
 

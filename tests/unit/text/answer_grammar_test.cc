@@ -5,8 +5,8 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
-#include "support/byte_tokenizer.h"
 #include "support/grammar_walk.h"
+#include "support/tagged_tokenizer.h"
 #include "text/answer_parts.h"
 #include "text/jinja/conversions.h"
 #include "text/parameter_types.h"
@@ -17,21 +17,7 @@ namespace {
 using nlohmann::json;
 using Kind = AnswerPart::Kind;
 
-const TokenLimits kLimits{.vocabulary = 300, .eos_token = 200, .other_end_tokens = {201, 202}};
-
-// Each tag is a token, with text or without.
-std::shared_ptr<const Tokenizer> tokenizer_with_tags(bool are_controls) {
-  json file = byte_tokenizer_file();
-  json& added = file["added_tokens"];
-  for (const std::string_view tag :
-       {"<|eos|>", "<|return|>", "<|call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>",
-        "<|end|>", "<|tool_call|>", "<tool_call>", "</tool_call>", "<think>", "</think>", "<arg_key>",
-        "</arg_key>", "<arg_value>", "</arg_value>"}) {
-    added.push_back(
-        {{"id", 200 + added.size()}, {"content", tag}, {"special", are_controls || tag[1] == '|'}});
-  }
-  return Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}}, kLimits).value();
-}
+const TokenLimits& kLimits = kTaggedLimits;
 
 Demands::Schema schema_with(const char* key) {
   return {key, jinja::from_json(json{
@@ -79,7 +65,10 @@ TEST_P(AnswerGrammarTest, CountedStringsKeepTheirLimitsInACall) {
   const AnswerFormat format{.calls = GetParam(),
                             .markers = markers_of(GetParam(), false, *tokenizer),
                             .text_parameters = {{"get", "a"}},
-                            .slips = AnswerFormat::Slips::kMarked};
+                            .text_is_json = true,
+                            .keeps_strays = true,
+                            .slips = AnswerFormat::Slips::kSealed,
+                            .has_grammar = true};
   const Grammar grammar =
       Grammar::decode(answer_grammar(demands, format, *tokenizer, kLimits).value(), 300).value();
   std::mt19937 dice(1);
@@ -106,8 +95,12 @@ TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
     if (bit(3)) demands.text = schema_with("boxes");
     if (calls != CallSyntax::kNone) demands.tools = {{"get", schema_with("sku")}, {"get_all"}};
     if (demands.constraining_field().empty()) continue;
-    AnswerFormat format{
-        .calls = calls, .has_think_tags = bit(4) && calls != CallSyntax::kHarmony, .text_is_json = bit(3)};
+    AnswerFormat format{.calls = calls,
+                        .has_think_tags = bit(4) && calls != CallSyntax::kHarmony,
+                        .text_is_json = bit(3) || demands.needs_call,
+                        .keeps_strays = true,
+                        .slips = AnswerFormat::Slips::kSealed,
+                        .has_grammar = true};
     if (format.has_think_tags && bit(5)) format.start = AnswerFormat::Start::kInReasoning;
     if (round % 3 > 0) format.text_parameters = {{"get", "sku"}};
     format.markers = markers_of(calls, format.has_think_tags, *tokenizer);
@@ -129,40 +122,46 @@ TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
   EXPECT_GE(seen_[Kind::kCall], calls == CallSyntax::kNone ? 0 : 50);
 }
 
-TEST_P(AnswerGrammarTest, TheForkTellsJustWhereACallBegins) {
+TEST_P(AnswerGrammarTest, ARedrawAllowsWhatTheFormatAloneWould) {
   const CallSyntax calls = GetParam();
+  if (calls == CallSyntax::kNone) return;
   std::mt19937 dice(1);
   for (int round = 0; round < 32 && !HasFailure(); ++round) {
     const auto bit = [round](int place) { return (round >> place & 1) != 0; };
     const auto tokenizer = tokenizer_with_tags(bit(0));
-    Demands demands{.text = bit(1) ? schema_with("boxes") : Demands::Schema{"any", jinja::from_json("{}")},
-                    .needs_call = bit(2) && calls != CallSyntax::kNone};
-    if (calls != CallSyntax::kNone) demands.tools = {{"get", schema_with("sku")}};
+    // A counted string has the states numbered anew.
+    const Demands::Schema other{"other",
+                                jinja::from_json(bit(2) ? R"({"format": "email", "maxLength": 40})" : "{}")};
+    const Demands demands{.text = bit(1) ? schema_with("boxes") : other,
+                          .tools = {{"get", schema_with("sku")}}};
     AnswerFormat format{
         .calls = calls, .has_think_tags = bit(3) && calls != CallSyntax::kHarmony, .text_is_json = true};
     if (format.has_think_tags && bit(4)) format.start = AnswerFormat::Start::kInReasoning;
     format.markers = markers_of(calls, format.has_think_tags, *tokenizer);
-    Bytes bytes = answer_grammar(demands, format, *tokenizer, kLimits).value();
-    const Bytes fork = fork_of(bytes, format);
-    ASSERT_EQ(fork.empty(), demands.needs_call || demands.tools.empty()) << round;
-    if (fork.empty()) continue;
-    const Grammar unforked = Grammar::decode(bytes, 300).value();
-    bytes.insert(bytes.end(), fork.begin(), fork.end());
-    const Grammar grammar = Grammar::decode(bytes, 300).value();
-    const Grammar no_calls =
-        Grammar::decode(answer_grammar({.text = demands.text}, format, *tokenizer, kLimits).value(), 300)
-            .value();
+    const auto grammar_of = [&](const Demands& demanded) {
+      return Grammar::decode(answer_grammar(demanded, format, *tokenizer, kLimits).value(), 300).value();
+    };
+    const Grammar grammar = grammar_of(demands);
+    const Grammar no_calls = grammar_of({.text = demands.text});
+    ASSERT_FALSE(no_calls.fork);
     for (int walk = 0; walk < 20; ++walk) {
-      Matcher matcher(grammar, *tokenizer);
-      Matcher with(unforked, *tokenizer);
+      Matcher with(grammar, *tokenizer);
       Matcher without(no_calls, *tokenizer);
-      for (const Token token : random_walk(grammar, *tokenizer, dice, 100)) {
-        ASSERT_EQ(allowed_by(matcher), allowed_by(with));
-        const bool is_open = !allowed_by(without).empty() && allowed_by(without) != allowed_by(with);
-        ASSERT_EQ(matcher.mask_for(false).empty(), is_open) << round;
-        ASSERT_TRUE(std::ranges::equal(matcher.mask_for(true), (is_open ? without : with).allowed()))
-            << round;
-        for (Matcher* each : {&matcher, &with, &without}) each->push(token);
+      for (const Token token : random_walk(no_calls, *tokenizer, dice, 100)) {
+        const std::vector<Token> alone = allowed_by(without);
+        ASSERT_TRUE(std::ranges::includes(allowed_by(with), alone)) << round;
+        if (allowed_by(with) != alone && alone.size() > 1) {
+          ASSERT_TRUE(with.mask_for(/*is_redraw=*/false).empty()) << round;
+        }
+        const std::span<const uint64_t> mask = with.mask_for(/*is_redraw=*/true);
+        for (const Token each : alone) {
+          // The tag that opens reasoning begins as a call's does.
+          const std::string_view bytes = tokenizer->bytes_of(each);
+          if (bytes.starts_with('<') || bytes == "t") continue;
+          ASSERT_NE(mask[each / 64] >> each % 64 & 1, 0) << round;
+        }
+        with.push(token);
+        without.push(token);
       }
     }
   }
@@ -221,7 +220,7 @@ TEST(TextParameters, AReferenceThatCannotBeFollowedHidesNoType) {
 
 INSTANTIATE_TEST_SUITE_P(Syntaxes, AnswerGrammarTest,
                          testing::Values(CallSyntax::kNone, CallSyntax::kList, CallSyntax::kTagged,
-                                         CallSyntax::kPairs, CallSyntax::kHarmony));
+                                         CallSyntax::kPairs, CallSyntax::kHarmony, CallSyntax::kXml));
 
 }  // namespace
 }  // namespace moehub

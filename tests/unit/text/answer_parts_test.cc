@@ -125,6 +125,28 @@ TEST(AnswerParts, FindsXmlCalls) {
        {"<tool_call> or " + call(""), {"<tool_call> or ", "call note {}"}}});
 }
 
+TEST(AnswerParts, ASealedXmlCallIsWholeOnlyBeyondDoubt) {
+  AnswerFormat format = format_of(CallSyntax::kXml);
+  format.slips = AnswerFormat::Slips::kSealed;
+  format.typed_parameters = {{"note", std::nullopt, json_schema::kAny}};
+  const std::string start = "<tool_call>\n<function=note>\n";
+  const std::string end = "</function>\n</tool_call>";
+  expect_all(
+      format,
+      {{start + "<parameter=text>\r\na\r\n</parameter>\r\n" + end, {R"(call note {"text": "a"})"}},
+       {start + "<parameter=text>\na\r\n</parameter>\n" + end, {R"(call note {"text": "a\u000d"})"}},
+       {start + "<parameter=text>\ra</parameter></function>\n", {R"(call note {"text": "\u000da"})"}},
+       {start + "<parameter=text>é</parameter></tool_call>Done", {R"(call note {"text": "é"})", "Done"}},
+       {start + "</function>", {"call note {}"}},
+       {start + "</function><parameter=a>1</parameter>" + end, {R"(call note {"a": 1})"}}});
+  for (const char* slip : {"<parameter=text>\n<parameter=b>\n1\n</parameter>\n",
+                           "<parameter=text>a<parameter=b><parameter>1</parameter></parameter>",
+                           "<parameter=text>\na\n</parameter>\n<parameter name=\"b\">\n1\n</parameter>\n",
+                           "<parameter=text\nage > 30\n</parameter>\n", "</function>\n<function=other>\n",
+                           "<parameter=text>a</parameter></tool_call>b</parameter>"})
+    EXPECT_THAT(read(format, (start + slip).append(end)).at(0), testing::StartsWith("cut note")) << slip;
+}
+
 TEST(AnswerParts, FindsTaggedCalls) {
   const std::string first =
       "<tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"A-17\"}}\n</tool_call>";
@@ -393,8 +415,10 @@ TEST(AnswerParts, AnyRunOfMarkersReadsAlikeHoweverItIsCut) {
     for (size_t count = dice() % 16; count > 0; --count) answer += words[dice() % words.size()];
     AnswerFormat format = format_of(static_cast<CallSyntax>(1 + round % 4));
     read(format, answer);
-    format.slips = AnswerFormat::Slips::kMarked;
-    read(format, answer);
+    for (const auto slips : {AnswerFormat::Slips::kMarked, AnswerFormat::Slips::kSealed}) {
+      format.slips = slips;
+      read(format, answer);
+    }
   }
 }
 
