@@ -58,7 +58,7 @@ the second part, 7 of 20 seeds of `RandomUsage` fail, since the one member that 
 
 ## Streams with no ending
 
-This section is how it was up to 0.13.1. Such a stream now [costs its longest copy](longest-copy.md).
+This section is how it was up to 0.13.1. In 0.14.0 such a stream [cost its longest copy](longest-copy.md), and now it [costs its saved tokens](unsaved-tokens.md).
 
 An erased or expired stream has no agreed length. It was first charged for its longest copy, and [a driver that was cut off added 60 tokens to 10](bugs/unsaved-tokens-are-charged.md).
 

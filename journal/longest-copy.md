@@ -1,6 +1,6 @@
 # A stream without an ending costs its longest copy
 
-[What counts](../docs/operating/usage.md#what-counts), and [how](ledger.md#usage).
+This was the rule in 0.14.0. Such a stream now [costs its saved tokens](unsaved-tokens.md). The sections on running streams and on two courses still hold.
 
 ## The problem
 

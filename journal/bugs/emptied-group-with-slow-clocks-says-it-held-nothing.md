@@ -9,6 +9,6 @@ the expiry of the backup's unfinished streams charges 0 of their 200 delivered t
 
 **Cause,** by reading. The recovery is dated once, by the group's time. `may_have_lost` then takes the backup's streams for later ones.
 
-**Fix.** No member says what it held, so no date is needed. A stream without an ending [costs its longest copy](../longest-copy.md).
+**Fix.** A restore charges its backup's copies as saved, and [notes](../unsaved-tokens.md) need no date.
 
 **Test.** `UsageOfAnEmptiedGroup.SlowClocksAtItsFirstStartLoseNoTokens`.

@@ -14,6 +14,6 @@ So each noted 0 when the dropped copy's row came, and two such notes are a major
 **Cost.** A restart no longer ends the doubt about streams from around a disk's first start or recovery, so those can count 64 unsaved tokens. If the group's time was far ahead then, that lasts until the real time has caught up.
 0.13.0 does not keep the field, so a disk that recovered or last ran under it is as it was before the fix.
 
-**Since 0.14.0** there are [no notes](../longest-copy.md), so that fix has gone too.
+That fix went with those notes in 0.14.0. [Today's](../unsaved-tokens.md) pass the same tests.
 
 **Tests.** `UsageOfAnEmptiedGroup.AnExpiredStreamCounts` and `AnErasedStreamCounts`.

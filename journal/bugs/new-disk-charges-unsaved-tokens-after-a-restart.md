@@ -1,6 +1,6 @@
 # After a restart, a disk that was new charges up to 64 unsaved tokens
 
-Rank 1, a limit.
+Rank 1, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes: 3 runs of 3. [A fix of ours](emptied-peers-say-they-held-nothing.md) caused it, and 0.13.0 is right here.
 
@@ -9,7 +9,6 @@ and 272 charged. After 75 s it no longer shows, unless the clocks were ahead at 
 
 **Cause.** A new group's first start counts as a recovery, whose date is now stored. `may_have_lost` heeds it across restarts.
 
-**Now.** A new group cannot tell itself from one that has lost every disk, so no date could be right. Notes and the date are gone, and a stream without an ending [costs its longest copy](../longest-copy.md).
-The 64 tokens are that rule's [bound](unsaved-tokens-are-charged.md).
+**Now.** 0.14.0 [charged the longest copy](../longest-copy.md). [Today's notes](../unsaved-tokens.md) need no date, and outlast a restart of the process. A reboot is [still open](unsaved-tokens-are-charged.md).
 
-**Test.** `AnyFate.CostsWhatWasDeliveredOrLittleMoreAndNeverFalls`.
+**Test.** `AnyFate`.

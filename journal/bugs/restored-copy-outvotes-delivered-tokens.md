@@ -13,4 +13,4 @@ So it noted the backup's length, and with a peer that had died early that made a
 
 **Test.** `UsageAfterALateRestore.ABackupsShortCopyDoesNotOutvoteDeliveredTokens`.
 
-**Since 0.14.0** there are [no notes](../longest-copy.md), so that fix has gone too.
+That fix went with those notes in 0.14.0. [Today's](../unsaved-tokens.md) pass the same tests.

@@ -16,6 +16,6 @@ A restart just after a recovery, before the draft was withdrawn, did the same.
 **Not used.** Keeping that counter in the header would also expose a snapshot that restarts again *before* the stream goes, which [stays unnoticed](snapshot-and-erasure-leave-usage-short.md).
 But a peer can hear a new counter before the member has saved their greeting. A crash then would make an intact disk suspect, and stop older streams.
 
-**Since 0.14.0** there are [no notes](../longest-copy.md), so that fix has gone too.
+That fix went with those notes in 0.14.0. [Today's](../unsaved-tokens.md) pass the same tests.
 
 **Tests.** `UsageAfterSnapshot.ItCountsInFullThoughLaterCommitsHideTheSnapshot` and `ItCountsInFullThoughTheMemberRestartsAsItRecovers`.

@@ -16,7 +16,7 @@ Rank 1, fixed.
 
 Writing the note at once and withdrawing it later was tried on paper. A second restart forgets which notes to withdraw.
 
-**The rest.** A snapshot that nobody ever noticed still outvoted the witness with its note. Notes are gone, and a stream without an ending [costs its longest copy](../longest-copy.md). So the witness's row counts in full.
+**The rest.** A snapshot that nobody ever noticed still outvoted the witness with its note. Now a member whose disk is not proved [vouches for the longest copy](../unsaved-tokens.md), so the witness's row counts in full.
 A reading and a fold still need a majority of current members.
 
 **Tests.** `UsageAfterSnapshot`, with `OneThatNobodyEverNoticesLeavesNoTokenUncharged`. The simulator no longer excuses any short count after a snapshot.

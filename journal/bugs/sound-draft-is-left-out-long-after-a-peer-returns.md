@@ -1,6 +1,6 @@
 # A sound draft is left out at a restart long after a peer's return
 
-Rank 3, a limit.
+Rank 3, fixed.
 
 **Found by** a tester of the fixes, a model, on real processes: 3 runs of 3. [A fix of ours](second-restart-turns-a-snapshots-draft-into-a-note.md) caused it.
 
@@ -9,6 +9,6 @@ The window lasts as long as c0 is away, since c2 cannot become current until the
 
 **Cause.** A draft's list of unheard peers never shrinks. c1 greets the boot that wrote the draft, and remembers its later writes. So the next boot takes the draft for a snapshot's.
 
-**Now.** Drafts are gone, and a stream without an ending [costs its longest copy](../longest-copy.md). The 64 tokens are that rule's [bound](unsaved-tokens-are-charged.md).
+**Now.** 0.14.0 [charged the longest copy](../longest-copy.md). [Today's notes](../unsaved-tokens.md) need no date, and outlast a restart of the process. A reboot is [still open](unsaved-tokens-are-charged.md).
 
-**Test.** `AnyFate.CostsWhatWasDeliveredOrLittleMoreAndNeverFalls`.
+**Test.** `AnyFate`.

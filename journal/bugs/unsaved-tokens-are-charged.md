@@ -1,6 +1,6 @@
 # A stream with no ending was charged for tokens that were never saved
 
-Rank 1, a limit.
+Rank 1, partly fixed.
 
 Found by a model, by reading. A driver was cut off with 10 tokens saved, and computed 60 more. Once the stream was erased or had expired, it cost 70.
 
@@ -29,7 +29,13 @@ Reading for this also showed a count that could be too low: a member can deliver
 A member that was away was still taken to have held what was on its way to it, or anything if the driver had since restarted. Now, where its note could change a charge, a reading gives 503 and the charge is not folded.
 So the count is exact once it is back.
 
-**The limit.** Those notes bred seven more bugs, some of which left delivered tokens uncharged. They are gone. Such a stream again [costs its longest copy](../longest-copy.md), which is at most 64 tokens
-beyond what was saved. That page shows why no rule over the disks can be exact.
+**In 0.14.0.** Those notes bred seven more bugs, some of which left delivered tokens uncharged, so such a stream again [cost its longest copy](../longest-copy.md).
+A tester, a model, showed 513 tokens charged for 457 on real processes, with no node stopped: the driver was cut off, and its peers erased the stream.
 
-**Tests.** `UsageBesideALostDisk.HasTheTokensThatItMayHaveHelpedToSave` plays both histories of the argument. `AnyFate` and the simulator check the bound.
+**Fix.** [Notes of a smaller kind](../unsaved-tokens.md), with no dates, votes or 503.
+
+**Still open.** Up to 64 unsaved tokens count if a coordinator lost its disk or its host rebooted, and the stream went before that one had caught up. They also count in a reading while the only coordinator that could tell is away.
+That page shows why no rule over the disks can do better.
+
+**Tests.** `AnErasureChargesNoTokenThatOnlyItsDriverHad`, `NorDoesAnExpiryWhileEveryMemberIsDown`, `test_tokens_that_only_a_dead_driver_had_are_not_charged`, `AnyFate` and the simulator.
+`NorShouldOneAfterEveryHostHasRebooted` is expected to fail, and `UsageBesideALostDisk` plays both histories of a lost disk.

@@ -32,6 +32,7 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
     const Address address = api_lane_of(node);
     cluster_.network.lane(address).add(fronts_.try_emplace(address, *this, address).first->second);
   };
+  for (SimNode* node : cluster.coordinators) saved_lengths_.watch(node->disk);
   open_front(kRemoteFrontNode);
   api_gateways_control_.add(api_gateways_lookout_);
   open_api_lane(kApiGatewayNode, kHomeGroup, cluster.scenario.config.settings);
@@ -525,7 +526,7 @@ void Clients::note_token_made(const TokenMade& made) {
   if (user.background && !user.audit_pending && made.index >= user.tokens_made)
     last_news_at_ = cluster_.network.now();
   user.tokens_made = std::max(user.tokens_made, made.index + 1);
-  // Any of these may be charged, if the stream goes without an ending.
+  // The ledger relies on this, to bound what a disk that went back can hide.
   if (user.tokens_made > user.tokens_saved + kRunAhead) {
     cluster_.violation(fmt::format("usage: {} has {} tokens, of which only {} are saved", made.id.to_string(),
                                    user.tokens_made, user.tokens_saved));

@@ -8,6 +8,7 @@
 #include "sim/api_lane.h"
 #include "sim/gateway.h"
 #include "sim/recovery_drill.h"
+#include "support/saved_lengths.h"
 
 namespace moehub {
 
@@ -213,7 +214,9 @@ class Clients final : public ApiClient {
   void on_deleted(const EraseAnswer& answer);
 
   // In usage_checks.cc.
-  std::pair<UsageCounts, UsageCounts> least_and_most_usage_of(const User& user) const;
+  std::pair<UsageCounts, UsageCounts> least_and_most_usage_of(const User& user, bool is_settled) const;
+  std::string excess_in_ledger_of(const SimNode& node) const;
+  void demand_only_saved_tokens_charged();
 
   // In reused_keys.cc.
   void live_first_life(User& user, SimNode& away);
@@ -246,6 +249,8 @@ class Clients final : public ApiClient {
   std::map<ReaderId, Deleting> deleting_;
   std::map<std::pair<Address, ReaderId>, User*> being_charged_;  // by the sender and number of a ListBegan
   Usages usage_;                                                 // as last read
+  SavedLengths saved_lengths_;
+  bool was_loss_declared_ = false;
   bool cut_off_given_ = false;
   History history_;
   Micros last_news_at_ = 0;

@@ -53,6 +53,7 @@ void Clients::note_reports(const Envelope& envelope) {
 
 // A stream that has already been read to its end owes nothing to those disks.
 void Clients::note_declared_loss() {
+  was_loss_declared_ = true;
   for (auto& [id, user] : users_) user.waited_for_a_lost_disk |= user.audit_pending;
 }
 

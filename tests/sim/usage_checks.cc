@@ -1,4 +1,5 @@
 // Usage never falls. Each reading has all that clients had been given, and nothing that was not computed.
+// Once every coordinator has spoken, no token is charged that was never saved, unless a disk is in doubt.
 
 #include <fmt/ranges.h>
 
@@ -30,7 +31,7 @@ void Clients::read_usage(std::function<void()> then) {
   const SimNode& node = *dice_.pick(cluster_.coordinators);
   if (!node.process || node.paused) return;
   std::map<StreamId, UsageCounts> served;
-  for (const auto& [id, user] : users_) served[id] = least_and_most_usage_of(user).first;
+  for (const auto& [id, user] : users_) served[id] = least_and_most_usage_of(user, false).first;
   const auto on_read = [this, served, before = usage_,
                         then = std::move(then)](std::optional<UsageReading> reading) {
     if (!reading) return;
@@ -45,7 +46,7 @@ void Clients::read_usage(std::function<void()> then) {
     std::map<OwnerId, std::pair<UsageCounts, UsageCounts>> bounds;
     for (const auto& [id, user] : users_) {
       if (id.group() != kHomeGroup) continue;
-      const auto [least, most] = least_and_most_usage_of(user);
+      const auto [least, most] = least_and_most_usage_of(user, cluster_.scenario.is_healthy);
       cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, least, most, id.to_string());
       add(bounds[user.owner].second, most);
       if (!served.contains(id)) continue;
@@ -62,7 +63,8 @@ void Clients::read_usage(std::function<void()> then) {
 }
 
 // Where its client cannot know a stream's fate, either will do.
-std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User& user) const {
+std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User& user,
+                                                                     bool is_settled) const {
   const Generation& generation = cluster_.workload.samples()[user.sample].generation;
   const auto found = told_.find(user.id);
   const Told told = found == told_.end() ? Told{} : found->second;
@@ -76,6 +78,8 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   }
   const uint32_t computed = std::min(user.tokens_made, generation.max_tokens);
   uint64_t most_tokens = lives * computed;
+  if (is_certain && lives == 1 && is_settled && !saved_lengths_.is_in_doubt(user.id))
+    most_tokens = std::min<uint64_t>(most_tokens, saved_lengths_.of(user.id));
   if (is_certain && lives == 1 && told.ending != Finish::kNone) most_tokens = told.tokens;
   const UsageCounts most{lives, lives * generation.prompt.size(), most_tokens};
   // A stream that no coordinator has begun to compute costs nothing.
@@ -94,6 +98,43 @@ void Clients::demand_exact_usage() {
     read_usage([is_read] { *is_read = true; });
     cluster_.network.run_until([&] { return *is_read; }, kSecond);
   }
+  if (std::ranges::all_of(cluster_.coordinators, is_up) && !was_loss_declared_)
+    demand_only_saved_tokens_charged();
+}
+
+// A reading cannot show this, since it never falls below one that was taken while a coordinator was away.
+void Clients::demand_only_saved_tokens_charged() {
+  for (const SimNode* node : cluster_.coordinators) {
+    for (Micros waited = 0; !excess_in_ledger_of(*node).empty(); waited += kSecond) {
+      if (waited >= kReadingLimit) return cluster_.violation(excess_in_ledger_of(*node));
+      cluster_.network.run_for(kSecond);
+    }
+  }
+}
+
+std::string Clients::excess_in_ledger_of(const SimNode& node) const {
+  if (!node.process) return {};
+  Usages charged;
+  std::map<OwnedId, std::vector<Charge>> charges;
+  Replica& replica = node.process->control->coordinator().replica();
+  for (const LedgerRow& row : replica.ledger().rows().rows_of(RowKind::kUsage)) {
+    if (row.key.serial == 0) add(charged[owner_in(row.key)], counts_in(row.counts));
+    if (row.key.serial != 0) charges[{owner_in(row.key), row.key.id}].push_back(charge_in(row));
+  }
+  for (auto& [id, copies] : charges) {
+    for (const Charge& stream : streams_among(std::move(copies)))
+      add(charged[id.first], stream.cost_at(kNever));
+  }
+  Usages most;
+  for (const auto& [id, user] : users_) {
+    if (id.group() == kHomeGroup) add(most[user.owner], least_and_most_usage_of(user, true).second);
+  }
+  for (const auto& [owner, counts] : most) {
+    if (charged[owner][kCompletionTokens] <= counts[kCompletionTokens]) continue;
+    return fmt::format("usage: {} charges owner {} for {} tokens, but at most {} were saved", node.name,
+                       owner, charged[owner][kCompletionTokens], counts[kCompletionTokens]);
+  }
+  return {};
 }
 
 }  // namespace moehub

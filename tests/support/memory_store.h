@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <random>
@@ -30,6 +31,7 @@ struct MemoryDisk {
   std::optional<std::map<std::string, Bytes>> left_at_reopening;
   uint64_t erasures_since_purge = 0;
   bool end_of_log_guarded = false;
+  std::function<void(const Store::Entry&)> on_write;
 
   // As a start leaves it.
   std::map<std::string, Bytes> salvaged() const {
@@ -59,6 +61,7 @@ class MemoryStore final : public Store {
       if (std::exchange(write_failed_, disk_.full) && disk_.left_at_reopening)
         damage_ = "the simulated log has lost its end";
       if (disk_.full || !damage_.empty()) return;
+      if (disk_.on_write) std::ranges::for_each(*failed, disk_.on_write);
       for (auto& [key, value] : std::exchange(*failed, {})) {
         if (value) {
           disk_.contents[key] = std::move(*value);

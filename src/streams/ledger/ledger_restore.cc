@@ -17,7 +17,12 @@ Result<> check_ledger(RecordTable& backup, GroupId group) {
 void restore_ledger(RecordTable& backup, RecordTable& target) {
   for (RowChanges page{.more = true}; page.more;) {
     page = backup.ledger().changes_after(page.through, {});
-    for (const LedgerRow& row : page.rows) target.ledger().merge(row);
+    for (const LedgerRow& row : page.rows) {
+      target.ledger().merge(row);
+      // The members that could have added to its notes may be gone, and new ones know nothing of it.
+      if (row.key.kind == RowKind::kUsage && row.key.serial != 0 && needs_notes(row))
+        target.ledger().merge(row_of(charge_in(row).standing_alone()));
+    }
   }
   target.tally().begin_era(SystemClock().wall());
 }

@@ -2,19 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 
 #include "streams/replication/group.h"
 
 namespace moehub {
-namespace {
-
-bool are_one_stream(const Charge& one, const Charge& other) {
-  return !is_later_stream(one.created_wall, other.created_wall, other.expires_wall) &&
-         !is_later_stream(other.created_wall, one.created_wall, one.expires_wall);
-}
-
-}  // namespace
 
 void RunningAnswers::add(Seat from, RunningCharges page) {
   const uint32_t number = page.page;
@@ -30,7 +21,8 @@ MemberSet RunningAnswers::whole() const {
   return members;
 }
 
-// A trusted member that lists no copy has either never had one, or has charged its own at full length.
+// A trusted member that lists no copy has either never had one, or has charged all of its own
+// that may have been delivered.
 std::vector<Charge> RunningAnswers::on_a_majority(MemberSet trusted, const ReplicaGroup& group,
                                                   uint64_t RunningCharge::* length, uint64_t untold) const {
   std::map<OwnedId, std::vector<std::pair<Seat, const RunningCharge*>>> by_id;
@@ -52,8 +44,8 @@ std::vector<Charge> RunningAnswers::on_a_majority(MemberSet trusted, const Repli
         if ((trusted & only(member)) != 0 && are_one_stream(charge, other->saved))
           lengths[member] = other->*length;
       }
-      std::ranges::sort(lengths, std::greater());
-      charge.counts[kCompletionTokens] = std::max(charge.tokens(), lengths[group.majority() - 1]);
+      charge.counts[kCompletionTokens] = std::max(
+          charge.tokens(), on_a_majority_of(group.size(), [&](Seat member) { return lengths[member]; }));
     }
   }
   return charges;

@@ -17,6 +17,8 @@ constexpr Micros kFoldingGap = 10 * kMillisecond;
 constexpr size_t kRunningChargesPerPage = 16384;
 // The first wait, which is about one commit. Later ones grow with the time that has passed.
 constexpr Micros kTimeForSaves = 10 * kMillisecond;
+// For a live peer to hear of an erasure, and say what it held.
+constexpr Micros kTimeForNotes = kSecond;
 
 // It has the time before which that member has charged all the streams that it held, and its last_expiries_.
 RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
@@ -46,6 +48,7 @@ Usage::Usage(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, co
       table_(table),
       ledger_(ledger),
       clock_(clock),
+      verdicts_(group, table, ledger, options),
       timeout_(options.open_timeout),
       margin_(options.max_clock_skew + options.longest_delay) {}
 
@@ -70,8 +73,11 @@ void Usage::ask(Reading reading) {
 // A longer copy may have been saved together with a member that is away. Repair soon puts it on the rest.
 bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted) {
   if (!group_.is_majority(trusted)) return false;
+  const std::vector<Charge> least = answers.least(trusted, group_);
+  if (awaits_verdicts(reading, least)) return false;
+  const bool is_patient = clock_.now() < reading.fail_at - timeout_ + kTimeForNotes;
   UsageSums most = sums(answers.most(trusted, group_));
-  UsageSums saved = sums(answers.least(trusted, group_));
+  UsageSums saved = sums(least, is_patient ? group_.alive() : 0);
   if (!reading.owed) reading.owed = most;
   for (auto& [owner, owed] : *reading.owed) {
     std::ranges::transform(owed, most[owner], owed.begin(), std::ranges::min);
@@ -79,6 +85,15 @@ bool Usage::try_to_show(Reading& reading, const RunningAnswers& answers, MemberS
   }
   show(saved, reading.done);
   return true;
+}
+
+// Later ones do not hold it up, since a busy group always has some.
+bool Usage::awaits_verdicts(Reading& reading, const std::vector<Charge>& running) {
+  const std::set<OwnedId> due = verdicts_.due(running);
+  if (!reading.choices) reading.choices = due;
+  std::erase_if(*reading.choices, [&](const OwnedId& choice) { return !due.contains(choice); });
+  verdicts_.decide(*reading.choices);
+  return !reading.choices->empty();
 }
 
 void Usage::on_message(Seat from, const Envelope& envelope) {
@@ -120,8 +135,9 @@ void Usage::note_begun(const StreamId& id) {
     table_.tally().charge_beginning(*record);
 }
 
-UsageSums Usage::sums(const std::vector<Charge>& running) const {
-  UsageSums sums = table_.tally().sums_at(group_.time().confirmed_wall(), running);
+UsageSums Usage::sums(const std::vector<Charge>& running, MemberSet awaited) const {
+  UsageSums sums =
+      table_.tally().sums_at(group_.time().confirmed_wall(), running, {mark_of_members(group_), awaited});
   for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage))
     add(sums[owner_in(row.key)], counts_in(row.counts));
   // An earlier reading may have heard a member that is now away.
@@ -161,22 +177,8 @@ std::string Usage::name_of(OwnerId owner) const {
   return !row ? "" : std::string(row->value.begin(), row->value.end());
 }
 
-// This member may lack the record, so the verdict is a row of its own, which outlasts the stream's.
 void Usage::settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done) {
-  if (!group_.time().is_known()) return done(false);
-  const Record* record = table_.find(id);
-  const std::optional<Charge> running =
-      record == nullptr ? std::nullopt : charge_for(id, record->origin, record->progress, record->length());
-  // A reading may have shown it as refused by the time that this is saved.
-  if (verdict == ListVerdict::kServed &&
-      group_.wall() + timeout_ >= table_.tally().counts_as_refused_from({owner, id}, running))
-    return done(false);
-  const Account account{owner, table_.tally().era(group_)};
-  const Micros last_expiry = std::max(group_.last_expiry_wall(), table_.tally().folded_before(account));
-  ledger_.save(
-      {row_of(Charge{
-          .account = account, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
-      std::move(done));
+  verdicts_.settle({owner, id}, verdict, std::move(done));
 }
 
 void Usage::name(OwnerId owner, const std::string& name) {
@@ -234,6 +236,7 @@ Micros Usage::fold() {
   if (!table_.ready() || !group_.current()) return kNever;
   if (clock_.now() < fold_at_) return fold_at_;
   if (folding_.before == 0) {
+    verdicts_.decide(verdicts_.due({}));
     note_members_heard();
     begin_folding();
   } else if (table_.tally().fold_some(folding_)) {
@@ -269,6 +272,7 @@ void Usage::begin_folding() {
   ledger_.read([this, wall, marks](MemberSet read) {
     if (read == 0) return;
     folding_ = folding_times(wall, marks, read);
+    folding_.awaited = {mark_of_members(group_), group_.everyone() & ~group_.lost()};
     if (folding_.before != 0) fold_at_ = 0;
   });
 }

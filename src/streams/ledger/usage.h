@@ -7,6 +7,7 @@
 #include <string>
 
 #include "streams/ledger/ledger_exchange.h"
+#include "streams/ledger/list_verdicts.h"
 #include "streams/ledger/running_charges.h"
 #include "streams/ledger/usage_tally.h"
 
@@ -38,7 +39,7 @@ class Usage {
   // Some of its prompt has been computed, so it counts even if it never gets a token.
   void note_begun(const StreamId& id);
   // Ends the wait of a stream whose request is `refusable_for` some time. It does nothing to any other.
-  // If it is too late to serve it, `done` is told so at once.
+  // `done` is also told false if it is too late to serve it.
   void settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done);
   void name(OwnerId owner, const std::string& name);
   // However often and wherever this is done, they count once.
@@ -54,14 +55,16 @@ class Usage {
   struct Reading {
     ReadDone done;
     Micros fail_at = 0;
-    std::optional<UsageSums> owed;  // no more had been delivered when it began
+    std::optional<UsageSums> owed;             // no more had been delivered when it began
+    std::optional<std::set<OwnedId>> choices;  // whose verdicts were due then, and still are
   };
 
   void ask(Reading reading);
   bool try_to_show(Reading& reading, const RunningAnswers& answers, MemberSet trusted);
   void answer(Seat asker, uint64_t number);
   std::vector<RunningCharge> running() const;
-  UsageSums sums(const std::vector<Charge>& running) const;
+  bool awaits_verdicts(Reading& reading, const std::vector<Charge>& running);
+  UsageSums sums(const std::vector<Charge>& running, MemberSet awaited = 0) const;
   void show(const UsageSums& sums, const ReadDone& done);
   LedgerRow since_row() const;
   std::string name_of(OwnerId owner) const;
@@ -74,6 +77,7 @@ class Usage {
   RecordTable& table_;
   LedgerExchange& ledger_;
   const Clock& clock_;
+  ListVerdicts verdicts_;
   const Micros timeout_;
   const Micros margin_;                // for clocks that differ, and for messages that come late
   std::map<RowKey, LedgerRow> saved_;  // on a majority, by this member's readings

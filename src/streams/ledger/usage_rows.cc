@@ -31,12 +31,6 @@ enum Field : uint8_t {
   kFields,
 };
 
-// Counts merge by maximum, so that an absent one is the least.
-uint64_t count_of(std::optional<uint64_t> number) { return number ? *number + 1 : 0; }
-std::optional<uint64_t> number_in(uint64_t count) {
-  return count == 0 ? std::nullopt : std::optional(count - 1);
-}
-
 std::string_view bytes_in(const auto& number) {
   return {reinterpret_cast<const char*>(&number), sizeof number};
 }
@@ -113,13 +107,8 @@ Charge Charge::receipt() const {
           .folded_at = fold_wall};
 }
 
-std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
-                                 const RecordProgress& progress, size_t words) {
-  if (is_untouched(progress)) return std::nullopt;
+Charge terms_of(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
   const Request& request = origin.request;
-  // A ballot's copy has no request to measure its words by. Its sender charges the whole record.
-  if (request.generation.prompt.empty()) return std::nullopt;
-  const AnswerLayout layout(request.generation);
   const Micros last_expiry = last_expiry_of(origin, {});
   Charge charge{.account = {request.owner, origin.usage_era},
                 .id = id,
@@ -132,6 +121,17 @@ std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
   charge.needs_verdict = request.needs_verdict;
   // No attempt is made once another has been saved, and that had its tokens before its deadline.
   if (origin.keyed) charge.spread = std::max<Micros>(0, request.deadline_wall - charge.created_wall);
+  return charge;
+}
+
+std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
+                                 const RecordProgress& progress, size_t words) {
+  if (is_untouched(progress)) return std::nullopt;
+  const Request& request = origin.request;
+  // A ballot's copy has no request to measure its words by. Its sender charges the whole record.
+  if (request.generation.prompt.empty()) return std::nullopt;
+  const AnswerLayout layout(request.generation);
+  Charge charge = terms_of(id, origin, progress);
   if (!charge.ended) charge.saved.count = layout.shown_tokens_in(progress.saved);
   if (words == 0) charge.ended_empty = std::exchange(charge.ended, false);
   if (origin.counted_before) charge.tokens_counted_before = layout.shown_tokens_in(*origin.counted_before);
@@ -146,6 +146,11 @@ UsageCounts cost_of_beginning(const Request& request) {
   cost[kPromptTokens] = AnswerLayout(request.generation).prompt_length();
   cost[kCachedTokens] = request.cached_tokens.value_or(0);
   return cost;
+}
+
+bool are_one_stream(const Charge& one, const Charge& other) {
+  return !is_later_stream(one.created_wall, other.created_wall, other.expires_wall) &&
+         !is_later_stream(other.created_wall, one.created_wall, one.expires_wall);
 }
 
 std::vector<Charge> streams_among(std::vector<Charge> charges) {
@@ -192,11 +197,13 @@ LedgerRow row_of(const Charge& charge) {
   return row;
 }
 
-Charge charge_in(const LedgerRow& row) {
+Charge charge_in(const LedgerRow& row, AwaitedNotes awaited) {
   const auto time_at = [&](Field field) { return static_cast<Micros>(count_at(row, field)); };
   std::optional<uint64_t> counted_before = number_in(count_at(row, kCountedBefore));
   // A receipt of a release up to 0.13.1 does not say how many tokens its total took.
   if (row.version == kReceipt && !counted_before) counted_before = UINT32_MAX;
+  UsageCounts counts = counts_in(row.counts);
+  if (needs_notes(row)) counts[kCompletionTokens] = tokens_by_notes(row, counts[kCompletionTokens], awaited);
   return {.account = account_in(row.key),
           .id = row.key.id,
           .fold_wall = static_cast<Micros>(row.key.serial),
@@ -209,9 +216,14 @@ Charge charge_in(const LedgerRow& row) {
           .spread = time_at(kSpread),
           .folded_at = time_at(kFoldedAt),
           .saved = {count_at(row, kSaved)},
-          .counts = counts_in(row.counts),
+          .counts = counts,
           .needs_verdict = count_at(row, kNeedsVerdict) != 0,
           .ended_empty = count_at(row, kEndedEmpty) != 0};
+}
+
+bool needs_notes(const LedgerRow& row) {
+  return row.version == kUnended &&
+         (has_notes(row) || count_at(row, kCompletionTokens) > count_at(row, kSaved));
 }
 
 bool keep_saved_tokens(LedgerRow& row, const LedgerRow& replaced) {
@@ -259,6 +271,12 @@ Account account_in(const RowKey& key) {
   if (key.name.size() == sizeof account.owner + sizeof account.era)
     std::memcpy(&account.era, &key.name[sizeof account.owner], sizeof account.era);
   return account;
+}
+
+uint64_t count_of(std::optional<uint64_t> number) { return number ? *number + 1 : 0; }
+
+std::optional<uint64_t> number_in(uint64_t count) {
+  return count == 0 ? std::nullopt : std::optional(count - 1);
 }
 
 uint64_t count_at(const LedgerRow& row, size_t place) {

@@ -11,6 +11,7 @@
 #include "protocol/ledger.h"
 #include "protocol/records.h"
 #include "protocol/usage.h"
+#include "streams/ledger/copy_notes.h"
 #include "streams/records/record.h"
 
 namespace moehub {
@@ -34,6 +35,10 @@ struct SavedTokens {
   uint64_t count = 0;
 };
 
+// Among the counts of a charge's row, which has more than the charge.
+constexpr size_t kFirstPlaceOfRungs = 65;
+constexpr size_t kFirstPlaceOfNotes = 67;
+
 // The `folded_at` of a receipt that has moved from another era.
 constexpr Micros kFoldedElsewhere = 1;
 
@@ -51,7 +56,7 @@ struct Charge {
   Micros spread = 0;     // another attempt's copy may have a `fold_wall` this much later
   Micros folded_at = 0;  // only in a receipt: the total took the stream with this `fold_wall`
   SavedTokens saved;
-  UsageCounts counts{};        // without an ending, those of the longest copy
+  UsageCounts counts{};        // without an ending, as many tokens as the notes allow
   bool needs_verdict = false;  // as in Request
   // Such an ending is not `ended`, since its row would replace the one that says that the prompt was begun.
   bool ended_empty = false;
@@ -66,6 +71,8 @@ struct Charge {
   Charge receipt() const;
 };
 
+// A charge with no counts yet.
+Charge terms_of(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress);
 // For an answer of so many words. Empty if nobody has acted on it. Without words it costs nothing, since the
 // record does not show whether its prompt was begun.
 std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
@@ -73,12 +80,15 @@ std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
 // What a stream costs from the first row of its prompt on.
 UsageCounts cost_of_beginning(const Request& request);
 
+bool are_one_stream(const Charge& one, const Charge& other);
 // Makes one charge for each stream out of several with one id and owner. Attempts with one key can differ in
 // their times and eras, and a key that is used again makes a second stream.
 std::vector<Charge> streams_among(std::vector<Charge> charges);
 
 LedgerRow row_of(const Charge& charge);
-Charge charge_in(const LedgerRow& row);
+Charge charge_in(const LedgerRow& row, AwaitedNotes awaited = {});
+// Of a charge's row: some copy has gone without an ending.
+bool needs_notes(const LedgerRow& row);
 // Call when `row` takes the place of a lower version, of any kind. Returns whether it changed.
 bool keep_saved_tokens(LedgerRow& row, const LedgerRow& replaced);
 
@@ -97,6 +107,9 @@ OwnerId owner_in(const RowKey& key);
 // Of its total, whose parts are its charges.
 RowKey key_of(const Account& account);
 Account account_in(const RowKey& key);
+// Counts merge by maximum, so that an absent one is the least.
+uint64_t count_of(std::optional<uint64_t> number);
+std::optional<uint64_t> number_in(uint64_t count);
 uint64_t count_at(const LedgerRow& row, size_t place);
 UsageCounts counts_in(std::span<const uint64_t> stored);
 

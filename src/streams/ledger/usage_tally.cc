@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/answer_layout.h"
 #include "base/probe.h"
 #include "streams/replication/group.h"
 
@@ -14,9 +15,17 @@ constexpr Micros kShortestRenewal = 30 * kSecond;
 // Below any restore's era, which is its time.
 constexpr uint64_t kFirstEras = uint64_t{1} << 48;
 
-UsageCounts cost_of(std::vector<Charge> charges, Micros wall = kNever) {
+UsageCounts cost_of(std::vector<Charge> charges) {
   UsageCounts cost{};
-  for (const Charge& stream : streams_among(std::move(charges))) add(cost, stream.cost_at(wall));
+  for (const Charge& stream : streams_among(std::move(charges))) add(cost, stream.cost_at(kNever));
+  return cost;
+}
+
+// Time alone refuses no choice, since a member that is away may have called for serving it.
+UsageCounts cost_to_show(std::vector<Charge> charges, Micros wall) {
+  UsageCounts cost{};
+  for (const Charge& stream : streams_among(std::move(charges)))
+    add(cost, stream.cost_at(stream.needs_verdict ? 0 : wall));
   return cost;
 }
 
@@ -44,7 +53,7 @@ Charge moved_to(const Charge& stream, Charge charge) {
 
 // A list's first choices can expire before its last one begins.
 bool may_yet_change(const Charge& stream, Micros wall) {
-  return stream.awaits_verdict() && stream.refusable_until >= wall;
+  return stream.awaits_verdict() && (stream.needs_verdict || stream.refusable_until >= wall);
 }
 
 // One that must stay moves on in whole steps, so that members which fold at once make the same rows.
@@ -75,6 +84,7 @@ void UsageTally::load() {
     }
     by_id_.load(row.key.id, slot);
     if (const Charge charge = charge_in(row); charge.created_wall != 0) count(charge, sum);
+    watch_notes(row);
   }
   // That took each charge for a stream, which is right unless it shares its id.
   std::set<OwnedId> shared;
@@ -112,9 +122,7 @@ std::optional<LedgerRow> UsageTally::row_for(const StreamId& id, const RecordOri
                                              const RecordProgress& progress) const {
   const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size());
   if (!charge) return std::nullopt;
-  // Another restore can bring another course of a stream that is older than the last one.
-  const Micros restored = restored_era();
-  return row_of(restored == 0 || origin.usage_era == restored ? *charge : charge->standing_alone());
+  return row_of(was_ended_by_restore(origin.usage_era) ? charge->standing_alone() : *charge);
 }
 
 void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
@@ -127,13 +135,30 @@ void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const Re
   ledger_.merge(*row);
 }
 
-Micros UsageTally::counts_as_refused_from(const OwnedId& stream, const std::optional<Charge>& running) const {
-  std::vector<Charge> charges = charges_of(stream);
-  if (running) charges.push_back(*running);
-  for (const Charge& one : streams_among(std::move(charges))) {
-    if (one.awaits_verdict() && one.needs_verdict) return one.refusable_until;
-  }
-  return kNever;
+void UsageTally::charge_dropped(const Record& record) {
+  const bool is_noted =
+      !record.ended() && record.length() > 0 &&
+      (!was_ended_by_restore(record.origin.usage_era) || has_one_course_since_restore(record));
+  if (!is_noted) return charge(record.id, record.origin, record.progress);
+  const std::optional<Charge> longest =
+      charge_for(record.id, record.origin, record.progress, record.length());
+  if (!longest) return;
+  const AnswerLayout layout(record.origin.request.generation);
+  const uint32_t counted = std::max(record.saved_earlier, record.saved_in_doubt);
+  CopyNote note{CopyNote::kDraft, layout.shown_tokens_in(record.written), layout.shown_tokens_in(counted)};
+  std::ranges::transform(record.told, note.told.begin(),
+                         std::bind_front(&AnswerLayout::shown_tokens_in, layout));
+  LedgerRow row = row_of(*longest);
+  add_note(row, members_, note);
+  ledger_.merge(row);
+}
+
+// The restore has charged what its backup held, so the present members can speak for the rest. But another
+// course's ending would replace their notes.
+bool UsageTally::has_one_course_since_restore(const Record& record) const {
+  return static_cast<Micros>(record.origin.restore) >= restored_era() && !members_.is_restored() &&
+         std::ranges::none_of(charges_of({record.origin.request.owner, record.id}),
+                              [](const Charge& one) { return one.ended || one.ended_empty; });
 }
 
 void UsageTally::charge_beginning(const Record& record) {
@@ -169,6 +194,21 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after, Ledg
   }
   subtract(sum, cost_of(std::move(former)));
   count_anew(stream, std::move(present), sum);
+  if (awaiting_notes_.contains(stream) && !may_fall(stream, notes_of_all(members_)))
+    awaiting_notes_.erase(stream);
+  if (after != nullptr) watch_notes(*after);
+}
+
+void UsageTally::watch_notes(const LedgerRow& row) {
+  if (!needs_notes(row)) return;
+  const OwnedId stream{owner_in(row.key), row.key.id};
+  changes_to_note_.insert(stream);
+  if (charge_in(row, notes_of_all(members_)).tokens() < charge_in(row).tokens())
+    awaiting_notes_.insert(stream);
+}
+
+bool UsageTally::may_fall(const OwnedId& stream, AwaitedNotes awaited) const {
+  return cost_of(charges_of(stream, awaited)) != cost_of(charges_of(stream));
 }
 
 UsageCounts& UsageTally::sum_for(const Account& account) {
@@ -189,30 +229,56 @@ void UsageTally::count_anew(const OwnedId& stream, std::vector<Charge> charges, 
   for (const Charge& one : streams_among(std::move(charges))) count(one, sum);
 }
 
-std::vector<Charge> UsageTally::charges_of(const OwnedId& stream) const {
-  std::vector<Charge> charges;
+std::vector<LedgerRow> UsageTally::rows_of(const OwnedId& stream) const {
+  std::vector<LedgerRow> rows;
   for (const LedgerCopy::Slot slot : by_id_.candidates(stream.second)) {
-    const Charge charge = charge_in(ledger_.packed().unpack(slot));
-    if (OwnedId(charge.account.owner, charge.id) == stream) charges.push_back(charge);
+    LedgerRow row = ledger_.packed().unpack(slot);
+    if (OwnedId(owner_in(row.key), row.key.id) == stream) rows.push_back(std::move(row));
   }
+  return rows;
+}
+
+std::vector<Charge> UsageTally::charges_of(const OwnedId& stream, AwaitedNotes awaited) const {
+  std::vector<Charge> charges;
+  for (const LedgerRow& row : rows_of(stream)) charges.push_back(charge_in(row, awaited));
   return charges;
 }
 
-UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) const {
-  UsageSums sums = sums_;
+// The streams that await a verdict or still run, each with its running copies.
+std::map<OwnedId, std::vector<Charge>> UsageTally::unsettled_among(const std::vector<Charge>& running) const {
   std::map<OwnedId, std::vector<Charge>> unsettled;
   for (const OwnedId& stream : awaiting_verdict_) unsettled[stream];
   for (const Charge& charge : running) {
     if (charge.fold_wall >= folded_before(charge.account))
       unsettled[{charge.account.owner, charge.id}].push_back(charge);
   }
+  return unsettled;
+}
+
+UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running, AwaitedNotes awaited) const {
+  UsageSums sums = sums_;
+  std::map<OwnedId, std::vector<Charge>> unsettled = unsettled_among(running);
+  for (const OwnedId& stream : awaiting_notes_) unsettled[stream];
   for (auto& [stream, charges] : unsettled) {
-    const std::vector<Charge> summed = charges_of(stream);
-    subtract(sums[stream.first], cost_of(summed));
-    charges.insert(charges.end(), summed.begin(), summed.end());
-    add(sums[stream.first], cost_of(std::move(charges), wall));
+    std::vector<Charge> stored = charges_of(stream);
+    subtract(sums[stream.first], cost_of(stored));
+    if (awaiting_notes_.contains(stream)) stored = charges_of(stream, awaited);
+    charges.insert(charges.end(), stored.begin(), stored.end());
+    add(sums[stream.first], cost_to_show(std::move(charges), wall));
   }
   return sums;
+}
+
+std::vector<Charge> UsageTally::awaiting_verdict(const std::vector<Charge>& running) const {
+  std::vector<Charge> choices;
+  std::ranges::copy_if(running, std::back_inserter(choices), &Charge::awaits_verdict);
+  std::vector<Charge> awaiting;
+  for (auto& [stream, charges] : unsettled_among(choices)) {
+    std::ranges::copy(charges_of(stream), std::back_inserter(charges));
+    std::ranges::copy_if(streams_among(std::move(charges)), std::back_inserter(awaiting),
+                         [](const Charge& one) { return one.awaits_verdict() && one.needs_verdict; });
+  }
+  return awaiting;
 }
 
 Micros UsageTally::folded_before(const Account& account) const {
@@ -222,8 +288,7 @@ Micros UsageTally::folded_before(const Account& account) const {
 
 // An era that a restore ended is folded no further, since a later backup can add streams among its charges.
 Micros UsageTally::due_before(const Account& account, Micros wall) const {
-  const Micros restored = restored_era();
-  return restored == 0 || account.era == restored ? wall : 0;
+  return was_ended_by_restore(account.era) ? 0 : wall;
 }
 
 auto UsageTally::parts_before(const Account& account, Micros wall) const {
@@ -279,8 +344,10 @@ UsageTally::Folding UsageTally::fold(const Account& account, const FoldingTimes&
     if (folding.parts >= limit) break;
     ++seen;
     reach = std::max(reach, charge.fold_wall);
-    const std::optional<Charge> stream = stream_of(charge, charges_of({account.owner, charge.id}));
-    if (stream && may_yet_change(*stream, wall)) {
+    const OwnedId id{account.owner, charge.id};
+    const std::optional<Charge> stream = stream_of(charge, charges_of(id));
+    if ((stream && may_yet_change(*stream, wall)) ||
+        (awaiting_notes_.contains(id) && may_fall(id, times.awaited))) {
       reach = kNever;
       break;
     }

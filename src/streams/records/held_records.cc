@@ -87,6 +87,7 @@ Record& HeldRecords::insert(Record record) {
 void HeldRecords::add_unfinished(Record stored) {
   const Rewrite rewrite = std::exchange(stored.rewrite, Rewrite::kNothing);
   Record& record = insert(std::move(stored));
+  record.note_told(group_.everyone(), record.length());
   // The first commit folds in the whole log, so that any slot may be reused.
   touch(record, rewrite);
   observer_.on_record_changed(record);
@@ -193,9 +194,15 @@ void HeldRecords::drop(const StreamId& id) {
   Record* record = find(id);
   if (record == nullptr || record->dropped) return;
   record->dropped = true;
-  tally_.charge(id, record->origin, record->progress);
+  tally_.charge_dropped(*record);
   committer_.mark(*record, Rewrite::kAll);
   observer_.on_record_changed(*record);
+}
+
+bool HeldRecords::show_or_charge(const Record& record) {
+  if (!is_expired(record)) return true;
+  if (!record.dropped) tally_.charge(record.id, record.origin, record.progress);
+  return false;
 }
 
 void HeldRecords::let_released_go() {
@@ -244,7 +251,7 @@ void HeldRecords::read_copies(const std::vector<StreamId>& ids, CopiesDone done)
   std::vector<RecordCopy> copies;
   for (const StreamId& id : ids) {
     if (const Record* record = find(id)) {
-      if (!is_expired(*record)) copies.push_back(record->copy());
+      if (show_or_charge(*record)) copies.push_back(record->copy());
     } else if (find_ended(id)) {
       keys.push_back(key_of(KeyKind::kOrigin, id));
       keys.push_back(key_of(KeyKind::kFinished, id));

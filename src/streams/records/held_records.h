@@ -91,6 +91,8 @@ class HeldRecords {
   void merge(RecordCopy copy, bool takes_new);
   // From memory and from the disk.
   void drop(const StreamId& id);
+  // Whether peers may be shown it. If it has only just expired, they get its charge instead.
+  bool show_or_charge(const Record& record);
   void let_released_go();
   // Endings that were dated while the time was unknown, once the monotonic clock shows that they have had
   // their retention. Each comes with the present time as its expiry.
@@ -119,7 +121,7 @@ class HeldRecords {
   void erase_ending(const StreamId& id);
 
   LedgerCopy ledger_{committer_};
-  UsageTally tally_{ledger_};
+  UsageTally tally_{ledger_, group_};
   RequestBudget budget_;
   // By the time_seen_to_pass() that ends their retention.
   std::multimap<Micros, std::pair<StreamId, EndedEntry>> misdated_;

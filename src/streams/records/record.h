@@ -104,6 +104,12 @@ struct Record {
   bool can_wait_from(uint32_t first) const {
     return first > 0 && progress.complete == Finish::kNone && length() < first + kMostWaitingTokens;
   }
+  // These members, as a MemberSet, may have heard that this one's disk has so many tokens.
+  void note_told(uint32_t members, uint32_t tokens) {
+    for (Seat member = 0; member < kMaxMembers; ++member) {
+      if ((members >> member & 1) != 0) told[member] = std::max(told[member], tokens);
+    }
+  }
   uint32_t hash_before(uint32_t index) const { return hashes_[index]; }
 
   Growth extend(const TokenRun& run, std::span<const Token> tokens);
@@ -135,6 +141,8 @@ struct Record {
   // Tokens on a majority only by the word of a disk that may be an old copy. They count as saved once this
   // count is on disk too, so that no restart lets an ending which that copy had forgotten cut them.
   uint32_t saved_in_doubt = 0;
+  uint32_t saved_earlier = 0;  // these two are as in CopyNote, but in words
+  std::array<uint32_t, kMaxMembers> told{};
 
   // The table's.
   Rewrite rewrite = Rewrite::kNothing;

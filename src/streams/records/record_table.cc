@@ -22,6 +22,10 @@ bool is_later_stream(Micros created_wall, const EndedEntry& than) {
   return moehub::is_later_stream(created_wall, than.created_wall, than.expires_wall);
 }
 
+bool is_proved_by(const HostPage& page, const Standing& stored) {
+  return stored.provenance && stored.provenance->proved && page.names(own_write_counter(stored));
+}
+
 }  // namespace
 
 RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
@@ -68,6 +72,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   if (recovered.old_retention) old_streams_retention_ = recovered.old_retention->retention;
   committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
   take(std::move(recovered.rows), std::move(recovered.ended));
+  notes_.load(recovered.header && is_proved_by(store_.host_page(), recovered.header->standing));
   bars_.load();
   copy_marks_.load();
   attempt_marks_.load();
@@ -96,7 +101,8 @@ Micros RecordTable::poll() {
   if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time)
     expire_at_ = expire() ? now + kMillisecond : next_beat(now, kExpiryPeriod);
   attempt_marks_.poll(time_.wall());
-  return std::min(expire_at_, committer_.poll());
+  const Micros notes_at = notes_.poll();
+  return std::min({expire_at_, notes_at, committer_.poll()});
 }
 
 std::optional<uint64_t> RecordTable::lasting_digest_of(const StreamId& id) {
@@ -300,10 +306,10 @@ void RecordTable::expire_unfinished() {
   }
 }
 
-RecordChanges RecordTable::changes_after(ChangeCursor cursor, const HeldSums& held) const {
+RecordChanges RecordTable::changes_after(ChangeCursor cursor, const HeldSums& held) {
   RecordChanges changes;
   for (const auto& [id, record] : records_) {
-    if (record->change > cursor.unfinished && !record->ended() && !is_expired(*record)) {
+    if (record->change > cursor.unfinished && !record->ended() && show_or_charge(*record)) {
       changes.summaries.push_back(record->summary());
     }
   }
@@ -314,8 +320,9 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor, const HeldSums& he
 }
 
 bool RecordTable::is_behind(const RecordSummary& summary) {
+  // A member that catches up must learn how long even an erased stream has become.
   if (const std::optional<Erasure> erasure = erasure_of(summary.id))
-    return !erasure->is_about(summary.created_wall);
+    return !erasure->is_about(summary.created_wall) || (!summary.ended && !group_.current());
   if (const std::optional<EndedIndex::Item> item = ended_.find(summary.id))
     return summary.saved > item->entry.length || is_later_stream(summary.created_wall, item->entry);
   if (is_leaving(summary.id)) return true;

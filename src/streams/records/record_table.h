@@ -7,6 +7,7 @@
 #include "streams/erasure/copy_marks.h"
 #include "streams/erasure/held_erasures.h"
 #include "streams/erasure/pledges.h"
+#include "streams/ledger/note_keeper.h"
 #include "streams/records/attempt_marks.h"
 #include "streams/records/held_records.h"
 #include "streams/store/recovery.h"
@@ -58,7 +59,7 @@ class RecordTable final : public HeldRecords {
   // For repair.
   ChangeCursor head() const { return {changes_, ended_.head(), erasures_.stored().head()}; }
   HeldSums sums() const { return {ended_.sums().list(), erasures_.stored().sums().list()}; }
-  RecordChanges changes_after(ChangeCursor cursor, const HeldSums& held) const;
+  RecordChanges changes_after(ChangeCursor cursor, const HeldSums& held);
   bool is_behind(const RecordSummary& summary);
 
   const std::optional<OldRetention>& old_retention() const { return old_retention_.own(); }
@@ -90,6 +91,7 @@ class RecordTable final : public HeldRecords {
   Bars bars_{ledger(), clock_};
   CopyMarks copy_marks_{ledger(), options_.max_clock_skew, options_.retention / 2};
   AttemptMarks attempt_marks_;
+  NoteKeeper notes_{group_, *this, clock_};
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   bool ready_ = false;

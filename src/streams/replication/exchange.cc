@@ -99,9 +99,11 @@ void ReportExchange::queue_run(Record& record, uint32_t first) {
   if (!record.can_wait_from(record.unsent)) runs_at_ = 0;
 }
 
-void ReportExchange::queue_report(MemberSet to, const DiskReport& report) {
+void ReportExchange::queue_report(Record& record, MemberSet to, const DiskReport& report) {
+  to &= group_.live_peers();
+  record.note_told(to, report.length);
   for (Seat member = 0; member < group_.size(); ++member) {
-    if ((to & group_.peers() & only(member)) != 0) reports_[member].reports.push_back(report);
+    if ((to & only(member)) != 0) reports_[member].reports.push_back(report);
   }
 }
 
@@ -272,7 +274,7 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
                        record.progress.complete == Finish::kNone && record.reported_to_all > 0 &&
                        report.length < record.reported_to_all + kTokensPerReportToAll;
   if (!routine) record.reported_to_all = report.length;
-  queue_report(routine ? record.listeners : group_.peers(), sent);
+  queue_report(record, routine ? record.listeners : group_.peers(), sent);
 }
 
 std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {
@@ -372,7 +374,10 @@ void ReportExchange::on_question(Seat from, const RecordQuestion& question) {
   if (record != nullptr && !record->ended() && !table_.is_expired(*record)) {
     record->listeners |= only(from);
     if (is_ahead(record->answers[from], *record)) repair_.want(from, question.id);
-    if (const auto report = report_of_clean(*record)) replies_.reports.push_back(*report);
+    if (const auto report = report_of_clean(*record)) {
+      record->note_told(only(from), report->length);
+      replies_.reports.push_back(*report);
+    }
   } else if (const std::optional<EndedEntry> ended = table_.find_ended(question.id)) {
     replies_.reports.push_back(
         {.id = question.id, .length = ended->length, .saved = ended->length, .ended = true});
@@ -403,7 +408,7 @@ void ReportExchange::retry() {
 }
 
 void ReportExchange::retry(Record& record, Micros now) {
-  if (const auto report = report_of_clean(record)) queue_report(group_.peers(), *report);
+  if (const auto report = report_of_clean(record)) queue_report(record, group_.peers(), *report);
   ask({record.id});
   const MemberSet peers = answered(record, group_, Trust::kSaves) & group_.live_peers();
   for (Seat member = 0; member < group_.size(); ++member) {

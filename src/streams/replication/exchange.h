@@ -57,7 +57,7 @@ class ReportExchange {
   std::optional<DiskReport> report_of_clean(Record& record);
   void queue_run(Record& record, uint32_t first);
   void send_runs();
-  void queue_report(MemberSet to, const DiskReport& report);
+  void queue_report(Record& record, MemberSet to, const DiskReport& report);
   void vote(Record& record);
   void call_ballot(Record& record, uint64_t round);
   bool is_time_for_a_ballot(Record& record, Micros now) const;

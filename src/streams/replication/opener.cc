@@ -26,6 +26,14 @@ void Opener::watch(const StreamId& id, std::optional<Creation> creation, bool fo
   advance_at_ = 0;
 }
 
+void Opener::create(const StreamId& id, Creation creation) {
+  // A list's time runs from its arrival, so that no choice is served once another has been refused.
+  if (Request& request = creation.origin.request; request.refusable_for > 0)
+    request.refusable_for -=
+        std::clamp<Micros>(request.created_wall - creation.sent_wall, 0, request.refusable_for - 1);
+  watch(id, std::move(creation), false);
+}
+
 void Opener::close(const StreamId& id) {
   openings_.erase(id);
   if (Record* record = table_.find(id)) {

@@ -33,7 +33,7 @@ class Opener {
         open_timeout_(open_timeout) {}
 
   void open(const StreamId& id, bool for_client) { watch(id, std::nullopt, for_client); }
-  void create(const StreamId& id, Creation creation) { watch(id, std::move(creation), false); }
+  void create(const StreamId& id, Creation creation);
   void close(const StreamId& id);
   bool is_creating(const StreamId& id) const;
 

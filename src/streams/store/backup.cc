@@ -164,8 +164,6 @@ Result<> fit_to_what_is_held(StoppedMember& target, std::vector<Erasure>& erasur
         copies.push_back(std::move(copy));
       } else if (std::optional fitted = fit_to(*own, copy, wall)) {
         copies.push_back(std::move(*fitted));
-      } else {
-        target.table().tally().charge(copy.id, copy.origin, copy.progress);
       }
     }
   });
@@ -282,11 +280,9 @@ Result<> merge_erasures_and_streams(StoppedMember& source, const Logged& logged,
   };
   const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
     for (RecordCopy& copy : std::exchange(copies, {})) {
-      if (terms.with_streams && !was_erased_before_retry(copy)) {
-        copies.push_back(std::move(copy));
-      } else {
-        target.table().tally().charge(copy.id, copy.origin, copy.progress);
-      }
+      // The disks that could tell which of its tokens were delivered may be gone.
+      target.table().tally().charge(copy.id, copy.origin, copy.progress);
+      if (terms.with_streams && !was_erased_before_retry(copy)) copies.push_back(std::move(copy));
     }
     return merge_records(target, dater.dated(erasures), std::move(copies), terms.wall);
   };

@@ -73,6 +73,27 @@ def test_a_stream_that_is_left_or_erased_counts_all_that_was_delivered(start_clu
     assert left[2] <= usage_of(cluster)[2] <= delivered + 64
 
 
+def test_tokens_that_only_a_dead_driver_had_are_not_charged(start_cluster):
+    cluster = start_cluster(rtt_ms=2, set="stall_timeout_s=2")
+    cluster.wait_calm()
+    first, *peers = cluster.coordinators
+    answer = first.stream(completion(1, max_tokens=30000)).read(45)
+    for node in peers:
+        node.freeze()
+    delivered = len(answer.read().tokens)  # until it gives up, well ahead of its saves
+    for node in cluster.coordinators:
+        node.kill()
+    for node in peers:
+        node.restart()
+    wait_until(lambda: peers[0].healthy() and peers[0].get("/usage").status == 200, "a reading")
+    saved = counts_in(peers[0].get("/usage").json())
+    assert saved[2] >= delivered
+    assert peers[0].request("DELETE", f"/v1/streams/{answer.stream_id}").status == 200
+    first.restart()
+    cluster.wait_calm()
+    assert usage_of(cluster) == saved
+
+
 SHORT_LIFE = ["deadline_s=4", "retention_s=1", "stall_timeout_s=2", "max_clock_skew_s=1"]
 
 

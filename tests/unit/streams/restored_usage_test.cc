@@ -1,5 +1,7 @@
 // What a backup's unfinished streams cost when they have gone by the time of the restore.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/restored_disk.h"
 #include "unit/streams/usage_fixture.h"
 
@@ -135,6 +137,45 @@ TEST_F(Courses, ACancelInOneCutsNothingFromAnotherOfTheSameEra) {
   wait(kLongAfter);
   bring_back(longer);
   EXPECT_EQ(read(b_), counts_of(1, 20));
+}
+
+TEST_F(Courses, AnEndingSinceTheRestoreCutsTokensThatWereNeverSaved) {
+  begin(a_, 10);
+  wait();
+  const Course first{c_.disk.contents};
+  lose_every_disk();
+  wait();
+  bring_back(first);
+  for (SimMember* member : {&a_, &b_}) ASSERT_EQ(open(*member), std::nullopt);
+  a_->claim(kId);
+  drive(a_, 20);
+  cut_off(a_);
+  drive(a_, 80);
+  a_.crash();
+  cancel(b_);
+  ASSERT_EQ(saved(b_), 20);
+  erase(b_);
+  for (const auto& member : members_) member->muted.clear();
+  a_.start();
+  for (const Micros later : {2 * kSecond, 2 * kLongAfter}) {
+    wait(later);
+    EXPECT_EQ(read(a_), counts_of(1, 20));
+  }
+}
+
+// Expected to fail: the backup looks the same if its tokens were delivered.
+TEST_F(Courses, NorShouldOneThatABackupAloneHadCount) {
+  begin(c_, 10);
+  ASSERT_EQ(open(b_), std::nullopt);
+  cut_off(c_);
+  drive(c_, 70);
+  const Course ahead{c_.disk.contents};
+  cancel(b_);
+  for (const auto& member : members_) member->muted.clear();
+  wait(kLongAfter / 4);
+  bring_back(ahead);
+  const UsageCounts counts = read(b_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts[kCompletionTokens], 10), "70");
 }
 
 // A keyed stream takes several courses, each from a backup or from nothing, and each ends with a backup and

@@ -1,6 +1,9 @@
 // What a stream costs when some members let it go without knowing of an ending.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/driving.h"
+#include "support/saved_lengths.h"
 #include "unit/streams/usage_fixture.h"
 
 namespace moehub {
@@ -12,7 +15,120 @@ class UnendedUsage : public Usages {
     for (const auto& member : members_) member->muted.clear();
     wait();
   }
+
+  // From now on a crash is only the process's, so a start can prove its disk.
+  void stop_rebooting() {
+    for (const auto& member : members_) {
+      member->page = std::make_shared<HostPage>();
+      restart(*member);
+    }
+    wait();
+  }
+
+  // Member a has 60 tokens more than were saved.
+  void run_ahead_alone() {
+    begin(a_, 10);
+    wait();
+    cut_off(a_);
+    drive(a_, 70);
+  }
+
+  void let_it_expire_while_all_are_down() {
+    for (const auto& member : members_) member->crash();
+    wait(kDeadline + kRetention);
+    for (const auto& member : members_) member->start();
+    heal();
+  }
 };
+
+TEST_F(UnendedUsage, AnErasureChargesNoTokenThatOnlyItsDriverHad) {
+  run_ahead_alone();
+  erase(b_);
+  for (const Micros later : {Micros{0}, kLongAfter}) {
+    wait(later);
+    EXPECT_EQ(read(c_), counts_of(1, 10));
+    heal();
+  }
+}
+
+TEST_F(UnendedUsage, NorDoesAnExpiryWhileEveryMemberIsDown) {
+  stop_rebooting();
+  run_ahead_alone();
+  let_it_expire_while_all_are_down();
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+}
+
+// Expected to fail: these disks are the same as in OneThatNobodyEverNoticesLeavesNoTokenUncharged.
+TEST_F(UnendedUsage, NorShouldOneAfterEveryHostHasRebooted) {
+  run_ahead_alone();
+  let_it_expire_while_all_are_down();
+  const UsageCounts counts = read(c_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts[kCompletionTokens], 10), "70");
+}
+
+TEST_F(UnendedUsage, TokensThatAnAbsentMemberMayHaveDeliveredCountUntilItSaysOtherwise) {
+  stop_rebooting();
+  run_ahead_alone();
+  c_.crash();
+  erase(a_);
+  wait(kLongAfter);
+  EXPECT_EQ(read(b_), counts_of(1, 70));
+  c_.start();
+  heal();
+  begin(b_, kMaxTokens, {2, 2});
+  EXPECT_EQ(read(b_), counts_of(2, 10 + kMaxTokens));
+}
+
+// Peers list neither a copy nor its charge between its expiry and their next round of dropping.
+class UsageOfAStreamThatExpiresDuringARefill : public UnendedUsage,
+                                               public testing::WithParamInterface<int> {};
+
+TEST_P(UsageOfAStreamThatExpiresDuringARefill, HasEveryDeliveredToken) {
+  wait(GetParam() * kMillisecond);
+  const Request request = request_at(a_);
+  begin(a_, request, 10);
+  ASSERT_EQ(open(b_), std::nullopt);
+  wait();
+  cut_off(c_);
+  mute(b_, a_);
+  drive(a_, 30);
+  ASSERT_EQ(saved(b_), 30);
+  b_.crash();
+  wait(request.deadline_wall + kRetention - a_->wall());
+  for (const auto& member : members_) member->muted.clear();
+  wipe(b_);
+  ASSERT_TRUE(network_.run_until([&] { return b_->health().current; }));
+  a_.crash();
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, UsageOfAStreamThatExpiresDuringARefill, testing::Range(0, 250, 25));
+
+TEST_F(UnendedUsage, ARefilledMemberThatHasOnlyTheErasureHidesNoDeliveredToken) {
+  begin(a_, 10);
+  ASSERT_EQ(open(b_), std::nullopt);
+  wait();
+  mute(a_, c_);
+  for (const SimMember* peer : {&a_, &c_}) mute(b_, *peer);
+  drive(a_, 30);
+  ASSERT_EQ(saved(b_), 30);
+  c_.muted.emplace(a_.node, Erasures::kKind);
+  mute(c_, a_);
+  mute(c_, b_);
+  b_.muted = {{a_.node, Erasures::kKind}, {a_.node, RecordChanges::kKind}, {a_.node, RecordCopies::kKind}};
+  b_.crash();
+  c_->erase(0, kId, [](EraseOutcome) {});
+  wait();
+  std::erase_if(c_.muted, [&](const auto& one) { return one.first == b_.node; });
+  for (const MessageKind kind : {RecordChanges::kKind, RecordCopies::kKind}) a_.muted.emplace(b_.node, kind);
+  wipe(b_);
+  wait(kSecond);
+  a_.muted.clear();
+  ASSERT_TRUE(network_.run_until([&] { return b_->health().current; }));
+  wait();
+  heal();
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
 
 TEST_F(UnendedUsage, APromptCountsThoughACancelCutsItsOnlyTokens) {
   begin(a_, 0);
@@ -219,6 +335,8 @@ TEST_F(UsageAfterSnapshot, OneThatNobodyEverNoticesLeavesNoTokenUncharged) {
 class AnyFate : public UnendedUsage, public testing::WithParamInterface<uint32_t> {
  protected:
   AnyFate() {
+    for (const auto& member : members_) saved_.watch(member->disk);
+    if (GetParam() % 4 != 0) stop_rebooting();
     for (const auto& member : members_) {
       member->on_view = [this](const RecordView& view) {
         if (view.expired) return;
@@ -289,12 +407,13 @@ class AnyFate : public UnendedUsage, public testing::WithParamInterface<uint32_t
 
   static constexpr uint32_t kLongest = 1000;
   std::mt19937 random_{GetParam()};
+  SavedLengths saved_;
   uint64_t delivered_ = 0;
   uint64_t shown_ = 0;
   std::optional<uint64_t> ending_;
 };
 
-TEST_P(AnyFate, CostsWhatWasDeliveredOrLittleMoreAndNeverFalls) {
+TEST_P(AnyFate, CostsWhatWasDeliveredAndNoMoreThanWasSavedAndNeverFalls) {
   Request request = request_at(a_);
   request.generation.max_tokens = kLongest + 1;
   begin(a_, request, below(3) * below(30), kId, /*keyed=*/below(2) == 0);
@@ -320,18 +439,21 @@ TEST_P(AnyFate, CostsWhatWasDeliveredOrLittleMoreAndNeverFalls) {
   }
   bring_all_back();
   wait(3 * kSecond);
-  // A count that was shown before anybody told of the ending stays.
+  // A count that was shown before anybody told of the ending, or while a member was away, stays.
   const uint64_t shown_before = shown_;
   const bool is_ending_known = ending_ && has_ending_in_ledger(a_);
   for (const Micros later : {Micros{0}, kLongAfter}) {
     wait(later);
     ASSERT_TRUE(check_a_reading(*members_[below(3)]));
+    if (!saved_.is_in_doubt(kId)) {
+      EXPECT_LE(shown_, std::max<uint64_t>(saved_.of(kId), shown_before));
+    }
     if (!is_ending_known) continue;
     EXPECT_EQ(shown_, std::max(*ending_, shown_before));
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AnyFate, testing::Range(1U, 101U));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyFate, testing::Range(1U, 201U));
 
 }  // namespace
 }  // namespace moehub

@@ -72,7 +72,7 @@ TEST_F(Usages, AStreamCountsFromTheFirstRowOfItsPrompt) {
   EXPECT_EQ(read(b_), counts_of(4, 10));
 }
 
-TEST_F(Usages, StreamsThatGoWithoutAnEndingCostTheirLongestCopiesThoughAMemberIsAway) {
+TEST_F(Usages, StreamsThatGoWithoutAnEndingCostTheirSavedTokensThoughAMemberIsAway) {
   constexpr StreamId kExpiring{2, 2};
   for (const StreamId& id : {kId, kExpiring}) begin(a_, 10, id);
   c_.crash();
@@ -80,12 +80,12 @@ TEST_F(Usages, StreamsThatGoWithoutAnEndingCostTheirLongestCopiesThoughAMemberIs
   for (const StreamId& id : {kId, kExpiring}) drive(a_, 70, id);
   erase(a_);
   wait(kDeadline + kRetention + kSecond);
-  EXPECT_EQ(read(b_), counts_of(2, 140));
+  EXPECT_EQ(read(b_), counts_of(2, 20));
   wait(kLongAfter);
   EXPECT_EQ(usage_rows(a_), 1);
   c_.start();
   wait();
-  EXPECT_EQ(read(c_), counts_of(2, 140));
+  EXPECT_EQ(read(c_), counts_of(2, 20));
 }
 
 TEST_F(Usages, AReadingDoesNotWaitForEveryMemberToHearOfAnErasure) {
@@ -102,16 +102,16 @@ TEST_F(Usages, AReadingDoesNotWaitForEveryMemberToHearOfAnErasure) {
 }
 
 // As 0.13.1 wrote it: a held 70 tokens, b and c noted 10, and 8 were known to be saved.
-TEST_F(Usages, TheNotesInAnEarlierReleasesRowAreIgnored) {
+TEST_F(Usages, AnEarlierReleasesRowCostsWhatItDid) {
   LedgerRow row =
       row_of(Charge{.id = kId, .fold_wall = kNever, .created_wall = 1, .counts = counts_of(1, 70)});
   row.counts.resize(15);
   row.counts.insert(row.counts.end(), {8, 3, 71, 11, 11});
-  row.counts.resize(27, 1);
-  row.counts.resize(29);
-  row.counts.resize(65, 1);
   save(row);
-  EXPECT_EQ(read(b_), counts_of(1, 70));
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+  for (const auto& member : members_) restart(*member);
+  wait(kLongAfter);
+  EXPECT_EQ(read(b_), counts_of(1, 10));
 }
 
 TEST(UsageRows, MergeAlikeInAnyOrderAndNoEndingCutsSavedTokens) {
@@ -168,6 +168,136 @@ TEST_F(Usages, AChoiceThatMayHaveBeenReadAsRefusedIsNotServed) {
   wait();
   EXPECT_EQ(read(c_), refused);
 }
+
+class ListVerdictsOfAChoice : public Usages {
+ protected:
+  ListVerdictsOfAChoice() {
+    Request choice = request_at(a_);
+    choice.refusable_for = kTimeToServe;
+    choice.needs_verdict = true;
+    begin(a_, choice, 10);
+  }
+
+  void lose_rows_of(SimMember& member, const SimMember& to) {
+    for (const MessageKind kind : {SaveRows::kKind, RowChanges::kKind}) member.muted.emplace(to.node, kind);
+  }
+
+  static constexpr Micros kTimeToServe = 8 * kSecond;
+  const UsageCounts served_ = counts_of(1, 10);
+  const UsageCounts refused_{0, 0, 0, kPrompt + 10};
+};
+
+TEST_F(ListVerdictsOfAChoice, ACallToServeThatOneDiskHadDoesNotUndoARefusal) {
+  for (const SimMember* peer : {&b_, &c_}) lose_rows_of(a_, *peer);
+  a_->usage().settle(0, kId, ListVerdict::kServed, [](bool) { ADD_FAILURE(); });
+  wait(kSecond);
+  a_.crash();
+  a_.muted.clear();
+  wait(kTimeToServe);
+  EXPECT_EQ(read(b_), refused_);
+  a_.start();
+  for (const Micros later : {kSecond, kLongAfter}) {
+    wait(later);
+    EXPECT_EQ(read(a_), refused_);
+  }
+}
+
+TEST_F(ListVerdictsOfAChoice, NorIsASiblingServedThatOnlyThatMemberHadBegun) {
+  constexpr StreamId kSibling{2, 2};
+  const Micros arrived_wall = a_->view(kId)->request.created_wall;
+  wait(kTimeToServe / 2);
+  Request sibling = a_->view(kId)->request;
+  sibling.created_wall = a_->wall();
+  a_->create(kSibling, sibling, /*may_exist=*/false, {}, {}, arrived_wall);
+  wait(kSecond);
+  cut_off(a_);
+  for (const SimMember* peer : {&b_, &c_}) lose_rows_of(a_, *peer);
+  a_->claim(kSibling);
+  a_->usage().note_begun(kSibling);
+  for (const StreamId& id : {kId, kSibling}) a_->usage().settle(0, id, ListVerdict::kServed, [](bool) {});
+  wait(kSecond);
+  a_.crash();
+  for (const auto& member : members_) member->muted.clear();
+  wait(arrived_wall + kTimeToServe + kSecond - b_->wall());
+  EXPECT_EQ(read(b_), refused_);
+  a_.start();
+  wait();
+  EXPECT_EQ(read(b_), (UsageCounts{0, 0, 0, 2 * kPrompt + 10}));
+}
+
+TEST_F(ListVerdictsOfAChoice, ItIsChargedThoughTheMemberThatServedItDiesAtOnce) {
+  bool is_served = false;
+  a_->usage().settle(0, kId, ListVerdict::kServed, [&](bool saved) { is_served = saved; });
+  ASSERT_TRUE(network_.run_until([&] { return is_served; }));
+  a_.crash();
+  EXPECT_EQ(read(b_), served_);
+}
+
+TEST_F(ListVerdictsOfAChoice, ItCanBeServedUntilItHasBeenRefused) {
+  wait(kTimeToServe - kSecond);
+  bool is_served = false;
+  b_->usage().settle(0, kId, ListVerdict::kServed, [&](bool saved) { is_served = saved; });
+  wait();
+  EXPECT_TRUE(is_served);
+  EXPECT_EQ(read(c_), served_);
+}
+
+// Calls to serve it race with readings and with its time, while members crash and lose each other's rows.
+class AnyListVerdict : public ListVerdictsOfAChoice, public testing::WithParamInterface<uint32_t> {
+ protected:
+  uint32_t below(uint32_t count) { return random_() % count; }
+
+  void begin_a_reading(SimMember& member) {
+    member->usage().read([this, was_known = !outcomes_.empty()](const std::optional<UsageReading>& reading) {
+      if (!reading) return;
+      const UsageCounts counts = reading->owners.empty() ? UsageCounts{} : reading->owners[0].counts;
+      if (was_known || counts != UsageCounts{}) outcomes_.insert(counts);
+    });
+  }
+
+  std::mt19937 random_{GetParam()};
+  std::set<UsageCounts> outcomes_;
+};
+
+TEST_P(AnyListVerdict, IsTheSameForItsClientAndForEveryReading) {
+  wait(below(kTimeToServe / 2));
+  for (int step = 0; step < 40; ++step) {
+    SimMember& member = *members_[below(3)];
+    const uint32_t deed = below(12);
+    if (!member.is_up()) {
+      if (deed < 3) member.start();
+    } else if (deed == 0) {
+      member.crash();
+    } else if (deed == 1) {
+      member.muted.clear();
+    } else if (deed < 6) {
+      lose_rows_of(member, *members_[below(3)]);
+    } else if (deed == 6) {
+      if (below(4) != 0) {
+        for (const auto& peer : members_) lose_rows_of(member, *peer);
+      }
+      member->usage().settle(0, kId, ListVerdict::kServed, [this](bool saved) {
+        if (saved) outcomes_.insert(served_);
+      });
+    } else {
+      begin_a_reading(member);
+    }
+    wait(below(4) == 0 ? below(3 * kSecond) : below(2 * kMillisecond));
+  }
+  for (const auto& member : members_) {
+    member->muted.clear();
+    if (!member->is_up()) member->start();
+  }
+  for (const Micros later : {kTimeToServe, 2 * kLongAfter}) {
+    wait(later);
+    outcomes_.insert(read(*members_[below(3)]));
+  }
+  EXPECT_THAT(outcomes_, testing::ElementsAre(testing::AnyOf(served_, refused_)));
+  for (const LedgerRow& row : a_->ledger().rows().rows_of(RowKind::kUsage))
+    EXPECT_EQ(row.key.serial, 0) << "only totals are left";
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyListVerdict, testing::Range(1U, 101U));
 
 TEST_F(Usages, AVerdictThatAStartingMemberConfirmsOutlastsItsChoice) {
   Request choice = request_at(a_);
