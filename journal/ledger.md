@@ -141,10 +141,11 @@ A record from before the last restore may have taken another course in another b
 | Row of kind 32, by the first byte of its name | Holds |
 |---|---|
 | 0, for each group | As the version, a **generation**, which is odd while the group exists. As counts: the birth of the one that was removed, the longest deadline plus retention that it may have given, whether it has been given keys since its last removal, the highest store format that it knows all groups to have had together, and when it was last removed |
-| 1 | As the version, this group's **birth**: a random number that tells it from others with its number |
+| 1 | As the version, this group's **birth**: a random number that tells it from others with its number. Since 0.15.0 it has a count, which says that the group must be welcomed |
 | 2, for each member and removed group | The generation in which that member's file has ceased to list it. A file that lists it after that means a new group |
 | 3, for each member | A hash of where its file sends keys |
 | 4 | As the version, the generation in which this group took its streams, or 1 more once that is over. A store without one counts as of the generation at its upgrade, and a backup as of the first |
+| 5 | Since 0.15.0. As the version, the generation in which every other group [had saved this one](bugs/old-cluster-file-says-404-for-an-added-groups-stream.md) |
 
 An attempt [claims its key](replication-without-a-leader.md#idempotency-keys) at a majority of each group that it asks. A claim lapses after `queue_timeout_s` plus 18 s, and a coordinator that starts takes its peers' claims.
 For that long it also takes each saved attempt for one.

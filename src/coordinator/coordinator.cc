@@ -45,13 +45,15 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
       streams_(
           stream_options(config, model, transport.self().node(), model_fingerprint, takeover, newest_format),
           clock, transport, store, seed),
-      census_(membership.gossiper(), streams_.replica(), clock, transport, seed) {
+      census_(membership.gossiper(), streams_.replica(), clock, transport, seed),
+      introductions_(membership.gossiper(), streams_.replica(), clock, transport) {
   membership.keep_links_to(std::bind_front(&StreamService::has_session_with, &streams_));
   streams_.set_workers(membership.groups(), coverage_);
 }
 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);
+  introductions_.on_message(envelope);
   answer_about_erasures(envelope, streams_.options().members, streams_.replica(), transport_);
   vouch_for_kept_streams(envelope, streams_.replica(), streams_.hosts().groups(), transport_);
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
@@ -110,12 +112,15 @@ void Coordinator::assess() {
   coverage_ = membership_.coverage();
   GroupTable groups = membership_.groups();
   census_.update(groups);
+  const std::string why_unwelcome = introductions_.update(groups);
   const bool peer_has_workers = groups.find(groups.home)->computes();
   streams_.set_workers(std::move(groups), coverage_);
   const bool has_workers = relies_on_other_groups(peer_has_workers) || covered_;
   Condition condition =
       assess_condition(records, has_workers ? "" : membership_.missing_coverage(), draining_,
                        membership_.peers_seem_to_serve() || !covered_, membership_.lag());
+  if (condition.health.serving && !why_unwelcome.empty())
+    condition.health = {false, condition.hindrance = why_unwelcome};
   const GroupTable& table = streams_.hosts().groups();
   const Closure& closure = streams_.closure();
   if (condition.health.serving && !closure.is_open() &&

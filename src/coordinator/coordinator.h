@@ -4,6 +4,7 @@
 
 #include "coordinator/serving/stream_service.h"
 #include "coordinator/upkeep/census_keeper.h"
+#include "coordinator/upkeep/introductions.h"
 #include "membership/membership.h"
 #include "model/config.h"
 #include "plan/cluster_config.h"
@@ -45,6 +46,7 @@ class Coordinator final : public Actor {
   const uint32_t api_lanes_;
   StreamService streams_;
   CensusKeeper census_;
+  Introductions introductions_;
   Micros next_assessment_ = 0;
   Micros outdone_since_ = kNever;  // by a peer that reaches the workers
   bool covered_ = false;

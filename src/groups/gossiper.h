@@ -48,6 +48,11 @@ class Gossiper final : public Actor {
   }
   void tell_api_lanes();
 
+  // Frees the link to it, unless gossip or the lane has a use for that.
+  void let_go(NodeId node) {
+    if (!is_partner(node)) hang_up(node);
+  }
+
   Census& census() { return census_; }
   // The census has all that the group had saved at that time, unless that is 0. Call several times a second.
   void on_ledger_read(Micros complete_as_of, uint64_t birth, uint32_t store_format);

@@ -87,7 +87,7 @@ class ChangingGroups {
     }
   }
 
-  // The others must have heard of a group before it gets streams, but one of their members may be away.
+  // One of the others' members may be away. Or they are cut off from it, and have not had the push.
   void add_group() {
     const auto group = static_cast<GroupId>(dice_.between(0, kGroups - 1));
     if (groups_.contains(group)) return heal();
@@ -98,11 +98,19 @@ class ChangingGroups {
     }
     cluster_.note("add group {}", group);
     groups_.insert(group);
-    users_.note_added(group);
+    const bool goes_unheard = dice_.one_in(3);
+    users_.note_added(group, goes_unheard);
     for (SimNode& node : cluster_.nodes) {
       if (node.group != group) continue;
       node.own_file = file();
       cluster_.start(node);
+      for (const SimNode* other : coordinators()) {
+        if (goes_unheard && other->group != group) network_.cut(node.id, other->id);
+      }
+    }
+    if (goes_unheard) {
+      MOEHUB_PROBE("fault.group_goes_unheard");
+      return;
     }
     push(/*may_miss=*/true);
     network_.run_for(2 * kNewsLife);

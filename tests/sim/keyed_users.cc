@@ -37,10 +37,10 @@ const Workload::Sample& KeyedUsers::sample_of(const Key& key) const {
   return cluster_.workload.samples()[key.hash % Workload::kFirstLongSample];
 }
 
-// A table stands for a lease, so it may lack a group that is younger. That must then hold nothing to erase.
+// A table may lack a group that is younger than its lease, or out of reach. That must hold nothing to erase.
 bool KeyedUsers::is_new_and_empty(GroupId group) const {
-  const auto added = added_at_.find(group);
-  if (added == added_at_.end() || network_.now() >= added->second + kCensusLease) return false;
+  const auto due = listed_by_.find(group);
+  if (due == listed_by_.end() || network_.now() >= due->second) return false;
   return std::ranges::none_of(cluster_.nodes, [group](const SimNode& node) {
     const auto first = node.disk.contents.lower_bound(key_of(KeyKind::kOrigin));
     return node.group == group && first != node.disk.contents.end() &&

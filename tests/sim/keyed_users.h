@@ -21,7 +21,9 @@ class KeyedUsers {
   void open_door(NodeId node, const GroupTable& table);
   void close_door(NodeId node) { doors_.erase(node); }
   void make_a_call();
-  void note_added(GroupId group) { added_at_[group] = network_.now(); }
+  void note_added(GroupId group, bool goes_unheard = false) {
+    listed_by_[group] = goes_unheard ? kNever : network_.now() + kCensusLease;
+  }
   // Keeps the usage of a stopped group, and gives up its streams and keys.
   void take_leave_of(GroupId group);
   // Once every node runs, with the same file.
@@ -129,7 +131,7 @@ class KeyedUsers {
   Dice& dice_ = cluster_.dice;
   SimNetwork& network_ = cluster_.network;
   const std::set<GroupId>& groups_;
-  std::map<GroupId, Micros> added_at_;
+  std::map<GroupId, Micros> listed_by_;  // every whole table, even if it is empty
   // Otherwise epochs differ only when keys move, and nothing but the key links two bodies' attempts.
   const bool models_differ_ = dice_.one_in(3);
   std::map<NodeId, Door> doors_;

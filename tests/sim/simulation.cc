@@ -6,6 +6,8 @@
 #include "sim/bad_core.h"
 #include "sim/changing_groups.h"
 #include "sim/faults.h"
+#include "streams/ledger/census_rows.h"
+#include "streams/ledger/ledger_exchange.h"
 
 namespace moehub {
 namespace {
@@ -56,7 +58,8 @@ class Simulation {
     for (SimNode& node : cluster_.nodes) {
       if (!begins_with_guests || node.is_coordinator || node.group != kHomeGroup) cluster_.start(node);
     }
-    network_.run_for(dice_.one_in(8) ? dice_.duration(1, kSecond) : kSecond);
+    const Micros start = cluster_.neighbours.empty() ? kSecond : 2 * kSecond + kCensusLease;
+    network_.run_for(dice_.one_in(8) ? dice_.duration(1, start) : start);
     for (uint32_t bursts = dice_.between(2, 6); bursts > 0; --bursts) run_burst();
     if (dice_.one_in(3)) network_.run_for(dice_.duration(kSecond, 12 * kSecond));
     const Scenario& scenario = cluster_.scenario;
@@ -66,7 +69,10 @@ class Simulation {
     faults_.heal();
     bad_core_.demand_conviction([this] { run_burst(); });
     if (dice_.one_in(4)) faults_.hinder_workers();
-    if (dice_.one_in(2)) faults_.hinder_groups();
+    if (dice_.one_in(2)) {
+      demand_welcomes();
+      faults_.hinder_groups();
+    }
     clients_.audit();
     demand_progress();
     faults_.stop_hindering_workers();
@@ -123,6 +129,17 @@ class Simulation {
     clients_.audit();
     demand_progress();
     clients_.check();
+  }
+
+  // A new group serves only once it has reached the others.
+  void demand_welcomes() {
+    const auto is_welcomed = [](const SimNode& node) {
+      return !node.is_coordinator || !node.process ||
+             welcome_in(node.process->control->coordinator().replica().ledger().rows()) != 0;
+    };
+    if (cluster_.neighbours.empty()) return;
+    if (!network_.run_until([&] { return std::ranges::all_of(cluster_.nodes, is_welcomed); }, kRecoveryLimit))
+      cluster_.violation("progress: a new group was not welcomed after the faults healed");
   }
 
   void demand_progress() {

@@ -16,13 +16,6 @@ namespace {
 // Times in rows are rounded up to this, so that they are not written at every update.
 constexpr Micros kCensusTimeStep = 15 * kSecond;
 
-LedgerRow row_of(const GroupFact& fact) {
-  return {.key = key_of({CensusRowName::kFact, fact.group}),
-          .version = fact.generation,
-          .counts = {fact.birth, static_cast<uint64_t>(fact.longest_life), fact.was_given_keys,
-                     fact.common_format, static_cast<uint64_t>(fact.removed_wall)}};
-}
-
 std::vector<GroupFact> facts_in(const LedgerCopy& ledger) {
   std::vector<GroupFact> facts;
   for (LedgerRow row : ledger.rows_of(RowKind::kGroupFact)) {
@@ -143,8 +136,7 @@ void CensusKeeper::note_moving_keys(GroupId home) {
 // Each member may draw one, and the greatest stands.
 uint64_t CensusKeeper::birth() {
   const uint64_t born = birth_in(replica_.ledger().rows());
-  if (born == 0 && replica_.ledger().complete_as_of() != 0)
-    want_saved({key_of({CensusRowName::kBirth}), drawn_birth_});
+  if (born == 0 && replica_.ledger().complete_as_of() != 0) want_saved(row_of_birth(drawn_birth_));
   return born;
 }
 

@@ -105,7 +105,39 @@ def test_a_silent_group_is_not_taken_for_gone_even_after_a_restart(start_cluster
     ) == {503}
 
 
-def test_a_group_of_which_nobody_has_heard_looks_like_none_until_it_is_heard(start_cluster):
+def test_a_new_group_takes_no_stream_until_the_others_have_saved_that_it_exists(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
+    (unaware,), (added,) = files.first_group, files.others
+    for node in (unaware, added):
+        node.kill()
+        node.wipe()
+    files.give(unaware, files.old)
+    cut_off = files.cluster.dir / "cut-off.toml"
+    cut_off.write_text(files.with_wrong_ports([unaware]))
+    place = added.argv.index(str(files.shared))
+    added.argv[place] = str(cut_off)
+    added.restart()
+
+    def refuses_to_be_unknown():
+        try:
+            answer = added.post("/v1/responses", {"input": "a secret", "max_output_tokens": 4})
+        except ConnectionError:
+            return False
+        assert answer.status != 200 or unaware.get(f"/v1/responses/{answer.json()['id']}").status != 404
+        return "waits for a majority of group 0" in answer.text()
+
+    wait_until(refuses_to_be_unknown, "the new group to say what it waits for")
+    added.argv[place] = str(files.shared)
+    added.restart()
+    wait_until(added.healthy)
+    saved = f"/v1/responses/{respond_in(1, added)}"
+    added.kill()
+    unaware.restart()
+    wait_until(unaware.healthy)
+    assert set(statuses_of(unaware, ("GET", saved), ("POST", "/admin/keys/ana/erase"))) == {503}
+
+
+def test_a_group_that_has_lost_every_disk_and_has_an_old_file_learns_of_the_others_again(start_cluster):
     files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
     (unaware,), (unheard,) = files.first_group, files.others
     saved = f"/v1/responses/{respond_in(1, unheard)}"
