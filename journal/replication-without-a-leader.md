@@ -277,6 +277,7 @@ The **longest delay** is `queue_timeout_s` plus 9 s.
 - A node that was frozen asks the kernel how long a request lay in its socket. Time in the queue for parsing counts too. It refuses a keyed one after 9 s if its client has left or closed its sending side, and a keyed one, a cancel or an erasure after `deadline_s` plus 9 s.
 - `moehub erase` first has a majority save a cut-off, and then erases what is older. A late copy of either step erases nothing new.
 - A request is saved only once a majority has heard its date and said that it lacks the record. So a retry moves no deadline, no request misses a cut-off, and a later 404 covers a date that is ahead. A member stores a bound on any date that is over 0.5 s ahead before it answers.
+- Since 0.15.0 a `DELETE` also carries [two dates](dates-of-a-delete.md) that nobody renews, and a cut-off is given out only once a majority's clocks have passed it.
 - A `DELETE` erases all that a majority holds under that id. An erasure that covers only an earlier attempt of a key settles neither a `DELETE` nor a read.
 - Before a client gets 404 for an id without an erasure, a majority saves a **pledge** and keeps the record out for 6 s, and within that time saves an erasure, the **denial**. They then refuse any request for that id that reached the cluster earlier, however long it has waited. If its owner has no room for more and every member lacks the record, only an id with [an attempt's row](#idempotency-keys) needs and gets one. With a member away, that owner gets 503.
 - Nor is a follow-up saved that has waited while `moehub erase` took its sources.

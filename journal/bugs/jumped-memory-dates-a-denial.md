@@ -1,6 +1,6 @@
 # A 404 or an erasure that was dated by a jumped clock held requests back for hours
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 **Found by** the simulator, in 1 of CI's 8,000 seeds with long faults. By reading, 0.13.1 has it too.
 
@@ -10,14 +10,15 @@ A read of an unknown id in that time got a denial that was dated 10,000 s ahead.
 
 **Cause.** Both took the group's time, though the members' own clocks had not confirmed it.
 
-**Fix.** While the group's time is over twice `max_clock_skew_s` ahead of the confirmed time, a member promises no denial, and dates cut-offs by the confirmed time. It does the latter also while the time is unknown.
+**Fix.** One function, `Pledges::can_date`, says whether a member's time may date either. It may not while the time is unknown, or over twice `max_clock_skew_s` ahead of the confirmed time.
+Such a member's answer does not count, and nor does its clock.
 
-**Wrong guess.** The first fix compared with a majority's time. That includes the jump at the member whose clock jumped, and the latest of the members' cut-offs counts.
+**Wrong guesses.**
 
-**What remains.** A second reader found both by reading. Neither has been run, so neither has an expected failure.
+- The first fix compared with a majority's time. That includes the jump at the member whose clock jumped, and the latest of the members' cut-offs counts.
+- The second dated a cut-off by the confirmed time meanwhile. That can be before a request that was never acknowledged, since members remembered only dates past a majority's time. They now remember each key's latest date, whatever it is.
+- `DateBound` kept a member's first time, even a jumped one. It now keeps the earliest.
 
-- `DateBound` keeps a member's first time, even a jumped one, until every peer has been read. So with a peer away, a denial can still be dated ahead through `latest_date_of`.
-- The fix may open a hole. `note_date` remembers only dates past a majority's time, but a cut-off can now be as early as the confirmed time. A request that was never acknowledged, and that only an absent member holds,
-  could then outlive `moehub erase`. Its coordinator must serve meanwhile, which one with a far-off clock does not. The cure is to compare with the confirmed time there too.
+**Cost.** `moehub erase` fails for the few seconds in which no majority can date it.
 
-**Tests.** Both of `AJumpedMemory.*` fail without the fix.
+**Tests.** Both of `AJumpedMemory.*` fail without the fix. `CutOffs.ReachARequestThoughTheTimeHasFallenBack` fails if members forget dates that have passed.

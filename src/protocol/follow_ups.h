@@ -14,9 +14,7 @@ struct FollowUpQuery {
   OwnerId owner = 0;
   std::vector<StreamId> sources;
   bool unused = false;
-  // Only from 0.13.1, which searches again after its erasure. An untouched copy is then one that the bar has
-  // kept from a majority, and is not listed.
-  bool were_barred = false;
+  bool also_unused = false;
   // Each member saves this bar before it answers.
   std::optional<DeleteTicket> ticket;
   Micros created_wall = 0;  // of the ticket's stream, if that is known

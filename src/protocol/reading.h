@@ -88,11 +88,11 @@ struct Erase {
     kErase,
     kFindFollowUps,
     kBarFollowUps,
-    kBarAgain,  // only from 0.13.1
-    kEraseFollowUps,
+    kEraseFollowUps = 4,
     kTakeTicket,
     kLiftBar,
-    kExcuse
+    kExcuse,
+    kTakeDate
   };
 
   static constexpr MessageKind kKind = 0x0409;
@@ -105,7 +105,7 @@ struct Erase {
   Micros cut_off_wall = 0;
   std::optional<Micros> sent_wall;
   Step step = Step::kErase;
-  // The four middle steps are about the follow-ups of these, and `id` then only names the group.
+  // The steps about follow-ups are about those of these, and `id` then only names the group.
   std::vector<StreamId> sources;
   bool refused = false;  // it is a choice of a list that was refused, and so costs nothing
   // For such a choice that may never have been saved. The erasure of an unknown id is kept, and a key may
@@ -113,6 +113,9 @@ struct Erase {
   bool only_if_held = false;
   std::optional<DeleteTicket> ticket;  // with kErase, nothing is erased unless that becomes its verdict
   std::optional<ExcuseQuery> excuse;
+  // A key may use an id again, so a DELETE's later steps carry these two from its earlier answers.
+  Micros valid_until_wall = kNever;
+  Micros covers_before_wall = kNever;
 };
 
 struct EraseAnswer {
@@ -123,6 +126,10 @@ struct EraseAnswer {
   std::optional<DeleteTicket> ticket;
   Micros created_wall = 0;  // of the stream that was erased, or of the first source, if the sender held it
   uint32_t excusing = 0;    // groups
+  // From the stream's group. The stream is not erased after this, since it may then be its key's next one.
+  Micros valid_until_wall = kNever;
+  // Once it is erased. Its follow-ups are dated before this, and its key's next stream is not.
+  std::optional<Micros> covers_before_wall;
 };
 
 // This choice's list can no longer be refused, so it is charged. Answered by Ended once that is saved, or by

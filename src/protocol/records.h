@@ -342,7 +342,7 @@ struct AskErasable {
   OwnerId owner = 0;
   StreamId id;                  // for kStream and kDenial
   StreamId after;               // for kOwner
-  Micros before_wall = 0;       // likewise
+  Micros before_wall = 0;       // likewise; for kStream, unless it is 0, the end of the order's validity
   Micros latest_date_wall = 0;  // which a denial must cover
 };
 
@@ -354,7 +354,7 @@ struct Erasable {
   bool trusted = false;         // to have left none out
   Micros cut_off_wall = 0;      // every record that it holds, or that it now keeps out, was created before
   Micros last_expiry_wall = 0;  // of any record that a member may have made until now
-  Micros latest_date_wall = 0;  // for a denial: that a request with this id may have got, if that was ahead
+  Micros latest_date_wall = 0;  // of a request to be denied, or of a follow-up, if that may be ahead
   Micros created_wall = 0;      // of the one record that was asked for, if it is held
   KeyMark key;                  // of an attempt that was to be sent under that id
   bool may_lack_key = false;    // though there was one

@@ -262,8 +262,8 @@ Erased Replica::answer_lane_about(const StreamId& id, OwnerId owner, Micros crea
 
 bool Replica::is_gone(const StreamId& id, OwnerId owner) const {
   const RecordTable& table = parts_->table;
-  return table.erasure_of(id) ||
-         table.erasures().find({id, owner, 0, Erasure::Cause::kErasedUnseen}) != nullptr;
+  const Erasure* unseen = table.erasures().find({id, owner, 0, Erasure::Cause::kErasedUnseen});
+  return table.erasure_of(id) || (unseen != nullptr && !table.time().has_passed(unseen->before_wall));
 }
 
 std::optional<RecordView> Replica::view(const StreamId& id) const {
@@ -299,8 +299,12 @@ std::optional<KeysHeld> Replica::keys_held() const {
   return parts_->repair.is_in_step() ? parts_->key_finder.keys_held() : std::nullopt;
 }
 
-void Replica::erase(OwnerId owner, const StreamId& id, EraseDone done) {
-  parts_->eraser.erase_stream(owner, id, std::move(done));
+void Replica::erase(OwnerId owner, const StreamId& id, EraseDone done, Micros valid_until_wall) {
+  parts_->eraser.erase_stream(owner, id, valid_until_wall, std::move(done));
+}
+
+Micros Replica::end_of_validity_for(const StreamId& id) const {
+  return later_by(std::max(wall(), created_wall_of(id).value_or(0)), options_.erasure_margin());
 }
 
 void Replica::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
@@ -346,9 +350,10 @@ void Replica::find_follow_ups(FollowUpQuery query, FollowUpsDone done) {
   parts_->follow_up_finder.find(std::move(query), std::move(done));
 }
 
-void Replica::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
+void Replica::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done,
+                               Micros covers_before_wall) {
   MOEHUB_CHECK(!sources.empty());
-  parts_->eraser.erase_follow_ups(owner, std::move(sources), std::move(done));
+  parts_->eraser.erase_follow_ups(owner, std::move(sources), covers_before_wall, std::move(done));
 }
 
 void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done, bool lacked_by_all) {

@@ -92,7 +92,8 @@ struct EraseOutcome {
   bool saved = false;                // on a majority; otherwise any of it may or may not last
   uint64_t streams = 0;              // counting those that were erased before
   Micros cut_off_wall = 0;           // every record that was acknowledged before the call is older
-  std::optional<const char*> limit;  // that kept it from being saved, if one did
+  std::optional<const char*> limit;  // that kept it from being saved, or from covering all, if one did
+  Micros covers_before_wall = 0;     // of one stream's erasure, as in EraseAnswer
 };
 using EraseDone = std::function<void(EraseOutcome)>;
 
@@ -222,7 +223,10 @@ class Replica : public Actor {
 
   // Erases the owner's record with that id, even if only a member that is out of reach holds it. `done` runs
   // in a later poll(). No record opens anywhere once its erasure is saved.
-  void erase(OwnerId owner, const StreamId& id, EraseDone done);
+  // It fails unless a majority is asked before `valid_until_wall`.
+  void erase(OwnerId owner, const StreamId& id, EraseDone done, Micros valid_until_wall = kNever);
+  // For an order that is given now. The key of a stream that is kept now begins no other before this.
+  Micros end_of_validity_for(const StreamId& id) const;
   // The same for all that the owner created before a cut-off, which an earlier outcome gives. With 0 it
   // erases nothing.
   void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
@@ -243,7 +247,9 @@ class Replica : public Actor {
   // its bar is lifted.
   void find_follow_ups(FollowUpQuery query, FollowUpsDone done);
   // Erases those, and any that is still on its way. There must be a source, and any that is here goes too.
-  void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
+  // However late it is carried out, it spares what is dated from `covers_before_wall`.
+  void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done,
+                        Micros covers_before_wall = kNever);
 
   // Once this is saved, the owner may be told that there is no such stream.
   // `lacked_by_all` is for an open() that has just failed with kNoSuchStream.

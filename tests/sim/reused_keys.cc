@@ -12,6 +12,18 @@ constexpr Micros kTimeToGiveUp = 4 * kSecond;
 // With a short deadline and retention, the erasure of a keyed stream has lapsed after this.
 constexpr Micros kLongestErasure = 120 * kSecond;
 
+// The node stops at any step of a DELETE whose client then leaves.
+void stop_in_a_delete(SimCluster& cluster, SimNode& node, SimApiLane& api, ApiCall call) {
+  MOEHUB_PROBE("sim.stopped_in_a_delete");
+  Dice& dice = cluster.dice;
+  call.follow_ups = dice.pick({FollowUps::kRefuse, FollowUps::kErase, FollowUps::kKeep});
+  api.call(call);
+  const Micros step = 2 * (cluster.scenario.delay.least + cluster.scenario.disk_latency);
+  cluster.network.run_for(1 + step * dice.between(0, 800) / 100);
+  dice.one_in(2) ? cluster.pause(node) : cluster.suspend(node);
+  api.hang_up(call.readers.front());
+}
+
 }  // namespace
 
 void Clients::use_a_key_twice() {
@@ -25,10 +37,12 @@ void Clients::use_a_key_twice() {
   User unused = user;
   live_first_life(user, away);
 
-  const uint32_t absence = dice_.between(0, 3);
-  if (absence == 0) cluster_.crash(away);
-  if (absence == 1) cluster_.pause(away);
-  if (absence >= 2) cluster_.suspend(away);
+  if (!away.paused) {
+    const uint32_t absence = dice_.between(0, 3);
+    if (absence == 0) cluster_.crash(away);
+    if (absence == 1) cluster_.pause(away);
+    if (absence >= 2) cluster_.suspend(away);
+  }
   network.run_for(kLongestErasure);
   check();
   forget(user.id);
@@ -57,11 +71,22 @@ void Clients::use_a_key_twice() {
   network.run_for(span);
 }
 
-// It is erased, or has a cancel that only `away` saves. That one is cut off afterwards.
+// It is erased, or has a cancel that only `away` saves. That one is cut off afterwards, unless it has
+// stopped in the middle of a DELETE.
 void Clients::live_first_life(User& user, SimNode& away) {
   SimNetwork& network = cluster_.network;
   connect({.user = &user, .tries_left = 2});
   network.run_until([&] { return user.acknowledged; }, kSecond);
+  if (SimApiLane* api = api_lane_near(away, false); api != nullptr && dice_.one_in(2)) {
+    user.may_be_erased = true;
+    ++user.erasures_ordered;
+    history_.erasures.emplace(user.id, network.now());
+    stop_in_a_delete(
+        cluster_, away, *api,
+        {.route = ApiCall::Route::kDelete, .readers = {++last_reader_}, .owner = user.owner, .id = user.id});
+    // Its peers finish what it has begun.
+    return network.run_for(3 * kTimeToGiveUp);
+  }
   const bool erased = dice_.one_in(2);
   if (erased) {
     user.may_be_erased = true;

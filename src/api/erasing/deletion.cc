@@ -7,6 +7,7 @@
 
 #include <fmt/core.h>
 
+#include "api/requests/refusals.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -22,9 +23,12 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
       : order_(std::move(order)), send_(std::move(send)), done_(std::move(done)) {}
 
   void begin() {
-    if (order_.follow_ups == FollowUps::kKeep) return erase_stream(&Deletion::finish);
-    if (order_.follow_ups == FollowUps::kErase) return erase_stream(&Deletion::look_around);
-    look_around();
+    if (order_.follow_ups == FollowUps::kRefuse) return look_around();
+    sender()({.id = order_.id, .owner = order_.owner, .step = Step::kTakeDate}, [this](const auto& answer) {
+      if (!answer) return done_(tl::unexpected(answer.error()));
+      valid_until_wall_ = answer->valid_until_wall;
+      erase_stream(order_.follow_ups == FollowUps::kKeep ? &Deletion::finish : &Deletion::look_around);
+    });
   }
 
   void abandon() {
@@ -61,6 +65,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   void on_looked_around(const ApiResult<EraseAnswer>& sum) {
     if (!sum) return done_(tl::unexpected(sum.error()));
     created_wall_ = std::max(created_wall_, sum->created_wall);
+    valid_until_wall_ = std::min(valid_until_wall_, sum->valid_until_wall);
     const bool any = add_generation(sum->follow_ups);
     if (order_.follow_ups == FollowUps::kErase && !silence_) return find_all_to_erase();
     if (order_.follow_ups == FollowUps::kErase || !any) return excuse_the_silent(&Deletion::take_ticket);
@@ -81,7 +86,10 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
   void take_ticket() {
-    ask({{.id = order_.id, .owner = order_.owner, .step = Step::kTakeTicket}},
+    ask({{.id = order_.id,
+          .owner = order_.owner,
+          .step = Step::kTakeTicket,
+          .valid_until_wall = valid_until_wall_}},
         [this](const EraseAnswer& answer) {
           ticket_ = answer.ticket;
           has_barred_ = true;
@@ -130,15 +138,25 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
 
   void erase_stream(Next next) {
     const bool was_erased = std::exchange(has_begun_erasing_, true);
-    sender()({.id = order_.id, .owner = order_.owner, .ticket = ticket_},
-             [this, next, was_erased](const auto& answer) {
-               if (!answer && answer.error().status != 404)
-                 return done_(tl::unexpected(was_erased ? failure(answer.error()) : answer.error()));
-               if (!answer) not_found_ = answer.error();
-               if (answer) created_wall_ = answer->created_wall;
-               // What has expired can live on in its follow-ups, also in those that are not saved yet.
-               (this->*next)();
-             });
+    sender()(
+        {.id = order_.id, .owner = order_.owner, .ticket = ticket_, .valid_until_wall = valid_until_wall_},
+        [this, next, was_erased](const auto& answer) {
+          if (!answer && answer.error().status != 404)
+            return done_(tl::unexpected(was_erased ? failure(answer.error()) : answer.error()));
+          if (!answer) not_found_ = answer.error();
+          if (answer) on_stream_erased(*answer);
+          // What has expired can live on in its follow-ups, also in those that are not saved yet.
+          (this->*next)();
+        });
+  }
+
+  void on_stream_erased(const EraseAnswer& answer) {
+    if (answer.covers_before_wall) covers_before_wall_ = *answer.covers_before_wall;
+    if (answer.covers_before_wall && answer.erased == 0) {
+      not_found_ = unknown_stream();
+    } else {
+      created_wall_ = answer.created_wall;
+    }
   }
 
   // From the last generation back, so that a DELETE which is sent again still finds the way to what is left.
@@ -178,7 +196,8 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                         .step = step,
                         .sources = sources,
                         .ticket = step == Step::kFindFollowUps ? std::nullopt : ticket_,
-                        .excuse = ExcuseQuery{order_.id, created_wall_, groups_, has_barred_}});
+                        .excuse = ExcuseQuery{order_.id, created_wall_, groups_, has_barred_},
+                        .covers_before_wall = covers_before_wall_});
     return orders;
   }
 
@@ -221,6 +240,8 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   std::vector<GroupId> groups_ = order_.groups;  // less those that did not answer the first search
   std::optional<ApiError> silence_;              // of one of those
   Micros created_wall_ = 0;
+  Micros valid_until_wall_ = kNever;  // these two are as in EraseAnswer
+  Micros covers_before_wall_ = kNever;
   std::optional<DeleteTicket> ticket_;
   bool has_barred_ = false;
   bool has_begun_erasing_ = false;
@@ -245,6 +266,7 @@ void send_all(const std::vector<Erase>& orders, const SendErase& send, TakeErasu
         sum->erased += answer->erased;
         sum->excusing += answer->excusing;
         sum->created_wall = std::max(sum->created_wall, answer->created_wall);
+        sum->valid_until_wall = std::min(sum->valid_until_wall, answer->valid_until_wall);
         if (answer->ticket) sum->ticket = answer->ticket;
         std::ranges::copy(answer->follow_ups, std::back_inserter(sum->follow_ups));
       }

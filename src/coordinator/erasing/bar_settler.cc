@@ -34,9 +34,11 @@ void BarSettler::on_verdict(const VerdictGiven& verdict) {
     return lift();
   }
   MOEHUB_PROBE("records.abandoned_delete_finished");
-  replica_.erase_follow_ups(verdict.ticket.owner, {verdict.ticket.stream}, [lift](EraseOutcome outcome) {
+  const auto lift_if_saved = [lift](EraseOutcome outcome) {
     if (outcome.saved) lift();
-  });
+  };
+  const DeleteTicket& ticket = verdict.ticket;
+  replica_.erase_follow_ups(ticket.owner, {ticket.stream}, lift_if_saved, ticket.lapses_wall);
 }
 
 void BarSettler::tick(const GroupTable& table) {

@@ -12,6 +12,8 @@ constexpr Micros kAskAgain = 100 * kMillisecond;
 constexpr size_t kErasuresPerPage = ErasureDrafter::kPerPage;
 constexpr const char* kTooManyUnsaved =
     "too many of this key's requests with an Idempotency-Key were never saved to tell whether this is one";
+constexpr const char* kHeldUp =
+    "it was held up for so long that later follow-up turns may be another stream's";
 
 // The last of a job's erasures covers the rest, except that each source of follow-ups has its own.
 void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
@@ -29,10 +31,11 @@ Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const ReaderLeases& leas
       leases_(leases),
       drafter_(group, table, options),
       clock_(clock),
-      timeout_(options.open_timeout) {}
+      timeout_(options.open_timeout),
+      max_clock_skew_(options.max_clock_skew) {}
 
-void Eraser::erase_stream(OwnerId owner, const StreamId& id, EraseDone done) {
-  begin({EraseAim::kStream, owner, {id}}, std::move(done));
+void Eraser::erase_stream(OwnerId owner, const StreamId& id, Micros valid_until_wall, EraseDone done) {
+  begin({EraseAim::kStream, owner, {id}, valid_until_wall}, std::move(done));
 }
 
 void Eraser::fix_cut_off(OwnerId owner, EraseDone done) {
@@ -43,8 +46,9 @@ void Eraser::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
   begin({EraseAim::kOwner, owner, {}, cut_off_wall}, std::move(done));
 }
 
-void Eraser::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
-  begin({EraseAim::kFollowUps, owner, std::move(sources)}, std::move(done));
+void Eraser::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, Micros covers_before_wall,
+                              EraseDone done) {
+  begin({EraseAim::kFollowUps, owner, std::move(sources), covers_before_wall}, std::move(done));
 }
 
 // A majority first promises to keep the record out, so that it cannot be acknowledged while the denial
@@ -88,7 +92,14 @@ void Eraser::on_message(Seat from, const Envelope& envelope) {
 }
 
 void Eraser::on_asked(Seat from, const AskErasable& ask) {
-  if (ask.aim != EraseAim::kDenial) return answer(from, drafter_.list(ask));
+  if (ask.aim != EraseAim::kDenial) {
+    const Erasable listed = drafter_.list(ask);
+    // Checked afterwards, so that no pause can come between the check and the list's dates.
+    const bool is_over = ask.aim == EraseAim::kStream && ask.before_wall != 0 &&
+                         std::max(group_.wall(), listed.created_wall) >= ask.before_wall;
+    if (!is_over) answer(from, listed);
+    return;
+  }
   // A member that cannot write would pile these up.
   if (!table_.error().empty()) return;
   Erasable listed = drafter_.list(ask);
@@ -106,6 +117,11 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   Job& job = found->second;
   Share& share = job.shares[from];
   if (job.storing || listed.after != share.listed_to) return;
+  if (job.aim == EraseAim::kCutOff && !listed.trusted) return;
+  // A member of 0.14.0 lists a key's next stream too.
+  if (job.aim == EraseAim::kStream && job.before_wall != 0 && listed.created_wall >= job.before_wall) return;
+  if (job.aim == EraseAim::kFollowUps)
+    job.latest_date_wall = std::max(job.latest_date_wall, listed.latest_date_wall);
   // A stream has begun since the members lacked it, and this job must erase nothing.
   if (job.excess == Excess::kSeeksAttempt && !listed.erasures.empty()) return;
   for (const Erasure& erasure : listed.erasures) {
@@ -162,6 +178,11 @@ bool Eraser::begin_storing(Job& job) {
   for (Share& share : job.shares) share.ask_at = 0;
   switch (job.aim) {
     case EraseAim::kStream:
+      // Only by the members' lists, since this member may have slept since they were made.
+      job.outcome.covers_before_wall = drafter_.lapse_after(job.last_expiry_wall);
+      if (job.outcome.streams == 0) return add_for_unseen(job);
+      keep_key_refused(job);
+      break;
     case EraseAim::kDenial:
       return job.outcome.streams > 0 || add_for_unseen(job);
     case EraseAim::kCutOff:
@@ -171,14 +192,33 @@ bool Eraser::begin_storing(Job& job) {
       add(job, Erasure::of_owner(job.owner, job.before_wall));
       break;
     case EraseAim::kFollowUps:
-      for (const StreamId& source : job.ids) {
-        Erasure erasure =
-            drafter_.for_unseen(source, job.owner, Erasure::Cause::kErasedUnseen, job.last_expiry_wall);
-        erasure.with_follow_ups = true;
-        add(job, erasure);
-      }
+      add_for_follow_ups(job);
   }
   return true;
+}
+
+// For as long as the erasure of its follow-ups would cover the key's next stream.
+void Eraser::keep_key_refused(Job& job) {
+  Erasure& erasure = job.erasures.front();
+  if (erasure.key.digest == 0 || erasure.lapses_wall >= job.outcome.covers_before_wall) return;
+  erasure.lapses_wall = job.outcome.covers_before_wall;
+  job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+}
+
+// Each is kept until every copy has expired, though it covers only what the order was meant for.
+void Eraser::add_for_follow_ups(Job& job) {
+  for (const StreamId& source : job.ids) {
+    Erasure erasure =
+        drafter_.for_unseen(source, job.owner, Erasure::Cause::kErasedUnseen, job.last_expiry_wall);
+    erasure.with_follow_ups = true;
+    const Micros misdated =
+        std::max(job.latest_date_wall, drafter_.date_of_misdated_follow_up(job.owner, source));
+    erasure.before_wall = std::min(erasure.lapses_wall, std::max(job.before_wall, later_by(misdated, 1)));
+    if (erasure.before_wall < erasure.lapses_wall) erasure.follow_ups_before_wall = erasure.before_wall;
+    add(job, erasure);
+  }
+  if (job.before_wall <= later_by(group_.time().confirmed_wall(), max_clock_skew_))
+    job.outcome.limit = kHeldUp;
 }
 
 // A request may have reached only a member that is out of reach, so one more erasure covers what was not
@@ -195,7 +235,7 @@ bool Eraser::add_for_unseen(Job& job) {
   if (job.outcome.limit) return false;
   unseen.key = job.key;
   unseen.of_unknown_id = !denies;
-  if (denies) unseen.before_wall = job.before_wall;
+  unseen.before_wall = denies ? job.before_wall : job.outcome.covers_before_wall;
   add(job, unseen);
   return true;
 }
@@ -245,6 +285,18 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
   group_.send(only(member), Erasures{number, end, {page.begin(), page.end()}, end == job.erasures.size()});
 }
 
+// A majority may forget a cut-off with one disk. It then dates requests by its fastest clock, which has
+// passed whatever a majority's have.
+bool Eraser::awaits_cut_off(Job& job, Micros now) {
+  const Micros ahead = job.outcome.cut_off_wall - group_.time().witnessed_wall();
+  // Only a majority of wrong clocks can have dated a record so far ahead, and that must be erasable.
+  const bool is_misdated = job.outcome.cut_off_wall - group_.wall() > 2 * max_clock_skew_ + timeout_;
+  if (ahead <= 0 || is_misdated) return false;
+  if (group_.has_majority() && group_.time().is_known()) job.fail_at = now + timeout_;
+  for (Share& share : job.shares) share.ask_at = std::min(share.ask_at, now + ahead + kMillisecond);
+  return true;
+}
+
 std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros now) {
   const bool denies = job.aim == EraseAim::kDenial;
   if (now >= job.fail_at || (denies && !job.storing && table_.holds(job.ids.front()))) return EraseOutcome{};
@@ -276,6 +328,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
            (!denies || table_.pledges().still_keeps_out(job.erasures.back()));
   });
   if (!group_.is_majority(stored)) return std::nullopt;
+  if (job.aim == EraseAim::kCutOff && awaits_cut_off(job, now)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
   return job.outcome;
 }

@@ -19,12 +19,13 @@ class Eraser {
   Eraser(ReplicaGroup& group, RecordTable& table, const ReaderLeases& leases, const Clock& clock,
          const ReplicaOptions& options);
 
-  void erase_stream(OwnerId owner, const StreamId& id, EraseDone done);
-  // Erases nothing, and gives the time for erase_before().
+  void erase_stream(OwnerId owner, const StreamId& id, Micros valid_until_wall, EraseDone done);
+  // Erases nothing, and gives the time for erase_before() once a majority's clocks have passed it.
   void fix_cut_off(OwnerId owner, EraseDone done);
   void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
   // Every record of the owner that has one of these sources, now or later, and the sources themselves.
-  void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
+  void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, Micros covers_before_wall,
+                        EraseDone done);
   // Fails if a member within reach holds the record.
   void deny(OwnerId owner, const StreamId& id, EraseDone done);
   // The same if every member has just said that it lacks the record, but this needs no room for a denial.
@@ -47,9 +48,11 @@ class Eraser {
   struct Job {
     EraseAim aim = EraseAim::kStream;
     OwnerId owner = 0;
-    std::vector<StreamId> ids;    // the one stream, or the sources of follow-ups
-    Micros before_wall = 0;       // the cut-off, or for a denial the earliest that a member has promised
-    Micros latest_date_wall = 0;  // which a denial must cover
+    std::vector<StreamId> ids;  // the one stream, or the sources of follow-ups
+    // The order's end of validity, its cut-off or the end of what it covers. For a denial, the earliest that
+    // a member has promised.
+    Micros before_wall = 0;
+    Micros latest_date_wall = 0;  // which a denial, or an erasure of follow-ups, must cover
     EraseDone done;
     Micros fail_at = 0;
     std::vector<Erasure> erasures;
@@ -87,9 +90,12 @@ class Eraser {
   void finish(Job job, EraseOutcome outcome);
   bool begin_storing(Job& job);
   bool add_for_unseen(Job& job);
+  void keep_key_refused(Job& job);
+  void add_for_follow_ups(Job& job);
   void on_erasures(Seat from, const Erasures& erasures);
   void on_stored(Seat from, const ErasuresStored& stored);
   void ask(uint64_t number, Job& job, Seat member);
+  bool awaits_cut_off(Job& job, Micros now);
   // Empty while it goes on.
   std::optional<EraseOutcome> advance(uint64_t number, Job& job, Micros now);
 
@@ -99,6 +105,7 @@ class Eraser {
   ErasureDrafter drafter_;
   const Clock& clock_;
   const Micros timeout_;
+  const Micros max_clock_skew_;
   std::map<uint64_t, Job> jobs_;
   uint64_t numbers_ = 0;
   std::vector<OwedAnswer> owed_;

@@ -28,14 +28,21 @@ Erasable ErasureDrafter::list(const AskErasable& ask) {
                   .last_expiry_wall = group_.last_expiry_wall()};
   if (ask.aim == EraseAim::kStream) list_stream(ask, listed);
   if (ask.aim == EraseAim::kDenial) promise_denial(ask, listed);
+  if (ask.aim == EraseAim::kCutOff) listed.trusted &= table_.pledges().can_date();
   if (ask.aim == EraseAim::kOwner) listed.erasures = for_page_of(ask.owner, ask.before_wall, ask.after);
   // Each member finds what those erasures cover, so nothing can be left out.
   if (ask.aim == EraseAim::kFollowUps) {
     listed.trusted = true;
     listed.last_expiry_wall =
         std::max(listed.last_expiry_wall, date_of_latest_follow_up(table_, ask.owner, ask.id));
+    listed.latest_date_wall = date_of_misdated_follow_up(ask.owner, ask.id);
   }
   return listed;
+}
+
+Micros ErasureDrafter::date_of_misdated_follow_up(OwnerId owner, const StreamId& source) const {
+  const Micros wall = date_of_latest_follow_up(table_, owner, source);
+  return wall > later_by(group_.wall(), margin_) ? wall : 0;
 }
 
 void ErasureDrafter::list_stream(const AskErasable& ask, Erasable& listed) {
@@ -55,7 +62,7 @@ void ErasureDrafter::list_stream(const AskErasable& ask, Erasable& listed) {
 
 void ErasureDrafter::promise_denial(const AskErasable& ask, Erasable& listed) {
   Pledges& pledges = table_.pledges();
-  listed.trusted &= !table_.holds(ask.id) && group_.time().is_known();
+  listed.trusted &= !table_.holds(ask.id) && pledges.can_date();
   if (listed.trusted)
     listed.cut_off_wall =
         pledges.promise_denial(ask.id, ask.owner, ask.latest_date_wall, outlasting_every_copy(0));
@@ -117,7 +124,7 @@ Micros ErasureDrafter::made_now(OwnerId owner) const {
 }
 
 Micros ErasureDrafter::outlasting_every_copy(Micros last_expiry_wall) const {
-  return later_by(std::max(last_expiry_wall, group_.last_expiry_wall()), margin_);
+  return lapse_after(std::max(last_expiry_wall, group_.last_expiry_wall()));
 }
 
 }  // namespace moehub

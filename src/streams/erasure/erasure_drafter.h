@@ -20,6 +20,10 @@ class ErasureDrafter {
 
   // For what nobody within reach holds. `last_expiry_wall` is the latest that a member has listed.
   Erasure for_unseen(const StreamId& id, OwnerId owner, Erasure::Cause cause, Micros last_expiry_wall) const;
+  // When an erasure lapses that is to outlast every copy which expires by then.
+  Micros lapse_after(Micros last_expiry_wall) const { return later_by(last_expiry_wall, margin_); }
+  // The latest, if clocks that were once far ahead have dated one, or 0. No later stream can have it.
+  Micros date_of_misdated_follow_up(OwnerId owner, const StreamId& source) const;
   // A majority must have saved this before the cut-off is used.
   Erasure notice_of_cut_off(OwnerId owner, Micros wall) const;
 

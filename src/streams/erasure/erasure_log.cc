@@ -50,9 +50,10 @@ void log_erasure(const Erasure& erasure) {
     return log_for_a_restore(
         fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.before_wall));
   }
-  std::string line =
-      fmt::format("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(), erasure.owner,
-                  erasure.lapses_wall, erasure.cause == Cause::kErased ? "yes" : "no");
+  const Micros before_wall =
+      erasure.is_of_a_record() ? erasure.lapses_wall : std::min(erasure.lapses_wall, erasure.before_wall);
+  std::string line = fmt::format("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(),
+                                 erasure.owner, before_wall, erasure.cause == Cause::kErased ? "yes" : "no");
   if (erasure.with_follow_ups) line += " follow_ups=yes";
   if (const KeyMark& key = erasure.key; key != KeyMark{}) {
     line += fmt::format(" key_mark={:x}-{:x}-{:x}-{:x}-{:x}", key.digest, key.epoch, key.old_key,

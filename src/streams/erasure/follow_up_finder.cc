@@ -35,10 +35,6 @@ FollowUpFinder::FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Cl
 FollowUpFinder::Listed FollowUpFinder::list(const FollowUpQuery& query) {
   if (!table_.ready() || !group_.remembers_every_stream()) return std::nullopt;
   std::vector<StreamId> ids = table_.follow_ups_of(query.owner, query.sources);
-  std::erase_if(ids, [&](const StreamId& id) {
-    const Record* record = query.were_barred ? table_.find(id) : nullptr;
-    return record != nullptr && !may_have_been_shown(record->progress);
-  });
   if (ids.size() > kMostListed) ids.resize(kMostListed);
   return ids;
 }

@@ -11,12 +11,6 @@ using Cause = Erasure::Cause;
 
 StreamId as_id(OwnerId owner) { return {0, owner}; }
 
-// The group's time may come from a monotonic clock that has jumped, here or at the peer that a starting
-// member took it from. A denial or a cut-off with that date would hold requests back for as long as the jump.
-bool may_have_jumped(const GroupClock& time, Micros max_skew) {
-  return time.wall() - time.confirmed_wall() > 2 * max_skew;
-}
-
 }  // namespace
 
 Pledges::Pledges(ReplicaGroup& group, Committer& committer, const HeldErasures& erasures,
@@ -33,15 +27,21 @@ Pledges::Pledges(ReplicaGroup& group, Committer& committer, const HeldErasures& 
       promise_time_(2 * options.open_timeout),
       denials_(promise_time_),
       dates_ahead_(options.erasure_margin()),
-      owners_dates_ahead_(options.erasure_margin()) {}
+      owners_dates_(options.erasure_margin() + max_clock_skew_) {}
 
 void Pledges::on_time_known() { latest_date_at_start_ = later_by(group_.wall(), max_clock_skew_); }
 
-Micros Pledges::cut_off_now(OwnerId owner) const {
+// The group's time may come from a monotonic clock that has jumped, here or at the peer that a starting
+// member took it from. A denial or a cut-off with that date would hold requests back for as long as the jump.
+bool Pledges::can_date() const {
   const GroupClock& time = group_.time();
-  const bool is_sure = time.is_known() && !may_have_jumped(time, max_clock_skew_);
-  const Micros wall = is_sure ? time.wall() : time.confirmed_wall();
-  const Micros heard = owners_dates_ahead_.wall_of(as_id(owner), clock_.now());
+  return time.is_known() && time.wall() - time.confirmed_wall() <= 2 * max_clock_skew_;
+}
+
+Micros Pledges::cut_off_now(OwnerId owner) const {
+  const Micros wall =
+      can_date() ? std::max(group_.wall(), group_.bound_on_earlier_dates()) : group_.time().confirmed_wall();
+  const Micros heard = owners_dates_.wall_of(as_id(owner), clock_.now());
   return later_by(std::max({wall, heard, streams_.latest_created_wall(owner), last_cut_off(owner)}), 1);
 }
 
@@ -60,8 +60,9 @@ Micros Pledges::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent
 
 bool Pledges::note_date(const StreamId& id, OwnerId owner, Micros created_wall) {
   if (created_wall >= time_.wall()) dates_ahead_.add(id, clock_.now(), created_wall);
-  if (created_wall > group_.majority_wall())
-    owners_dates_ahead_.add(as_id(owner), clock_.now(), created_wall);
+  // Even one that has passed, since the time can fall back.
+  if (created_wall > owners_dates_.wall_of(as_id(owner), clock_.now()))
+    owners_dates_.set(as_id(owner), clock_.now(), created_wall);
   return group_.admit_date(created_wall);
 }
 
@@ -71,7 +72,6 @@ Micros Pledges::latest_date_of(const StreamId& id) const {
 
 Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall,
                                Micros lapses_wall) {
-  if (may_have_jumped(group_.time(), max_clock_skew_)) return 0;
   const Micros wall = std::max(group_.wall(), later_by(std::max(last_cut_off(owner), latest_date_wall), 1));
   denials_.add(id, clock_.now(), wall);
   load({id, wall, lapses_wall});

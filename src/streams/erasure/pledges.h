@@ -22,8 +22,9 @@ class Pledges {
     return latest_date_at_start_ != 0 && wall > latest_date_at_start_;
   }
 
-  // The owner's records here were created before this, as was any that a member out of reach made before it
-  // left.
+  // Whether this member's time may date a cut-off or a denial.
+  bool can_date() const;
+  // The owner's records here were created before this. If can_date(), so was any whose date it has heard.
   Micros cut_off_now(OwnerId owner) const;
   // A new record of the owner with this id must be dated no earlier, or it would be kept out.
   Micros earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const;
@@ -32,8 +33,8 @@ class Pledges {
   bool note_date(const StreamId& id, OwnerId owner, Micros created_wall);
   Micros latest_date_of(const StreamId& id) const;
 
-  // Keeps out untouched copies for long enough to store a denial. Returns the time before which it does, or
-  // 0. Tell nobody before the next commit is on disk.
+  // Keeps out untouched copies for long enough to store a denial. Returns the time before which it does.
+  // Needs can_date(). Tell nobody before the next commit is on disk.
   Micros promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall, Micros lapses_wall);
   // Only then may this member say that it has stored the denial, since it has voted for no copy meanwhile.
   bool still_keeps_out(const Erasure& denial) const;
@@ -65,7 +66,7 @@ class Pledges {
   std::map<StreamId, SavedPledge> saved_;
   std::set<std::pair<Micros, StreamId>> saved_by_lapse_;
   RecentWalls dates_ahead_;
-  RecentWalls owners_dates_ahead_;
+  RecentWalls owners_dates_;
   Micros latest_date_at_start_ = 0;
 };
 

@@ -8,7 +8,7 @@
 namespace moehub {
 
 // Bounds the dates of the requests that a member has let its peers save. After a restart the request may be
-// only on a peer that is away, and a 404 must still be dated past it.
+// only on a peer that is away, and a 404 or a cut-off must still be dated past it.
 class DateBound {
  public:
   // A date that is no further ahead needs no commit, since it has passed by about the next start.
@@ -20,7 +20,8 @@ class DateBound {
   void load(Micros stored) { earlier_ = stored; }
   // Every peer's records are here, so no earlier date needs to be remembered.
   void drop_earlier() { needs_earlier_ = false; }
-  void on_time_known(Micros wall) { first_wall_ = first_wall_.value_or(wall); }
+  // The first may have been a jump, and any later time is after the start too.
+  void on_time_known(Micros wall) { first_wall_ = std::min(first_wall_.value_or(wall), wall); }
 
   // For the dates of earlier boots. `wall` must be the group's known time.
   Micros earlier(Micros wall) const {

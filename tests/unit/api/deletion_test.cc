@@ -23,6 +23,7 @@ constexpr StreamId turn(GroupId group, uint64_t number) { return StreamId{0, num
 class Deleting : public testing::Test {
  protected:
   static constexpr StreamId kFirst = turn(0, 1);
+  static constexpr Micros kCoversBefore = 1000;
 
   ApiResult<Ids> run(FollowUps follow_ups) {
     std::optional<ApiResult<Ids>> outcome;
@@ -37,12 +38,13 @@ class Deleting : public testing::Test {
 
   ApiResult<EraseAnswer> carry_out(const Erase& order) {
     if (fails_(order)) return refuse(503, "unavailable", "down");
+    orders_.push_back(order);
     if (order.step == Step::kErase) {
       if (streams_.erase(order.id) == 0 && !erased_.contains(order.id)) return refuse(404, "not_found", "");
       erased_.insert(order.id);
-      return EraseAnswer{.erased = 1};
+      return EraseAnswer{.erased = 1, .covers_before_wall = kCoversBefore};
     }
-    EraseAnswer answer{.excusing = excuses_};
+    EraseAnswer answer{.excusing = excuses_, .valid_until_wall = std::ssize(orders_)};
     for (const auto& [id, sources] : std::map(streams_)) {
       if (id.group() != order.id.group()) continue;
       const bool follows = std::ranges::find_first_of(sources, order.sources) != sources.end();
@@ -63,6 +65,7 @@ class Deleting : public testing::Test {
 
   std::map<StreamId, Ids> streams_{{kFirst, {}}};
   std::set<StreamId> erased_;
+  std::vector<Erase> orders_;
   bool excuses_ = false;
   std::function<bool(const Erase&)> fails_ = [](const Erase&) { return false; };
 };
@@ -71,6 +74,22 @@ TEST_F(Deleting, NamesEveryGenerationAndErasesNothing) {
   add_old_chain();
   EXPECT_THAT(run(FollowUps::kRefuse).value(), ElementsAre(turn(0, 3), turn(0, 5), turn(1, 2), turn(1, 4)));
   EXPECT_EQ(streams_.size(), 5);
+}
+
+TEST_F(Deleting, NeverRenewsItsDates) {
+  for (const FollowUps follow_ups : {FollowUps::kRefuse, FollowUps::kErase, FollowUps::kKeep}) {
+    streams_ = {{kFirst, {}}};
+    orders_.clear();
+    ASSERT_THAT(run(follow_ups).value(), IsEmpty());
+    for (const Erase& order : orders_) {
+      if (order.step == Step::kErase || order.step == Step::kTakeTicket) {
+        EXPECT_EQ(order.valid_until_wall, 1);
+      }
+      if (order.step == Step::kEraseFollowUps) {
+        EXPECT_EQ(order.covers_before_wall, kCoversBefore);
+      }
+    }
+  }
 }
 
 TEST_F(Deleting, ThatFailsBeforeItOrdersTheErasureLeavesNoBar) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -24,7 +22,7 @@ class Erasing : public GroupFixture {
   EraseOutcome await(const std::function<void(EraseDone)>& begin) {
     std::optional<EraseOutcome> outcome;
     begin([&](EraseOutcome done) { outcome = done; });
-    EXPECT_TRUE(network_.run_until([&] { return outcome.has_value(); }));
+    EXPECT_TRUE(network_.run_until([&] { return outcome.has_value(); }, 70 * kSecond));
     return outcome.value_or(EraseOutcome{});
   }
 
@@ -246,7 +244,10 @@ class AnUnconfirmedOrder : public Erasing {
     network_.set_wall_skew(a_.node, 20 * kSecond);
     network_.isolate(c_.node);
     wait(5 * kSecond);
-    cut_off_ = erase_before(a_, 0, 0).cut_off_wall;
+    // As 0.14.0 gives it out: without waiting for it to pass.
+    cut_off_ = a_->wall();
+    a_->erase_before(0, 0, [](EraseOutcome) {});
+    wait(20 * kMillisecond);
   }
 
   Micros cut_off_ = 0;
@@ -386,11 +387,9 @@ TEST_F(AForgottenOrder, SparesALaterRequestAtTheWipedMemberThatNeverReadTheFastC
   EXPECT_TRUE(spares_a_request_at(a_));
 }
 
-// Expected to fail: journal/bugs/forgotten-cut-off-erases-a-later-request.md.
-TEST_F(AForgottenOrder, ShouldSpareALaterRequestThoughNobodyInReachHasReadTheFastClock) {
+TEST_F(AForgottenOrder, SparesALaterRequestThoughNobodyInReachHasReadTheFastClock) {
   miss_it_at_c(20 * kSecond);
-  const bool is_spared = spares_a_request_at(c_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_spared), "is_spared");
+  EXPECT_TRUE(spares_a_request_at(c_));
 }
 
 TEST_F(Erasing, ReachesARequestThatWasDatedAheadBesideAWipedDisk) {

@@ -28,9 +28,9 @@ class FollowUps : public GroupFixture {
   }
 
   std::optional<Ids> find(SimMember& member, const StreamId& source = kSource,
-                          const std::optional<DeleteTicket>& bar = {}, bool were_barred = false) {
+                          const std::optional<DeleteTicket>& bar = {}) {
     std::optional<std::optional<Ids>> found;
-    member->find_follow_ups({.sources = {source}, .were_barred = were_barred, .ticket = bar},
+    member->find_follow_ups({.sources = {source}, .ticket = bar},
                             [&](std::optional<Ids> ids) { found.emplace(std::move(ids)); });
     EXPECT_TRUE(network_.run_until([&] { return found.has_value(); }));
     return found.value_or(std::nullopt);
@@ -215,7 +215,6 @@ TEST_F(FollowUps, ThatABarHasKeptOutAreErasedThoughAMemberWithTheBarDies) {
   EXPECT_THAT(find(c_, kSource, bar_of(kSource)), Optional(IsEmpty()));
   b_.crash();
   a_.muted.clear();
-  ASSERT_THAT(find(c_, kSource, {}, /*were_barred=*/true), Optional(IsEmpty()));
   erase_follow_ups(c_);
   b_.start();
   expect_on_no_disk(kId);

@@ -123,6 +123,77 @@ INSTANTIATE_TEST_SUITE_P(SecondLives, RetriesAroundALapse,
                          testing::Combine(testing::Bool(), testing::Values(1, 3),
                                           testing::Values(-100 * kMillisecond, 0, 100 * kMillisecond)));
 
+// Both dates of a DELETE are fixed before the key is free, however late its orders are carried out.
+class LateOrders : public SecondLives, public testing::WithParamInterface<Micros> {
+ protected:
+  EraseOutcome await(const std::function<void(EraseDone)>& begin) {
+    std::optional<EraseOutcome> outcome;
+    begin([&](EraseOutcome given) { outcome = given; });
+    EXPECT_TRUE(network_.run_until([&] { return outcome.has_value(); }));
+    return outcome.value_or(EraseOutcome{});
+  }
+
+  // Each step may be the last before the key's second stream. That comes as soon as it can.
+  void begin_second_life() {
+    const auto is_acknowledged = [this] { return a_.replica().view(kId).has_value(); };
+    const Micros began = network_.now();
+    while (a_->is_gone(kId, 0) || a_->holds(kId)) wait(10 * kMillisecond);
+    send(a_, kId);
+    ASSERT_TRUE(network_.run_until(is_acknowledged));
+    ASSERT_GT(network_.now(), began + kRetention / 2);
+    a_->close(kId);
+    acknowledge(kFollowUp, {kId});
+  }
+
+  void expect_second_life_kept() {
+    wait(5 * kSecond);
+    for (const auto& member : members_) {
+      for (const StreamId& id : {kId, kFollowUp}) EXPECT_EQ(open(*member, id), std::nullopt) << id.low;
+    }
+  }
+};
+
+TEST_P(LateOrders, ToEraseFollowUpsSpareTheSecondStreams) {
+  acknowledge(kId);
+  wait(GetParam());
+  const Micros bound = await([&](EraseDone done) { c_->erase(0, kId, std::move(done)); }).covers_before_wall;
+  begin_second_life();
+  const EraseOutcome late =
+      await([&](EraseDone done) { c_->erase_follow_ups(0, {kId}, std::move(done), bound); });
+  EXPECT_TRUE(late.limit);
+  expect_second_life_kept();
+}
+
+TEST_P(LateOrders, ToEraseTheStreamSpareTheSecondOne) {
+  acknowledge(kId);
+  wait(GetParam());
+  const Micros valid_until = c_->end_of_validity_for(kId);
+  delete_alone(kId);
+  begin_second_life();
+  EXPECT_FALSE(await([&](EraseDone done) { c_->erase(0, kId, std::move(done), valid_until); }).saved);
+  expect_second_life_kept();
+}
+
+TEST_P(LateOrders, ThatASuspensionInterruptsSpareTheSecondStreams) {
+  network_.set_delay({.least = 10 * kMillisecond});
+  acknowledge(kId);
+  wait(GetParam());
+  const Micros bound = await([&](EraseDone done) { c_->erase(0, kId, std::move(done)); }).covers_before_wall;
+  c_->erase(0, kId, [](EraseOutcome) {}, c_->end_of_validity_for(kId));
+  c_->erase_follow_ups(0, {kId}, [](EraseOutcome) {}, bound);
+  wait(15 * kMillisecond);
+  network_.suspend(c_.node);
+  wait(kSecond);
+  delete_alone(kId);
+  wait();
+  begin_second_life();
+  network_.resume(c_.node);
+  network_.set_wall_error(c_.node, 0);
+  expect_second_life_kept();
+}
+
+INSTANTIATE_TEST_SUITE_P(SecondLives, LateOrders, testing::Values(0, kSecond, 20 * kSecond));
+
 TEST_F(SecondLives, KeepTheirFollowUpsWhenAMemberReturnsWithTheFirstOnesErasure) {
   follow_the_second_stream_without_c();
   start_c_while_nobody_knows_the_time();
