@@ -32,12 +32,13 @@ ApiResult<> ApiServer::convert_text(Call& call) {
   const auto request = std::make_shared<HttpRequest>(std::move(call.request));
   const auto convert_at = [this, reading, request](Micros wall) {
     const size_t bytes = request->body.size();
+    const bool may_be_costly = may_have_schema(request->body);
     offload(
         reading.exchange, reading.caller->owner(), bytes,
         [front = front_, body = std::move(request->body), wall] {
           return (front->parser().*convert)(body, wall);
         },
-        [this, reading](std::string body) { readers_.respond(reading, {.body = std::move(body)}); });
+        [this, reading](std::string body) { readers_.respond(reading, {.body = std::move(body)}); }, may_be_costly);
   };
   within_limits(reading, {}, 1, [=, this](const auto&) { readers_.with_time(reading, convert_at); });
   return {};

@@ -294,7 +294,9 @@ Parsed<ChatPrompt> encode_chat(const Chat& chat, const json& body, const Tokeniz
   if (!tokens) return tl::unexpected(tokens.error());
   std::optional<AnswerFormat> format = format_of_answer(chat, *asked, rendered->pieces, tokenizer);
   return refuse_outdated_chat(chat, *asked, *tokens, tokenizer, limits)
-      .and_then([&] {
+      .and_then([&]() -> Parsed<Bytes> {
+        // No answer can follow it.
+        if (tokens->size() > limits.context_limit) return Bytes();
         return answer_grammar(asked->demands, format.value_or(AnswerFormat()), tokenizer, limits,
                               chat.grammars);
       })

@@ -156,6 +156,15 @@ Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& token
   return refuse_field("prompt", "invalid_type", "must be a string or a list of token ids");
 }
 
+bool may_force_a_call(std::string_view body) {
+  constexpr std::string_view kField = R"("tool_choice")";
+  for (size_t at = jinja::find_text(body, kField); at != body.npos; at = jinja::find_text(body, kField)) {
+    body.remove_prefix(std::min(body.find_first_not_of(": \t\r\n", at + kField.size()), body.size()));
+    if (!body.starts_with(R"("auto")") && !body.starts_with(R"("none")")) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool limits_answer(const json& body) {
@@ -241,10 +250,10 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
 }
 
 bool may_have_schema(std::string_view body) {
-  // The last three are for a key that is spelt with escapes.
-  constexpr std::string_view kSigns[] = {R"("schema")", R"("strict")", R"("$ref")",
-                                         R"(\u0024)",   R"(\u006)",    R"(\u007)"};
-  return std::ranges::any_of(
+  // The last four are for a word that is spelt with escapes.
+  constexpr std::string_view kSigns[] = {R"("schema")", R"("strict")", R"("$ref")", R"("json_object")",
+                                         R"(\u0024)",   R"(\u005)",    R"(\u006)",  R"(\u007)"};
+  return may_force_a_call(body) || std::ranges::any_of(
       kSigns, [&](std::string_view sign) { return jinja::find_text(body, sign) != body.npos; });
 }
 

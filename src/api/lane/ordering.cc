@@ -33,19 +33,7 @@ void add_what_the_body_lacks(Order& order, const KeyHolder& holder, const HttpRe
   }
 }
 
-// No wait would help.
-ApiResult<> check_against_limits(const Order& order, const KeyHolder& holder) {
-  for (const auto& [limit, of_what] : {std::pair{holder.max_streams, "streams open at once"},
-                                       {holder.requests_per_minute, "prompts a minute"}}) {
-    if (limit == 0 || order.choices.size() <= limit) continue;
-    const char* field = order.choices_per_prompt > limit ? "n" : "prompt";
-    return refuse(400, "invalid_value",
-                  fmt::format("`{}` makes {} choices in all, but this key may have {} {}", field,
-                              order.choices.size(), limit, of_what),
-                  field);
-  }
-  return {};
-}
+ChoiceLimits limits_of(const KeyHolder& holder) { return {holder.max_streams, holder.requests_per_minute}; }
 
 ApiResult<size_t> bytes_to_hold(const Order& order, const HttpRequest& posted) {
   size_t total = posted.body.size();
@@ -129,15 +117,21 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
     const Reading& reading = ordering->reading;
     const std::shared_ptr<const Catalogue> models = front_->models();
     ordering->catalogue = models->digest();
+    // One that has been let in may hold slots, and is checked where it gives them back.
+    const ChoiceLimits limits = ordering->room ? ChoiceLimits() : limits_of(reading.caller->holder());
     // The work must not own the exchange, which only the lane may destroy. `then` outlives it, and keeps
     // `ordering`.
     offload(
         reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
-        [&given = *ordering, parser = BodyParser(models), owner = reading.caller->owner(), wall] {
+        [&given = *ordering, parser = BodyParser(models), owner = reading.caller->owner(), wall, limits] {
           if (given.only_counts) return parser.input_to_count(given.request, wall, given.recalled);
-          return parser.order(given.shape, given.request, owner, wall, given.recalled, given.precedent);
+          return parser.order(given.shape, given.request, owner, wall, given.recalled, given.precedent, limits);
         },
         [this, ordering](Order order) {
+          if (order.over_limits) {
+            readers_.limits().give_back(ordering->reading.caller, ordering->reading.key, 1);
+            return front_->send_error(*ordering->reading.exchange, *order.over_limits);
+          }
           ordering->mentions = std::move(order.mentions);
           if (!ordering->mentions.empty()) return recall_next(ordering);
           if (ordering->only_counts) {
@@ -225,7 +219,8 @@ ApiResult<> ApiServer::Ordering::take_limits_and_submit(Order order) {
     readers.limits().give_back(reading.caller, reading.key, counted_prompts);
   }
   counted_prompts = order.choices.size();
-  if (auto fits = check_against_limits(order, reading.caller->holder()); !fits) return fits;
+  const ChoiceCount count{order.choices.size() / order.choices_per_prompt, order.choices_per_prompt};
+  if (auto fits = limits_of(reading.caller->holder()).check(count); !fits) return fits;
   const Precedence precedence = order.choices.at(0).request.precedence;
   const auto take = [&](size_t bytes) { return take_room(bytes, precedence.flex); };
   if (auto taken = bytes_to_hold(order, request).and_then(take); !taken) return taken;

@@ -6,11 +6,11 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "api/shapes/choices.h"
 #include "api/shapes/earlier_releases.h"
 #include "api/shapes/naming.h"
 #include "api/shapes/unsupported.h"
 #include "base/answer_layout.h"
+#include "base/tagged.h"
 #include "model/answer_lines.h"
 #include "text/request_check.h"
 
@@ -134,7 +134,13 @@ bool id_needs_digest(const Order& order, const json& body, const Recalled& recal
 }
 
 // Each choice saves its own copy.
-constexpr size_t kMaxGrammarBytesOfAllChoices = 3 * kMaxRequestBytes;
+constexpr size_t kMaxSchemaBytesOfAllChoices = 3 * kMaxRequestBytes;
+
+size_t bytes_from_schemas(const ParsedBody& parsed) {
+  size_t bytes = parsed.generation.extras ? parsed.generation.extras->grammar.size() : 0;
+  if (parsed.presentation.format) bytes += tagged::encode(*parsed.presentation.format).size();
+  return bytes;
+}
 
 struct Posted {
   Shape shape;
@@ -158,7 +164,7 @@ ApiResult<Order> order_of(json body, const Posted& posted, const Served& served)
   }
   Order order{.choices_per_prompt = choices->per_prompt};
   uint64_t score_words = 0;
-  size_t grammar_bytes = 0;
+  size_t schema_bytes = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
     if (!choices->prompts.empty()) body["prompt"] = std::move(choices->prompts[i]);
     Parsed<ParsedBody> parsed = parse_body(shape, body, served, recalled);
@@ -171,9 +177,8 @@ ApiResult<Order> order_of(json body, const Posted& posted, const Served& served)
           "`logprobs` covers too many tokens in all choices together; lower `max_tokens` or send fewer",
           "logprobs");
     }
-    if (const auto& extras = parsed->generation.extras)
-      grammar_bytes += choices->per_prompt * extras->grammar.size();
-    if (grammar_bytes > kMaxGrammarBytesOfAllChoices)
+    schema_bytes += choices->per_prompt * bytes_from_schemas(*parsed);
+    if (schema_bytes > kMaxSchemaBytesOfAllChoices)
       return refuse(400, "invalid_value", "`n` and the prompts make too many choices for so large a schema",
                     "n");
     Submission first{.request = {std::move(parsed->generation), owner, model.folder.fingerprint},
@@ -278,10 +283,27 @@ auto with_body_and_model(const std::string& text, const Catalogue& models, const
 
 }  // namespace
 
+// No wait would help.
+ApiResult<> ChoiceLimits::check(ChoiceCount count) const {
+  for (const auto& [limit, of_what] :
+       {std::pair{streams, "streams open at once"}, {prompts_per_minute, "prompts a minute"}}) {
+    if (limit == 0 || count.in_all() <= limit) continue;
+    const char* field = count.per_prompt > limit ? "n" : "prompt";
+    return refuse(400, "invalid_value",
+                  fmt::format("`{}` makes {} choices in all, but this key may have {} {}", field, count.in_all(),
+                              limit, of_what),
+                  field);
+  }
+  return {};
+}
+
 ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                                   const Recalled& recalled, const Precedent& precedent) const {
+                                   const Recalled& recalled, const Precedent& precedent, const ChoiceLimits& limits) const {
   Parsed<json> body = parse_request_body(request.body);
   if (!body) return tl::unexpected(bad_request(body.error()));
+  // Such a request is not counted against its key's rate, so it must cost little.
+  if (ApiResult<> fits = limits.check(count_choices(*body, shape).value_or(ChoiceCount())); !fits)
+    return Order{.over_limits = std::move(fits.error())};
   const std::string_view key = request.header("idempotency-key");
   const uint64_t schemas_digest = key.empty() ? 0 : digest_of_schemas(*body, request.body);
   const uint64_t digest = key.empty() ? 0 : digest_of_attempt(owner, key, shape, *body);

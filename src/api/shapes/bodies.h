@@ -8,6 +8,7 @@
 #include "api/catalogue.h"
 #include "api/http/error.h"
 #include "api/shapes/attempt.h"
+#include "api/shapes/choices.h"
 #include "api/shapes/conversation.h"
 #include "api/shapes/generations.h"
 #include "api/shapes/presentation.h"
@@ -38,6 +39,15 @@ struct Order {
   std::optional<ApiError> cannot_begin;  // so its choices only join
   // If there are any, nothing else is set: read those streams, and parse again with what they stand for.
   std::vector<Mention> mentions;
+  std::optional<ApiError> over_limits;  // of its key. Then too nothing else is set
+};
+
+// The most choices that a key may ask for at once. 0 is no limit.
+struct ChoiceLimits {
+  size_t streams = 0;
+  size_t prompts_per_minute = 0;
+
+  ApiResult<> check(ChoiceCount count) const;
 };
 
 class BodyParser {
@@ -48,7 +58,7 @@ class BodyParser {
   // With a key, what this model refuses is in `cannot_begin`, since another may have taken an earlier
   // attempt.
   ApiResult<Order> order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                         const Recalled& recalled, const Precedent& precedent = {}) const;
+                         const Recalled& recalled, const Precedent& precedent, const ChoiceLimits& limits) const;
 
   // The same for /v1/responses/input_tokens: one choice, which has only a prompt.
   ApiResult<Order> input_to_count(const HttpRequest& request, Micros wall, const Recalled& recalled) const;

@@ -8,28 +8,33 @@ namespace moehub {
 
 using nlohmann::json;
 
-Parsed<Choices> take_choices(json& body, Shape shape) {
-  Choices choices;
-  if (shape == Shape::kResponse) return choices;
+Parsed<ChoiceCount> count_choices(const json& body, Shape shape) {
+  if (shape == Shape::kResponse) return ChoiceCount();
   const Parsed<int64_t> n = parse_integer(body, "n", /*least=*/1, /*if_absent=*/1);
   if (!n) return tl::unexpected(n.error());
-  choices.per_prompt = *n;
-  body.erase("n");
-  if (body.value("best_of", json()) == *n) body.erase("best_of");
-
   const json* list = shape == Shape::kCompletion ? find_field(body, "prompt") : nullptr;
   const bool batch = list != nullptr && list->is_array() && list->size() > 1 && !list->front().is_number();
-  const size_t prompts = batch ? list->size() : 1;
-  if (choices.per_prompt > kMaxChoices / prompts) {
-    return refuse_field(prompts > kMaxChoices ? "prompt" : "n", "invalid_value",
+  const ChoiceCount count{batch ? list->size() : 1, static_cast<size_t>(*n)};
+  if (count.per_prompt > kMaxChoices / count.prompts) {
+    return refuse_field(count.prompts > kMaxChoices ? "prompt" : "n", "invalid_value",
                         fmt::format("makes more than {} choices in all", kMaxChoices));
   }
-  if (prompts * choices.per_prompt > 1 && body.value("background", json()) == true) {
+  if (count.in_all() > 1 && body.value("background", json()) == true) {
     return refuse_field("background", "unsupported_parameter", "is only for a request with one choice");
   }
-  for (size_t i = 0; batch && i < prompts; ++i)
-    choices.prompts.push_back(json::array({std::move(body["prompt"][i])}));
-  return choices;
+  return count;
+}
+
+Parsed<Choices> take_choices(json& body, Shape shape) {
+  if (shape == Shape::kResponse) return Choices();
+  return count_choices(body, shape).map([&](ChoiceCount count) {
+    Choices choices{.per_prompt = count.per_prompt};
+    body.erase("n");
+    if (body.value("best_of", json()) == count.per_prompt) body.erase("best_of");
+    for (size_t i = 0; count.prompts > 1 && i < count.prompts; ++i)
+      choices.prompts.push_back(json::array({std::move(body["prompt"][i])}));
+    return choices;
+  });
 }
 
 }  // namespace moehub

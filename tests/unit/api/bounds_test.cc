@@ -614,6 +614,9 @@ TEST_F(ApiBounds, AListPastAKeysLimitIsRefusedForGoodAndNoRefusedListIsCharged) 
   EXPECT_EQ(ask_for(few_streams, 9)->json()["error"]["param"], "prompt");
   EXPECT_EQ(ask_for(few_streams, 1, 9)->json()["error"]["param"], "n");
   EXPECT_EQ(ask_for(slow, 11)->response.status, 400);
+  // Nothing else of it is read.
+  const nlohmann::json costly{{"prompt", "Hi"}, {"n", 11}, {"response_format", "of no type"}};
+  EXPECT_EQ(call("POST", "/v1/completions", costly, slow)->json()["error"]["param"], "n");
   ask_for(slow, 1);
   const ClientPtr early = ask_for(slow, 10);
   ASSERT_EQ(early->response.status, 429);

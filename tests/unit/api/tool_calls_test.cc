@@ -455,6 +455,13 @@ TEST(CustomInput, LosesNothingOfWhatDoesNotFit) {
   EXPECT_EQ(CustomInput().read(R"({"input": "a", "b": 1})"), R"(a", "b": 1})");
 }
 
+TEST_F(ToolCallsTest, APromptThatIsTooLongIsRefusedBeforeItsSchemaIsTranslated) {
+  json body = json::parse(R"({"text": {"format": {"type": "json_schema", "schema": {"not": {}}}}})");
+  EXPECT_EQ(ask("responses", body)->json()["error"]["code"], "invalid_value");
+  body["input"] = std::string(find_preset("tiny").value().context_limit + 1, 'a');
+  EXPECT_EQ(ask("responses", body)->json()["error"]["code"], "context_length_exceeded");
+}
+
 TEST_F(ToolCallsTest, RefusesWhatItCannotEnforce) {
   const std::pair<const char*, const char*> cases[] = {
       {R"({"tool_choice": "required", "tools": []})", "tool_choice"},

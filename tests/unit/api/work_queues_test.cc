@@ -43,6 +43,13 @@ TEST_F(SchemaJobs, AreToldFromPlainOnesHoweverTheyAreSpelt) {
                   std::make_shared<FakeClient>());
     EXPECT_EQ(may_have_schema, key != "prompt") << key;
   }
+  for (const char* route : {"/v1/responses", "/v1/responses/input_tokens", "/tokenize"}) {
+    for (const std::string field : {R"("tool_choice" : "auto")", R"("tool_choice": "required")",
+                                    R"("tool\u005fchoice": {})", R"("type": "json_object")"}) {
+      server.handle({"POST", route, "", {}, "{" + field + "}"}, std::make_shared<FakeClient>());
+      EXPECT_EQ(may_have_schema, !field.ends_with(R"("auto")")) << route << field;
+    }
+  }
 }
 
 }  // namespace
