@@ -38,7 +38,8 @@ ApiResult<> ApiServer::convert_text(Call& call) {
         [front = front_, body = std::move(request->body), wall] {
           return (front->parser().*convert)(body, wall);
         },
-        [this, reading](std::string body) { readers_.respond(reading, {.body = std::move(body)}); }, may_be_costly);
+        [this, reading](std::string body) { readers_.respond(reading, {.body = std::move(body)}); },
+        may_be_costly);
   };
   within_limits(reading, {}, 1, [=, this](const auto&) { readers_.with_time(reading, convert_at); });
   return {};

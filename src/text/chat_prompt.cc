@@ -193,7 +193,7 @@ Parsed<ChatTemplate::Rendered> render(const Chat& chat, const Asked& asked, cons
   std::vector<Turn> turns = chat.turns;
   const bool goes_on = asked.ending == Ending::kTurnGoesOn;
   if (goes_on) turns.back().content += kGoesOn;
-  return template_messages(std::move(turns), chat.field, asked.format, chat_template->reads("tool_calls"))
+  return template_messages(std::move(turns), asked.format, chat_template->reads("tool_calls"))
       .and_then([&](const Value& messages) {
         Fields variables = asked.variables;
         set_in(variables, "messages", messages);

@@ -28,10 +28,11 @@ std::vector<std::string> efforts_of(const ChatTemplate* chat, const ChatFormat& 
   const bool has_levels = reads("reasoning_effort");
   std::vector<std::string> efforts;
   if (reads("enable_thinking") || (!format.reasons && !has_levels)) efforts.emplace_back("none");
-  for (const std::string level : {"minimal", "low", "medium", "high", "xhigh"}) {
+  for (const std::string level : {"minimal", "low", "medium", "high", "xhigh", "max"}) {
     // Harmony's template prints any word, but the model knows three.
-    const bool is_known =
-        format.calls == CallSyntax::kHarmony ? level != "minimal" && level != "xhigh" : reads(level);
+    const bool is_known = format.calls == CallSyntax::kHarmony
+                              ? level == "low" || level == "medium" || level == "high"
+                              : reads(level);
     if (has_levels ? is_known : format.reasons && level == "medium") efforts.push_back(level);
   }
   return efforts;

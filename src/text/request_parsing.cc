@@ -83,11 +83,13 @@ std::string_view name_of_limit(const json& body, std::string_view own) {
 }
 
 Parsed<uint32_t> parse_max_tokens(const json& body, size_t prompt_tokens, const TokenLimits& limits,
-                                  const FieldNames& names, bool prompt_only) {
+                                  const FieldNames& names, const Extras& extras) {
   const int64_t room = int64_t{limits.context_limit} - static_cast<int64_t>(prompt_tokens);
-  const auto asked =
-      prompt_only ? Parsed<int64_t>(0)
-                  : parse_integer(body, names.max_tokens, 1, std::clamp<int64_t>(room, 1, kDefaultMaxTokens));
+  // An answer has room for only so many scores.
+  const uint32_t usual = extras.top_logprobs ? kDefaultMaxTokens : names.default_max_tokens;
+  const auto asked = extras.prompt_only
+                         ? Parsed<int64_t>(0)
+                         : parse_integer(body, names.max_tokens, 1, std::clamp<int64_t>(room, 1, usual));
   if (!asked) return tl::unexpected(asked.error());
   // For a prompt alone one token is drawn, but it is never fed, and so needs no room.
   if (*asked <= room) return std::max<int64_t>(*asked, 1);
@@ -229,7 +231,7 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
   Extras& extras = settings->extras;
   if (const auto scoring = parse_scoring(body, names, limits.vocabulary, extras); !scoring)
     return tl::unexpected(scoring.error());
-  const auto max_tokens = parse_max_tokens(body, prompt.size(), limits, names, extras.prompt_only);
+  const auto max_tokens = parse_max_tokens(body, prompt.size(), limits, names, extras);
   if (!max_tokens) return tl::unexpected(max_tokens.error());
   const auto ignore_eos = parse_flag(body, "ignore_eos");
   if (!ignore_eos) return tl::unexpected(ignore_eos.error());
@@ -253,8 +255,9 @@ bool may_have_schema(std::string_view body) {
   // The last four are for a word that is spelt with escapes.
   constexpr std::string_view kSigns[] = {R"("schema")", R"("strict")", R"("$ref")", R"("json_object")",
                                          R"(\u0024)",   R"(\u005)",    R"(\u006)",  R"(\u007)"};
-  return may_force_a_call(body) || std::ranges::any_of(
-      kSigns, [&](std::string_view sign) { return jinja::find_text(body, sign) != body.npos; });
+  return may_force_a_call(body) || std::ranges::any_of(kSigns, [&](std::string_view sign) {
+           return jinja::find_text(body, sign) != body.npos;
+         });
 }
 
 Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,

@@ -21,6 +21,8 @@ namespace moehub {
 
 // The answer's cap when the request names none, or less if the context leaves less.
 constexpr uint32_t kDefaultMaxTokens = 4096;
+// The same for a response that may reason or call tools, since Codex CLI can name none.
+constexpr uint32_t kAgentsDefaultMaxTokens = 32768;
 constexpr size_t kMaxStopStrings = 16;
 constexpr size_t kMaxStopBytes = 256;
 constexpr uint32_t kMaxTopLogprobs = 20;
@@ -47,11 +49,12 @@ struct ParsedGeneration {
 // Whether it has `max_tokens`, under any of its names.
 bool limits_answer(const nlohmann::json& body);
 
-// What an API calls these fields.
+// What an API calls these fields, and how it takes them.
 struct FieldNames {
   std::string_view prompt = "prompt";
   std::string_view max_tokens = "max_tokens";
   bool has_echo = false;
+  uint32_t default_max_tokens = kDefaultMaxTokens;
 };
 
 // What a prompt's template and schemas say about its answer.

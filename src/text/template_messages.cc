@@ -65,31 +65,25 @@ Value message_of(Turn turn, const ChatFormat& format, bool template_reads_calls)
   return message;
 }
 
-// Its template shows a system message only if it is the first.
-Parsed<> fit_to_harmony(std::vector<Turn>& turns, std::string_view field) {
-  const auto is_system = [](const Turn& turn) { return turn.role == "system"; };
-  const auto rest = std::ranges::find_if_not(turns, is_system);
-  if (std::any_of(rest, turns.end(), is_system))
-    return refuse_field(field, "unsupported_parameter",
-                        "may have system messages only at its start, with this model");
-  if (rest == turns.begin()) return {};
+void join_system_messages(std::vector<Turn>& turns) {
+  const auto rest =
+      std::ranges::stable_partition(turns, [](const Turn& turn) { return turn.role == "system"; }).begin();
+  if (rest == turns.begin()) return;
   std::for_each(turns.begin() + 1, rest,
                 [&](const Turn& turn) { turns[0].content += "\n\n" + turn.content; });
   turns.erase(turns.begin() + 1, rest);
-  return {};
 }
 
 }  // namespace
 
-Parsed<Value> template_messages(std::vector<Turn> turns, std::string_view field, const ChatFormat& format,
+Parsed<Value> template_messages(std::vector<Turn> turns, const ChatFormat& format,
                                 bool template_reads_calls) {
   const bool is_harmony = format.calls == CallSyntax::kHarmony;
-  return (is_harmony ? fit_to_harmony(turns, field) : Parsed<>())
-      .and_then([&] {
-        // Harmony's template shows only a turn's first call, and names a result after the latest.
-        return with_results_placed(std::move(turns),
-                                   is_harmony ? ResultPlace::kAfterItsCall : ResultPlace::kInOrderOfCalls);
-      })
+  // Harmony's template shows a system message only if it is the first.
+  if (is_harmony) join_system_messages(turns);
+  // It also shows only a turn's first call, and names a result after the latest.
+  return with_results_placed(std::move(turns),
+                             is_harmony ? ResultPlace::kAfterItsCall : ResultPlace::kInOrderOfCalls)
       .map([&](std::vector<Turn> placed) {
         std::vector<Value> messages;
         messages.reserve(placed.size());

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <string_view>
 #include <vector>
 
 #include "text/chat_format.h"
@@ -9,8 +8,8 @@
 
 namespace moehub {
 
-// A template's `messages`. Refuses, under the name `field`, what a template of this kind would silently drop.
-Parsed<jinja::Value> template_messages(std::vector<Turn> turns, std::string_view field,
-                                       const ChatFormat& format, bool template_reads_calls);
+// A template's `messages`, in a form of which a template of this kind drops nothing.
+Parsed<jinja::Value> template_messages(std::vector<Turn> turns, const ChatFormat& format,
+                                       bool template_reads_calls);
 
 }  // namespace moehub

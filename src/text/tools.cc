@@ -67,7 +67,8 @@ Value schema_for_harmony(const Value& schema, int depth = 0) {
 // OpenAI's servers run these themselves. Agents list them unasked, and a model does without them.
 bool is_hosted(const Value& tool) {
   return std::ranges::any_of(
-      std::array{"web_search", "web_search_preview", "file_search", "code_interpreter", "image_generation"},
+      std::array{"web_search", "web_search_2025_08_26", "web_search_preview", "web_search_preview_2025_03_11",
+                 "file_search", "code_interpreter", "image_generation"},
       [&](const char* type) { return are_equal(tool.field("type"), type); });
 }
 
@@ -188,7 +189,8 @@ class ToolReader {
   Parsed<> add_shown(const Value& function, const std::string& place, const ToolForm& form) {
     return add_function(function, place, syntax_, tools_).and_then([&]() -> Parsed<> {
       const std::string& name = tools_.demands.tools.back().name;
-      if (forms_.try_emplace(name, form).first->second == form) return {};
+      const auto [earlier, is_new] = forms_.try_emplace(name, form);
+      if (is_new || (form == ToolForm() && earlier->second == form)) return {};
       return refuse_field(place + ".name", "invalid_value",
                           fmt::format("and an earlier tool would both be shown to the model as {}", name));
     });
@@ -212,13 +214,15 @@ Parsed<> apply_choice(const json& choice, Tools& tools) {
     const json type = name != nullptr ? choice.value("type", json()) : json();
     if (type != "function" && type != "custom")
       return refuse_field("tool_choice", "unsupported_parameter", "must be none, auto, required or one tool");
-    // A choice names no namespace, so it allows the tools of that name in all of them.
     std::map<std::string_view, ToolForm> forms;
     for (const auto& [shown_name, form] : tools.formed) forms.emplace(shown_name, form);
     std::erase_if(demands.tools, [&](const Demands::Tool& tool) {
       const ToolForm form = forms.contains(tool.name) ? forms.at(tool.name) : ToolForm();
       return *name != form.own_name(tool.name) || form.is_custom != (type == "custom");
     });
+    // A choice names no namespace. So it means the tool that is in none, or else those in all of them.
+    const auto is_in_a_space = [&](const Demands::Tool& tool) { return *name != tool.name; };
+    if (!std::ranges::all_of(demands.tools, is_in_a_space)) std::erase_if(demands.tools, is_in_a_space);
     demands.allows_several_calls = false;
   }
   if (demands.tools.empty())

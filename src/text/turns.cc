@@ -13,6 +13,9 @@ namespace {
 
 using nlohmann::json;
 
+// The model chose the tool, and an agent sends its result again with every later request.
+constexpr std::string_view kForPictureInResult = "[A picture was left out, since you can read only text.]";
+
 // Reads one object's fields, and keeps the first complaint.
 class FieldReader {
  public:
@@ -36,8 +39,9 @@ class FieldReader {
     return text(field).value_or("");
   }
 
-  // A string, or a list of parts.
-  std::string content(std::string_view field, std::string_view between_parts) {
+  // A string, or a list of parts. A picture is refused unless there is a text to stand `for_picture`.
+  std::string content(std::string_view field, std::string_view between_parts,
+                      std::string_view for_picture = {}) {
     const json* parts = find_field(object_, field);
     if (parts == nullptr || parts->is_string()) return required_text(field);
     if (!parts->is_array()) refuse(field, "invalid_type", "must be a string or a list of parts");
@@ -46,13 +50,15 @@ class FieldReader {
       static const json kTypes{"text", "input_text", "output_text", "reasoning_text", "summary_text"};
       const json* type = find_field(part, "type");
       const json* words = find_field(part, "text");
-      if (type == nullptr || std::find(kTypes.begin(), kTypes.end(), *type) == kTypes.end()) {
+      const std::string_view separator = &part != &parts->front() ? between_parts : "";
+      if (type != nullptr && *type == "input_image" && !for_picture.empty()) {
+        whole.append(separator).append(for_picture);
+      } else if (type == nullptr || std::find(kTypes.begin(), kTypes.end(), *type) == kTypes.end()) {
         refuse(field, "unsupported_parameter", "may have only text parts");
       } else if (words == nullptr || !words->is_string()) {
         refuse(field, "invalid_type", "has a part whose `text` is not a string");
       } else {
-        whole.append(&part != &parts->front() ? between_parts : "")
-            .append(words->get_ref<const std::string&>());
+        whole.append(separator).append(words->get_ref<const std::string&>());
       }
     }
     return whole;
@@ -158,7 +164,7 @@ Parsed<Turn> parse_input_item(const json& item, const std::string& place, std::s
                            form}};
   } else if (type == "function_call_output" || type == "custom_tool_call_output") {
     turn = {"tool",
-            fields.content("output", between_parts),
+            fields.content("output", between_parts, kForPictureInResult),
             {.answered_call = fields.required_text("call_id"),
              .answers_custom_call = type == "custom_tool_call_output"},
             place + ".call_id"};

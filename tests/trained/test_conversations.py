@@ -332,8 +332,6 @@ def test_a_short_follow_up_of_a_truncated_response_needs_no_truncation(node, res
 
 
 def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, model, respond):
-    has_rules = model.family != "gptoss"  # That takes system messages only at the start.
-
     def texts_in(response):
         listed = node.get(f"/v1/responses/{response['id']}/input_items?limit=100").json()["data"]
         return response["usage"]["input_tokens"], [item["content"][0]["text"] for item in listed]
@@ -341,13 +339,13 @@ def test_a_truncated_chain_gives_the_prompts_of_its_whole_conversation(node, mod
     dice = random.Random(1)
     turns, new, previous = [], [said("system", "Be brief.")], None
     for number in range(25):
-        if number > 0 and has_rules:
+        if number > 0:
             new.append(said("developer", f"Rule {number}."))
         new.append(said("user", f"{number} " + "a" * dice.randint(1, 700)))
         asked = {"tools": [], "truncation": "auto", "max_tokens": dice.choice([5, 1000, 2000, 3000])}
         chained = respond("Yes.", input=new, previous_response_id=previous, **asked)
         assert texts_in(chained) == texts_in(respond("Yes.", input=turns + new, **asked))
-        assert (f"Rule {number}." in texts_in(chained)[1]) == (number > 0 and has_rules)
+        assert (f"Rule {number}." in texts_in(chained)[1]) == (number > 0)
         turns, new, previous = [*turns, *new, said("assistant", "Yes.")], [], chained["id"]
 
 

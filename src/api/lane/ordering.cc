@@ -125,7 +125,8 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
         reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
         [&given = *ordering, parser = BodyParser(models), owner = reading.caller->owner(), wall, limits] {
           if (given.only_counts) return parser.input_to_count(given.request, wall, given.recalled);
-          return parser.order(given.shape, given.request, owner, wall, given.recalled, given.precedent, limits);
+          return parser.order(given.shape, given.request, owner, wall, given.recalled, given.precedent,
+                              limits);
         },
         [this, ordering](Order order) {
           if (order.over_limits) {

@@ -231,6 +231,7 @@ ApiResult<> name_as_released(Order& order, const json& body, const Posted& poste
     choice.unmarked = {.key_seconds = key_seconds, .model_fingerprint = posted.model.folder.fingerprint};
   }
   served.answer_room = kEarlierAnswerRoom;
+  served.agents_max_tokens = kDefaultMaxTokens;
   for (json& earlier_body : earlier_bodies) {
     const ApiResult<Order> earlier = order_of(std::move(earlier_body), posted, served);
     for (size_t i = 0; earlier && i < std::min(earlier->choices.size(), order.choices.size()); ++i)
@@ -290,15 +291,16 @@ ApiResult<> ChoiceLimits::check(ChoiceCount count) const {
     if (limit == 0 || count.in_all() <= limit) continue;
     const char* field = count.per_prompt > limit ? "n" : "prompt";
     return refuse(400, "invalid_value",
-                  fmt::format("`{}` makes {} choices in all, but this key may have {} {}", field, count.in_all(),
-                              limit, of_what),
+                  fmt::format("`{}` makes {} choices in all, but this key may have {} {}", field,
+                              count.in_all(), limit, of_what),
                   field);
   }
   return {};
 }
 
 ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                                   const Recalled& recalled, const Precedent& precedent, const ChoiceLimits& limits) const {
+                                   const Recalled& recalled, const Precedent& precedent,
+                                   const ChoiceLimits& limits) const {
   Parsed<json> body = parse_request_body(request.body);
   if (!body) return tl::unexpected(bad_request(body.error()));
   // Such a request is not counted against its key's rate, so it must cost little.

@@ -58,7 +58,8 @@ class BodyParser {
   // With a key, what this model refuses is in `cannot_begin`, since another may have taken an earlier
   // attempt.
   ApiResult<Order> order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                         const Recalled& recalled, const Precedent& precedent, const ChoiceLimits& limits) const;
+                         const Recalled& recalled, const Precedent& precedent,
+                         const ChoiceLimits& limits) const;
 
   // The same for /v1/responses/input_tokens: one choice, which has only a prompt.
   ApiResult<Order> input_to_count(const HttpRequest& request, Micros wall, const Recalled& recalled) const;

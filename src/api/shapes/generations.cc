@@ -84,7 +84,9 @@ class ResponseFitter {
  private:
   Parsed<ParsedBody> parse(size_t way) const {
     Parsed<ParsedBody> parsed = encode_input(body_, ways_.at(way), served_).and_then([&](ChatPrompt prompt) {
-      return parse_rest(body_, std::move(prompt), served_, {"input", "max_output_tokens"});
+      FieldNames names{"input", "max_output_tokens"};
+      if (prompt.format) names.default_max_tokens = served_.agents_max_tokens;
+      return parse_rest(body_, std::move(prompt), served_, names);
     });
     if (parsed && served_.tokenizer.is_from_checkpoint())
       parsed->presentation.turns = as_prompted(ways_.at(way), *parsed);

@@ -18,6 +18,7 @@ struct Served {
   // What truncation leaves for an answer that has no limit of its own, unless the context is under twice
   // that.
   uint32_t answer_room = kDefaultMaxTokens;
+  uint32_t agents_max_tokens = kAgentsDefaultMaxTokens;
   std::shared_ptr<KnownGrammars> grammars = std::make_shared<KnownGrammars>();
 };
 

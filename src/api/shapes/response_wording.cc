@@ -369,7 +369,8 @@ class ResponseWording final : public Wording {
     }
     if (answer.finish != Finish::kNone) object["usage"] = usage(answer.tokens.size(), parts.get());
     if (answer.finish == Finish::kLength) object["incomplete_details"] = {{"reason", "max_output_tokens"}};
-    if (is_failure(answer.finish)) {
+    // OpenAI cancels only in the background, so clients that wait for a response heed only its error.
+    if (is_failure(answer.finish) || (answer.finish == Finish::kCancelled && !request.background)) {
       // OpenAI's closed list of codes has none of ours, and strict SDKs enforce it.
       const ApiError error = error_of(answer.finish, subject_.id);
       object["error"] = {{"code", "server_error"}, {"reason", error.code}, {"message", error.message}};

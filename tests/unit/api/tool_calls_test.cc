@@ -7,7 +7,7 @@
 
 #include "support/byte_tokenizer.h"
 #include "text/custom_input.h"
-#include "text/grammar/grammar.h"
+#include "text/grammar/matcher.h"
 #include "unit/api/server_fixture.h"
 
 namespace moehub {
@@ -420,6 +420,9 @@ TEST_F(FormedToolsTest, RefusesWhatIsUnclear) {
        "tools[1].tools[0].name"},
       {R"([{"type": "custom", "name": "a"}, {"type": "function", "name": "a"}])", "tools[1].name"},
       {R"([{"type": "namespace", "name": "a", "tools": [{"type": "namespace"}]}])", "tools[0].tools[0].type"},
+      {R"([{"type": "custom", "name": "a"}, {"type": "custom", "name": "a"}])", "tools[1].name"},
+      {R"([{"type": "namespace", "name": "a", "tools": [{"type": "function", "name": "b"}, {"type": "function", "name": "b"}]}])",
+       "tools[0].tools[1].name"},
       {R"([{"type": "namespace", "name": "a"}])", "tools[0].tools"},
       {R"([{"type": "custom", "name": "a", "format": {"type": "grammar"}}])", "tools[0].format"}};
   for (const auto& [tools, named] : cases)
@@ -431,6 +434,47 @@ TEST_F(FormedToolsTest, RefusesWhatIsUnclear) {
   forced["tool_choice"]["type"] = "custom";
   ask("responses", forced);
   EXPECT_FALSE(last<Submit>().request.generation.extras->grammar.empty());
+}
+
+TEST_F(FormedToolsTest, AChoiceMeansTheToolInNoNamespaceIfThereIsOne) {
+  json body = tools_;
+  body["tool_choice"] = {{"type", "function"}, {"name", "find"}};
+  const auto may_call = [&](const std::string& name) {
+    ask("responses", body);
+    const std::vector<Token> start = tokenizer_->encode(R"(<tool_call>{"name": ")" + name + '"');
+    return Matcher::of(last<Submit>().request.generation, tokenizer_.get())->would_allow(start) ==
+           start.size();
+  };
+  EXPECT_TRUE(may_call("notes__find"));
+  body["tools"].push_back({{"type", "function"}, {"name", "find"}});
+  EXPECT_TRUE(may_call("find"));
+  EXPECT_FALSE(may_call("notes__find"));
+}
+
+TEST_F(ToolCallsTest, TheDatedNamesOfHostedToolsAreLeftOutToo) {
+  ask("responses", json::parse(R"({"tools": [{"type": "web_search_2025_08_26"},
+                                             {"type": "web_search_preview_2025_03_11"}]})"));
+  EXPECT_EQ(last_prompt(), "user:hi;assistant:");
+}
+
+TEST_F(ToolCallsTest, APictureIsLeftOutOfAResultButRefusedInAMessage) {
+  const json picture = json::parse(R"([{"type": "input_image", "image_url": "data:,"}])");
+  const json call{{"type", "function_call"}, {"call_id", "a"}, {"name", "stock"}, {"arguments", "{}"}};
+  ask("responses",
+      {{"input", {call, {{"type", "function_call_output"}, {"call_id", "a"}, {"output", picture}}}}});
+  EXPECT_THAT(last_prompt(), testing::HasSubstr("tool:[A picture was left out"));
+  EXPECT_EQ(ask("responses", {{"input", {{{"role", "user"}, {"content", picture}}}}})->response.status, 400);
+}
+
+TEST_F(ToolCallsTest, ACancelledResponseHasAnErrorUnlessItIsInTheBackground) {
+  for (const bool background : {false, true}) {
+    ask("responses", {{"background", background}});
+    submit_ = accept();
+    const ClientPtr client = call("GET", "/v1/responses/resp_" + submit_.id.to_string());
+    replay(submit_, tokenizer_->encode("So"), Finish::kCancelled);
+    EXPECT_EQ(client->json()["status"], "cancelled");
+    EXPECT_EQ(client->json()["error"].is_null(), background);
+  }
 }
 
 TEST(CustomInput, AnyTextComesBackHoweverItsArgumentsAreEscapedAndCut) {
