@@ -81,14 +81,16 @@ Micros Committer::poll() {
   for (Record* record : marked_) add_record(*record);
   committing_.swap(marked_);
   marked_.clear();
+  only_folded_.clear();
   can_wait_ = true;
   backlog_ = request_bytes_ = 0;
   guarded_ = std::exchange(guards_next_, false) || !group_.has_every_witness();
-  if (!log_.runs.runs.empty()) {
+  if (!log_.runs.runs.empty() || !log_.rewritten.empty()) {
     add(entry_of(key_of_slot(log_.position), log_));
     log_.runs.runs.clear();
     log_.runs.tokens.clear();
     log_.saved.clear();
+    log_.rewritten.clear();
     ++log_.position;
   }
   if (std::exchange(format_, group_.format()) != group_.format()) add(version_entry(format_));
@@ -115,6 +117,7 @@ bool Committer::fold_first_logged() {
   const auto found = records_.find(id);
   if (found == records_.end() || found->second->logged_at != position) return false;
   MOEHUB_PROBE("records.log_folded");
+  if (found->second->rewrite < Rewrite::kProgress) only_folded_.insert(id);
   mark(*found->second, Rewrite::kProgress);
   return true;
 }
@@ -160,6 +163,7 @@ void Committer::add_record(Record& record) {
     record.logged_at = 0;
     if (rewrite == Rewrite::kAll) add(entry_of(key_of(KeyKind::kOrigin, record.id), record.origin));
     if (record.ended()) add({key_of(KeyKind::kUnfinished, record.id)});
+    if (!record.ended() && !only_folded_.contains(record.id)) log_.rewritten.push_back(record.id);
     RecordProgress stored = record.progress;
     stored.saved = saved;
     add(entry_of(key_of(record.ended() ? KeyKind::kFinished : KeyKind::kUnfinished, record.id), stored));

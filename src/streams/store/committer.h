@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -84,6 +85,7 @@ class Committer {
   Store::Entries batch_;
   LogEntry log_;  // the next slot's
   std::deque<std::pair<uint64_t, StreamId>> logged_;
+  std::set<StreamId> only_folded_;  // into the next commit. Their runs stay true, so it need not list them
 
   // Erased records may have tokens in the slots up to `clear_through_`. The store is purged once those are
   // gone.

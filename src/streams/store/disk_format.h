@@ -60,6 +60,9 @@ struct LogEntry {
   uint64_t position = 0;
   std::vector<SavedPrefix> saved;  // those that were in doubt
   RunsOfTokens runs;
+  // Unfinished records that this commit changed otherwise. Earlier slots add nothing to them, and may be of
+  // another stream or version with the same id.
+  std::vector<StreamId> rewritten;
 };
 
 // All that stays in memory of a finished record.

@@ -97,12 +97,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     if (recovered_.salvaged)
       recovered_.ended.for_each([this](const StreamId& id, const EndedEntry&) { found_.try_emplace(id); });
     for (auto& [id, found] : found_) assemble(id, found);
-    std::ranges::sort(log_, {}, &LogEntry::position);
-    for (const LogEntry& entry : log_) {
-      for_each_run(entry.runs,
-                   [this](const TokenRun& run, std::span<const Token> tokens) { replay(run, tokens); });
-      for (const SavedPrefix& saved : entry.saved) replay(saved);
-    }
+    replay_log();
     done_(std::move(recovered_));
   }
 
@@ -217,21 +212,45 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     recovered_.corrections.push_back({std::move(key)});
   }
 
-  // The log also holds runs of records that have since ended or been rewritten; those change nothing.
-  void replay(const TokenRun& run, std::span<const Token> tokens) {
-    const auto found = recovered_.unfinished.find(run.id);
-    if (found == recovered_.unfinished.end()) return;
-    Record& record = found->second;
+  // A salvage can lose a slot or bring a deleted one back, and the missing one may have listed a rewrite.
+  void drop_slots_before_a_gap() {
+    if (log_.empty()) return;
+    auto first_kept = log_.end();
+    for (uint64_t next =
+             std::max(log_.back().position, recovered_.header ? recovered_.header->log_position : 0);
+         first_kept != log_.begin() && std::prev(first_kept)->position == next; --next)
+      --first_kept;
+    log_.erase(log_.begin(), first_kept);
+  }
+
+  void replay_log() {
+    std::ranges::sort(log_, {}, &LogEntry::position);
+    if (recovered_.salvaged) drop_slots_before_a_gap();
+    std::map<StreamId, uint64_t> rewritten_at;
+    for (const LogEntry& entry : log_) {
+      for (const StreamId& id : entry.rewritten) rewritten_at[id] = entry.position;
+    }
+    for (const LogEntry& entry : log_) {
+      const auto replay_for = [&](const StreamId& id, const auto&... logged) {
+        const auto record = recovered_.unfinished.find(id);
+        if (record != recovered_.unfinished.end() && entry.position >= rewritten_at[id])
+          replay(record->second, logged...);
+      };
+      for_each_run(entry.runs, [&](const TokenRun& run, std::span<const Token> tokens) {
+        replay_for(run.id, run, tokens);
+      });
+      for (const SavedPrefix& saved : entry.saved) replay_for(saved.id, saved);
+    }
+  }
+
+  static void replay(Record& record, const TokenRun& run, std::span<const Token> tokens) {
     if (record.extend(run, tokens) != Growth::kGrew && run.driver <= record.progress.driver) return;
     MOEHUB_PROBE("records.log_replayed");
     record.progress.driver = std::max(record.progress.driver, run.driver);
     record.rewrite = Rewrite::kProgress;
   }
 
-  void replay(const SavedPrefix& saved) {
-    const auto found = recovered_.unfinished.find(saved.id);
-    if (found == recovered_.unfinished.end()) return;
-    Record& record = found->second;
+  static void replay(Record& record, const SavedPrefix& saved) {
     if (saved.count <= record.progress.saved || saved.count > record.length() ||
         record.hash_before(saved.count) != saved.hash)
       return;

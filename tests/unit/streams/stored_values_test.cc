@@ -182,6 +182,7 @@ TEST(StoredValues, LogEntry) {
                             .runs = {.runs = {run}, .tokens = {9}}},
                    "0802120a0a0408651066100318041a31010000006500000000000000660000000000000005000000060000"
                    "00070000000108000000000000000100000009000000");
+  expect_stored_as(LogEntry{.position = 2, .rewritten = {kId}}, "08021a080000000000000000220408651066");
 }
 
 TEST(StoredValues, LedgerRow) {
@@ -208,7 +209,7 @@ TEST(StoredValues, EveryFieldHasACase) {
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
               ElementsAre(2, 7, 9, 4, 2));
-  EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(3, 3, 4, 4));
+  EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(4, 3, 4, 4));
 }
 
 struct Earlier {
