@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
 #include "base/descriptor.h"
 #include "base/files.h"
 #include "node/detached.h"
@@ -13,6 +15,7 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr std::chrono::seconds kWaitAtTheStart{2};
+constexpr std::chrono::seconds kRetryPeriod{1};
 
 // A disk that is read-only refuses even to remove what it does not have.
 bool is_gone(const fs::path& file) {
@@ -25,14 +28,18 @@ bool write_at(const Descriptor& file, uint64_t offset, ByteView contents) {
          std::ssize(contents);
 }
 
+// It tries until it works, since a file that it missed would never be erased.
 std::map<std::string, uint64_t> make_and_list(const fs::path& folder) {
-  std::map<std::string, uint64_t> sizes;
-  std::error_code error;
-  fs::create_directory(folder, error);
-  for (fs::directory_iterator file(folder, error); file != fs::directory_iterator(); file.increment(error)) {
-    if (const uint64_t size = file->file_size(error); !error) sizes[file->path().filename()] = size;
+  for (;; std::this_thread::sleep_for(kRetryPeriod)) {
+    std::map<std::string, uint64_t> sizes;
+    std::error_code error;
+    fs::create_directory(folder, error);
+    for (fs::directory_iterator file(folder, error); file != fs::directory_iterator();
+         file.increment(error)) {
+      if (const uint64_t size = file->file_size(error); !error) sizes[file->path().filename()] = size;
+    }
+    if (!error) return sizes;
   }
-  return sizes;
 }
 
 }  // namespace

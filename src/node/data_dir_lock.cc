@@ -1,5 +1,7 @@
 #include "node/data_dir_lock.h"
 
+#include <thread>
+
 #include <spdlog/spdlog.h>
 
 #include "node/detached.h"
@@ -10,16 +12,15 @@ namespace {
 
 // Longer than lock_folder() waits for another holder, so that a folder in use is still an error.
 constexpr std::chrono::seconds kUntilTheDiskHangs{5};
+constexpr std::chrono::seconds kRetryPeriod{1};
 
-Result<Descriptor> lock_data_dir(const NodeConfig& node) {
-  const Result<> usable = make_private_folder(node.data_dir);
-  if (usable || node.role == Role::kCoordinator) {
-    return lock_folder(node.data_dir).and_then([&](Descriptor lock) {
-      return check_no_restore_is_unfinished(node.data_dir).map([&] { return std::move(lock); });
-    });
-  }
-  spdlog::warn("keeping no checkpoints: {}", usable.error().message);
-  return Descriptor();
+// A worker serves without its folder meanwhile. But erased rows may lie there, so it never gives up.
+Result<Descriptor> lock_data_dir(const NodeConfig& node, bool is_usable) {
+  for (; !is_usable && node.role == Role::kWorker; is_usable = make_private_folder(node.data_dir).has_value())
+    std::this_thread::sleep_for(kRetryPeriod);
+  return lock_folder(node.data_dir).and_then([&](Descriptor lock) {
+    return check_no_restore_is_unfinished(node.data_dir).map([&] { return std::move(lock); });
+  });
 }
 
 }  // namespace
@@ -33,8 +34,15 @@ Result<> check_no_restore_is_unfinished(const std::filesystem::path& data_dir) {
 
 Result<DataDirLock> DataDirLock::take(const NodeConfig& node) {
   DataDirLock held;
-  held.lock_ = start_detached([node] { return lock_data_dir(node); });
-  if (node.role == Role::kWorker && held.lock_.wait_for(kUntilTheDiskHangs) == std::future_status::timeout) {
+  const auto give_up_at = std::chrono::steady_clock::now() + kUntilTheDiskHangs;
+  const auto usable = start_detached([node] { return make_private_folder(node.data_dir); });
+  held.lock_ = start_detached([node, usable] { return lock_data_dir(node, usable.get().has_value()); });
+  const auto has_answered = [&](const auto& future) {
+    return future.wait_until(give_up_at) == std::future_status::ready;
+  };
+  if (node.role == Role::kWorker && has_answered(usable) && !usable.get()) {
+    spdlog::warn("keeping no checkpoints for now: {}", usable.get().error().message);
+  } else if (node.role == Role::kWorker && !has_answered(held.lock_)) {
     spdlog::warn("keeping no checkpoints until {} answers", node.data_dir);
   } else if (!held.lock_.get()) {
     return tl::unexpected(held.lock_.get().error());

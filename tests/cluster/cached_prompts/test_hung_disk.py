@@ -61,3 +61,22 @@ def test_it_serves_from_its_start_and_takes_up_a_disk_that_answers_late(start_cl
     assert useless.exists()
     hung.unlink()
     wait_until(lambda: not useless.exists(), "the folder to be taken up")
+
+
+@pytest.mark.parametrize("inside", ["", "checkpoints"])
+def test_it_takes_up_a_folder_that_it_could_not_use_at_its_start(start_cluster, inside):
+    """Or it would never erase the rows in there."""
+    cluster = start_cluster(coordinators=1, workers=1, set="workers.max_expert_share=1/1")
+    [worker], [node] = cluster.workers, cluster.coordinators
+    worker.kill()
+    wait_until(lambda: node.states()[worker.name] == "down", "it to be missed")
+    useless = worker.data_dir / "checkpoints" / ("f" * 32 + "-0-00000256-00000512")
+    useless.parent.mkdir(exist_ok=True)
+    useless.touch()
+    folder, mounted_late = worker.data_dir / inside, cluster.folder / "elsewhere"
+    folder.rename(cluster.folder / "unmounted")
+    folder.symlink_to(mounted_late)
+    worker.restart()
+    cluster.wait_calm()
+    (cluster.folder / "unmounted").rename(mounted_late)
+    wait_until(lambda: not useless.exists(), "the folder to be taken up")
