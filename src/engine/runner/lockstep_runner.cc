@@ -62,6 +62,8 @@ class LockstepRunner final : public SpanRunner {
   bool may_begin(bool decoding) const {
     if (passes_.empty()) return true;
     if (context_.layout.spans.size() > 1 || passes_.size() >= kMostPassesInARound) return false;
+    // Passes that no tick joins can overlap for good, and a piece begins only with a round.
+    if (decoding && passes_ahead_of_pieces_ >= kMostPassesInARound) return false;
     const auto is_in_the_way = [&](const SpanPass& pass) {
       return is_about_to_end(pass) || (!decoding && pass.has_own_pieces());
     };
@@ -120,6 +122,9 @@ class LockstepRunner final : public SpanRunner {
     const bool is_alone = dispatcher_.lockstep().goes_alone(span, plan.is_quicker_alone && !shares, now);
     const uint32_t stream_rows = gathering_.rows_to_take();
     const uint32_t piece_rows = takes_pieces && !shares ? plan.slice_rows : 0;
+    const bool pieces_wait = queue_.ready_rows(false) > 0 && !takes_pieces && !shares &&
+                             std::ranges::none_of(passes_, &SpanPass::has_own_pieces);
+    passes_ahead_of_pieces_ = pieces_wait ? passes_ahead_of_pieces_ + 1 : 0;
     const bool streams_go_second = !is_alone && plan.micro_batch_of_streams == 1;
     start_pass(span, 0, streams_go_second ? 0 : stream_rows, piece_rows, is_alone, now);
     if (streams_go_second) start_pass(span, 1, stream_rows, 0, is_alone, now);
@@ -176,6 +181,7 @@ class LockstepRunner final : public SpanRunner {
   WorkMeter work_{context_.config};
   std::optional<double> attention_row_us_;  // see RoundCosts
   uint32_t streams_ = 0;                    // that decoded here in the latest round
+  size_t passes_ahead_of_pieces_ = 0;       // in a row
 };
 
 }  // namespace

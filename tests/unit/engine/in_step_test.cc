@@ -161,6 +161,57 @@ TEST(InStep, APieceIsNotStarvedByTheDecodingOfAnotherSpan) {
   EXPECT_EQ(std::ranges::count(done, kPiece), 1);
 }
 
+// A late stream gets a pass of its own. If the runner reads its experts alone, no tick joins the two again.
+TEST(InStep, APromptBeginsWithinAFewRoundsWhateverPassesOverlap) {
+  constexpr Micros kLayerTime = 2 * kMillisecond;
+  constexpr uint32_t kMostRounds = 10;
+  ModelConfig model = *find_preset("tiny");
+  model.layers = 48;
+  for (uint32_t lag = 0; lag < model.layers; ++lag) {
+    EngineCluster cluster(in_step(1, model), 2, 2, lag, model);
+    cluster.network.set_delay({kLayerTime, 0});
+    cluster.let_draws_take(kLayerTime);
+    const Address worker = Address::of(EngineCluster::kFirstWorker);
+    SimLane& hub = cluster.network.lane(Address::of(EngineCluster::kHub));
+    constexpr uint64_t kPrompt = 3;
+    std::map<uint64_t, uint32_t> steps_done;
+    uint64_t serial = 0;
+    std::map<uint64_t, uint64_t> stream_of;
+    const auto send = [&](uint64_t stream) {
+      const uint32_t position = steps_done[stream];
+      const Step step{{stream}, 0, {1, position + 1}, position, 1, kBlockRows - 1};
+      stream_of[++serial] = stream;
+      hub.send(worker, StepBatch{.hub = hub.self(),
+                                 .serial = serial,
+                                 .decoding = stream != kPrompt,
+                                 .route = {{worker}},
+                                 .steps = {step},
+                                 .hidden = Bytes(hidden_bytes(model))});
+    };
+    std::vector<uint64_t> back;
+    cluster.network.on_send = [&](Address, const Envelope& envelope) {
+      envelope.handle<BatchDone>([&](const BatchDone& batch) { back.push_back(stream_of[batch.serial]); });
+    };
+    const auto run_until = [&](const auto& is_reached) {
+      while (!is_reached()) {
+        cluster.network.run_for(kLayerTime / 4);
+        for (const uint64_t stream : std::exchange(back, {})) {
+          ++steps_done[stream];
+          if (stream != kPrompt) send(stream);
+        }
+      }
+    };
+    send(1);
+    cluster.network.run_for(lag * kLayerTime);
+    send(2);
+    run_until([&] { return steps_done[1] == 3; });
+    send(kPrompt);
+    run_until([&] { return steps_done[kPrompt] > 0 || steps_done[1] > 3 + kMostRounds; });
+    EXPECT_EQ(steps_done[kPrompt], 1) << lag;
+    cluster.network.on_send = nullptr;
+  }
+}
+
 TEST(InStep, ARunnerMayDieBetweenAnyTwoSlices) {
   for (uint32_t seed = 1; seed <= 12; ++seed) {
     EngineCluster cluster(in_step(1), kWorkers, 3, seed);
