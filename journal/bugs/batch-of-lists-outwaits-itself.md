@@ -1,6 +1,6 @@
 # A batch of lists waited behind itself, and was charged again
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** a tester, a model, on an idle cluster with `deadline_s` and `retention_s` of 30 answers' time.
 
@@ -9,8 +9,6 @@ Rank 1, partly fixed.
 **Cause.** A keyed list's first choice is sent alone, and begins at once. The command had 512 lists under way, so up to 32,768 choices waited behind first choices that had ended and were expiring.
 
 **Fix.** `--streams` counts choices. A list now waits behind no more work than a single request does.
-
-**What is open.** A list is still begun again if spare capacity is so scarce that `--streams` answers take longer than `retention_s`. With the defaults and answers of two minutes, that is under 17 streams. A lower `--streams` avoids it.
-The cure left to try is at the node: begin no flex list while an earlier one of its key has choices that wait.
+That left the same fault wherever capacity is scarce, which [the node's longer wait](long-list-in-a-batch-is-never-answered.md) cures.
 
 **Test.** `test_no_more_choices_are_under_way_than_streams_allows`.

@@ -20,7 +20,8 @@ namespace {
 
 constexpr Micros kLookPeriod = 100 * kMillisecond;
 constexpr Micros kRetryPause = kSecond;
-// A connection may be dead unnoticed, and a new one joins the same stream.
+// A connection may be dead unnoticed, and a new one joins the same stream. It is for each choice, since a
+// list whose first choices have expired cannot be joined.
 constexpr Micros kLongestSilence = 1800 * kSecond;
 constexpr uint32_t kMostStreamsOfARequest = 10;
 // As long as the cluster keeps such a stream. Until then a line that an edit has dropped can be had again.
@@ -95,12 +96,16 @@ class BatchRun {
   }
 
  private:
-  // Null if there is none, or no room for it. A list's first choice begins at once and ages while the others
-  // wait, so lists must not wait behind more work than single requests do.
+  // A list's first choice begins at once and ages while the others wait, so lists must not wait behind more
+  // work than single requests do.
+  bool has_room_for(const BatchRequest& request) const {
+    return choices_under_way_ == 0 || choices_under_way_ + request.choices <= most_choices_;
+  }
+
+  // Null if there is none, or no room for it.
   const BatchRequest* take_next() {
     while (next_ < requests_.size() && output_.status_of(requests_[next_]) != 0) ++next_;
-    if (!outcome_ || next_ == requests_.size()) return nullptr;
-    if (choices_under_way_ > 0 && choices_under_way_ + requests_[next_].choices > options_.streams)
+    if (!outcome_ || next_ == requests_.size() || set_back_ > 0 || !has_room_for(requests_[next_]))
       return nullptr;
     choices_under_way_ += requests_[next_].choices;
     return &requests_[next_++];
@@ -132,7 +137,8 @@ class BatchRun {
                                request.body,
                                loop_.target().key(),
                                key,
-                               run_time() + kLongestSilence};
+                               run_time() + kLongestSilence * static_cast<Micros>(request.choices)};
+      const uint32_t cuts = cuts_;
       const bool answered = co_await connection.fetch(call);
       if (!outcome_) break;
       if (std::string told = answered ? ids_told_on(connection) : ""; told.size() >= ids.size())
@@ -146,8 +152,23 @@ class BatchRun {
         co_return record({&request, stream, ids}, reply);
       } else {
         co_await pause_or_stop(next, call, reply);
+        if (reply.status == 408) co_await thin_out(request, cuts);
       }
     }
+  }
+
+  // The uploads have shared a link that is too slow for so many. All that were sent together count as one
+  // sign.
+  asio::awaitable<void> thin_out(const BatchRequest& request, uint32_t cuts_when_sent) {
+    if (cuts_when_sent == cuts_) {
+      ++cuts_;
+      most_choices_ = std::max<size_t>(1, choices_under_way_ / 4);
+    }
+    choices_under_way_ -= request.choices;
+    ++set_back_;
+    while (outcome_ && !has_room_for(request)) co_await loop_.sleep(kLookPeriod);
+    --set_back_;
+    choices_under_way_ += request.choices;
   }
 
   asio::awaitable<void> pause_or_stop(Next next, const ClientRequest& call, const BatchReply& reply) {
@@ -242,7 +263,10 @@ class BatchRun {
   const std::vector<BatchRequest> requests_;
   BatchOutput output_;
   ClientLoop loop_;
+  size_t most_choices_ = options_.streams;
+  uint32_t cuts_ = 0;  // of that
   size_t choices_under_way_ = 0;
+  size_t set_back_ = 0;  // requests that wait for room to be sent again
   size_t clients_ = 0;
   size_t next_ = 0;
   size_t done_ = 0;

@@ -74,18 +74,22 @@ std::vector<OpenRequest*> ChoiceList::wake_all() {
   return present;
 }
 
+// Its siblings may take any time, and a coordinator refuses a request that is older than a stream's life.
+void ChoiceList::limit_age(OpenRequest& choice) const {
+  const HttpLimits& limits = lane_.http_limits();
+  const Micros longest_round = limits.queue_timeout + kLongestHoldUp;
+  choice.trip().limit_age(
+      limits.deadline + std::clamp<Micros>(limits.retention - longest_round, 0, kNever - limits.deadline),
+      lane_.clock.now());
+}
+
 void ChoiceList::ask_again(std::optional<size_t> index) {
   OpenRequest* choice = index ? choices_[*index] : nullptr;
   if (choice == nullptr) return;
   choice->item().wake();
   if (!choice->trip().has<Submit>()) return;
   line_.on_asked(*index);
-  // Its siblings may take any time, and a coordinator refuses a request that is older than a stream's life.
-  const HttpLimits& limits = lane_.http_limits();
-  const Micros longest_round = limits.queue_timeout + kLongestHoldUp;
-  choice->trip().limit_age(
-      limits.deadline + std::clamp<Micros>(limits.retention - longest_round, 0, kNever - limits.deadline),
-      lane_.clock.now());
+  limit_age(*choice);
   if (streamed_) {
     choice->trip().note_wait(lane_.clock.now() - choice->reading().submitted_at,
                              line_.is_alone(lane_.streams_in_cluster));

@@ -37,6 +37,10 @@ class ChoiceList : public std::enable_shared_from_this<ChoiceList> {
   // As in OpenRequest, for every choice.
   std::vector<KeyLimits::Slot> withdraw();
 
+  // Call before a choice that has waited is sent.
+  void limit_age(OpenRequest& choice) const;
+
+  size_t size() const { return choices_.size(); }
   bool has_begun() const { return !opened_.empty(); }
   // Its client may be sent nothing until every choice is charged, or the list refused.
   bool awaits_charges() const { return uncharged_ > 0 || (failure_ && opened_.size() < choices_.size()); }

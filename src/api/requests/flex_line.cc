@@ -1,5 +1,6 @@
 #include "api/requests/flex_line.h"
 
+#include "api/requests/choice_list.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -14,8 +15,11 @@ bool is_unsaved(OpenRequest* request) {
 
 }  // namespace
 
+// To refuse a list that has begun would waste its finished choices, which expire before a retry gets further.
 bool FlexLine::has_waited_enough(OpenRequest& request) const {
-  return lane_.clock.now() - request.reading().submitted_at >= lane_.http_limits().deadline;
+  const ChoiceList* list = request.list();
+  const int64_t deadlines = list != nullptr && list->has_begun() ? list->size() : 1;
+  return (lane_.clock.now() - request.reading().submitted_at) / deadlines >= lane_.http_limits().deadline;
 }
 
 bool FlexLine::keeps(OpenRequest& request, const Refused& refused) {
@@ -53,6 +57,7 @@ void FlexLine::send_next() {
     OpenRequest* request = find_(id);
     if (!is_unsaved(request)) continue;
     sent_.insert(id);
+    if (const ChoiceList* list = request->list()) list->limit_age(*request);
     request->trip().note_wait(lane_.clock.now() - request->reading().submitted_at, false);
     request->send();
   }

@@ -7,7 +7,7 @@ import threading
 import time
 
 import pytest
-from harness import MOEHUB, completion, moehub, wait_until
+from harness import MOEHUB, PATIENCE, completion, moehub, wait_until
 
 
 def line(custom_id, body, url="/v1/completions"):
@@ -53,37 +53,82 @@ def test_2000_requests_are_each_answered_and_charged_once_through_restarts(start
     assert (total["requests"], total["completion_tokens"]) == (2000, 2000 * 30)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_no_more_choices_are_under_way_than_streams_allows(tmp_path, seed):
-    """Or lists would wait behind each other until their first choices expired, and be charged again."""
-    dice, under_way, most, lock = random.Random(seed), [], [], threading.Lock()
-    sizes = [(dice.choice([1, 1, 4, 12]), dice.choice([1, 1, 2])) for _ in range(60)]
-    bodies = [{"prompt": ["Hi"] * prompts, "n": n} for n, prompts in sizes]
+def run_against_a_counter(tmp_path, bodies, streams, most_uploads=1000):
+    """Returns the most choices that were under way in several requests. With more uploads, all get 408."""
+    under_way, most, timed_out, lock = {}, [0], set(), threading.Lock()
 
     class Counter(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             with lock:
-                under_way.append(body["n"] * len(body["prompt"]))
-                most.append(sum(under_way) * (len(under_way) > 1))
-            time.sleep(0.02)
+                under_way[self] = body["n"] * len(body["prompt"])
+                most.append(sum(under_way.values()) * (len(under_way) > 1))
+                timed_out.update(under_way if len(under_way) > most_uploads else ())
+            time.sleep(0.1)
             with lock:
-                under_way.remove(body["n"] * len(body["prompt"]))
-            self.send_response(200)
+                del under_way[self]
+            self.send_response(408 if self in timed_out else 200)
             self.send_header("Content-Length", "2")
             self.end_headers()
             self.wfile.write(b"{}")
 
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 1000
+
     given, out = tmp_path / "in.jsonl", tmp_path / "out.jsonl"
     given.write_text("\n".join(line(str(number), body) for number, body in enumerate(bodies)))
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Counter) as server:
+    with Server(("127.0.0.1", 0), Counter) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        moehub(
-            "batch", given, "--out", out, "--url", f"http://127.0.0.1:{server.server_port}", "--streams", 20
-        )
+        url = f"http://127.0.0.1:{server.server_port}"
+        moehub("batch", given, "--out", out, "--url", url, "--streams", streams, "--patience", 30)
         server.shutdown()
     assert len(responses_in(out)) == len(bodies)
-    assert max(most) <= 20
+    return max(most)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_more_choices_are_under_way_than_streams_allows(tmp_path, seed):
+    """Or lists would wait behind each other until their first choices expired, and be charged again."""
+    dice = random.Random(seed)
+    bodies = [{"prompt": ["Hi"] * dice.choice([1, 1, 2]), "n": dice.choice([1, 1, 4, 12])} for _ in range(60)]
+    assert run_against_a_counter(tmp_path, bodies, streams=20) <= 20
+
+
+def test_uploads_that_time_out_together_are_thinned_out(tmp_path):
+    assert run_against_a_counter(tmp_path, [{"prompt": ["Hi"], "n": 1}] * 40, streams=32, most_uploads=8) > 8
+
+
+@pytest.mark.xfail(reason="journal/bugs/batch-over-a-slow-uplink-sends-nothing.md", strict=True)
+def test_a_refusal_that_comes_during_the_upload_is_recorded(tmp_path):
+    class Refuser(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = b'{"error": {"code": "request_too_large"}}'
+            self.send_response(413)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    given, out = tmp_path / "in.jsonl", tmp_path / "out.jsonl"
+    given.write_text(line("large", {"prompt": "a" * 20_000_000}))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Refuser) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        moehub("batch", given, "--out", out, "--url", url, "--patience", 2, check=False)
+        server.shutdown()
+    assert responses_in(out)["large"]["status_code"] == 413
+
+
+def test_lists_that_outlast_a_deadline_are_answered_and_charged_once(start_cluster, tmp_path):
+    """Each choice takes a twentieth of `deadline_s` or more, and two run at once."""
+    lists, choices = 8, 16
+    settings = ["deadline_s=8", "retention_s=8", "queue_timeout_s=1", "max_running_streams=2", "spans=1"]
+    cluster = start_cluster(coordinators=1, workers=2, rtt_ms=100, set=[*settings, "speculation=off"])
+    body = {"prompt": "Hi", "max_tokens": 4, "ignore_eos": True, "n": choices}
+    given, out = tmp_path / "in.jsonl", tmp_path / "out.jsonl"
+    given.write_text("\n".join(line(str(number), body) for number in range(lists)))
+    moehub("batch", given, "--out", out, "--dir", cluster.dir, timeout=5 * PATIENCE)
+    total = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["total"]
+    assert (total["requests"], total["completion_tokens"]) == (lists * choices, lists * choices * 4)
 
 
 def test_a_batch_leaves_a_frozen_coordinator(start_cluster, tmp_path):

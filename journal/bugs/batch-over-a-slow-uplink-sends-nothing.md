@@ -1,0 +1,13 @@
+# Over a slow uplink a batch got no request through
+
+Rank 2, partly fixed.
+
+**Found by** a tester, a model, with 520 lines of 150 KB over a relay of 10 Mbit/s. None was done after 100 s.
+
+**Cause.** 512 uploads shared the link, so each took over `request_timeout_s`. All got 408, and all were sent again together.
+
+**Fix.** A 408 leaves a quarter as many under way. Halving took two timeouts to get the first answer. Limiting the writes in progress would not do, since sockets and relays take a whole body at once.
+
+**What is open** is of rank 3. A line that is over the body's limit gets its 413 while it is still being written. On a slow link the command sees only a broken pipe, and sends it again until `--patience` ends.
+
+**Tests.** `test_uploads_that_time_out_together_are_thinned_out`. `test_a_refusal_that_comes_during_the_upload_is_recorded` is expected to fail.
