@@ -255,6 +255,7 @@ class Clients final : public ApiClient {
   History history_;
   Micros last_news_at_ = 0;
   Micros computed_at_ = 0;  // anything, for anybody
+  Micros layer_computed_at_ = 0;
   ReaderId last_reader_ = 0;
   uint32_t drills_left_ = 4;
   uint32_t audits_left_ = 0;

@@ -1,6 +1,7 @@
 // The rules that a live node neither leaves its client waiting without cause, nor gives it up without one.
 // The limits are those of journal/request-stages.md.
 
+#include "protocol/experts.h"
 #include "protocol/key_search.h"
 #include "protocol/steps.h"
 #include "protocol/time_limits.h"
@@ -79,6 +80,9 @@ void Clients::note_causes_to_wait(Address to, const Envelope& envelope) {
   if (envelope.kind == TokensMade::kKind || envelope.kind == RowsComputed::kKind ||
       envelope.kind == BatchDone::kKind)
     note_computing();
+  envelope.handle<ExpertReply>([this](const ExpertReply& reply) {
+    if (!reply.partials.empty()) layer_computed_at_ = cluster_.network.now();
+  });
   envelope.handle<TokensMade>([this](const TokensMade& made) {
     for (const TokenMade& token : made.tokens) note_unseen_progress(token.id, computed_at_);
   });
@@ -116,8 +120,11 @@ void Clients::note_computing() {
   }
 }
 
-// A hub looks at its lines only now and then.
-Micros Clients::line_moved_until() const { return std::min(cluster_.network.now(), computed_at_ + kSlack); }
+// A hub looks at its lines only now and then. A line also moves while a piece gets through its layers, though
+// the piece may then be lost.
+Micros Clients::line_moved_until() const {
+  return std::min(cluster_.network.now(), std::max(computed_at_, layer_computed_at_) + kSlack);
+}
 
 void Clients::note_unseen_progress(const StreamId& id, Micros at) {
   for (auto& [reader, connection] : connections_) {
