@@ -8,6 +8,7 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -274,6 +275,10 @@ class Node:
 
     def cancel(self, stream_id, **options):
         return self.post(f"/v1/streams/{stream_id}/cancel", **options)
+
+    def times_taken(self, path):
+        """How often it has taken a rare path since it started."""
+        return sum(map(int, re.findall(rf'name="{path}"}} (\d+)', self.get("/metrics").text())))
 
     def status(self):
         status = self.get("/status").json()

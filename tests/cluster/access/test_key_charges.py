@@ -68,12 +68,13 @@ def test_a_limited_keys_resumed_stream_computes_no_longer_than_anothers(start_cl
     cluster = start_cluster("--keys", workers=2, coordinators=1, rtt_ms=20, set="reader_grace_s=1")
     node = cluster.coordinators[0]
     keys = [new_key(cluster, "free"), new_key(cluster, "limited", "--max-streams", 1)]
-    ids = []
-    for key in keys:
-        first = node.stream(completion(1, max_tokens=1000), key=key).read(1)
+    firsts = [node.stream(completion(1, max_tokens=1000), key=key).read(1) for key in keys]
+    ids = [first.stream_id for first in firsts]
+    for first in firsts:
         first.close()
-        node.resume(first.stream_id, key=key).read(2).close()
-        ids.append(first.stream_id)
+    # Both readers leave together, so a stall of the host shortens both streams alike.
+    for resumed in [node.resume(id, key=key).read(2) for id, key in zip(ids, keys, strict=True)]:
+        resumed.close()
     time.sleep(3)
     free, limited = (node.cancel(id, key=key).json()["length"] for id, key in zip(ids, keys, strict=True))
     assert limited < 1.5 * free

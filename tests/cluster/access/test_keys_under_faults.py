@@ -139,6 +139,7 @@ def test_a_client_that_has_just_hung_up_in_the_line_is_granted_nothing(start_clu
     node = cluster.coordinators[0]
     first = node.stream(completion(1, max_tokens=30000), key=key)
     with contextlib.closing(node.send_only(completion(2, stream=False), key=key)):
+        wait_until(lambda: node.times_taken("api.waited_for_a_slot"), "it to be in line")
         time.sleep(0.4)
     assert node.cancel(first.stream_id, key=key).status == 200
     first.read()

@@ -66,7 +66,7 @@ def test_a_flex_stream_pauses_for_a_person_past_its_stall_timeout_and_keeps_its_
     node = cluster.coordinators[0]
     body = completion(1, prompt_tokens=300, max_tokens=100, service_tier="flex")
     flex = node.stream(body, headers={"X-Request-Id": "night"}).read(5)
-    person = node.stream(completion(2, max_tokens=2000))
+    person = node.stream(completion(2, max_tokens=2000)).read(5)
     time.sleep(2.5)
     node.cancel(person.stream_id)
     assert flex.read().tokens == cluster.expected(body)
@@ -114,6 +114,8 @@ def test_a_keys_requests_wait_by_priority_at_whichever_node(start_cluster):
 
     with ThreadPoolExecutor(8) as pool:
         answers = pool.map(ask, 2 * [*cluster.coordinators, cluster.gateway], [5, 2, 7, 0, 3, 6, 1, 4])
+        doors = [*cluster.coordinators, cluster.gateway]
+        wait_until(lambda: all(door.times_taken("api.waited_for_a_slot") >= 2 for door in doors), "the line")
         time.sleep(1.5)
         assert served == []
         cluster.gateway.cancel(held.stream_id, key=key)
