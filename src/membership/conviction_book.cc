@@ -4,13 +4,12 @@
 
 #include "base/probe.h"
 #include "protocol/groups.h"
-#include "protocol/membership.h"
 
 namespace moehub {
 namespace {
 
-// While it waits for its group's time.
-constexpr Micros kDatingRetry = 100 * kMillisecond;
+// While it waits for its group's time, or for its disk.
+constexpr Micros kRetry = 100 * kMillisecond;
 
 bool has(const Convictions& convictions, const Conviction& one) {
   return std::ranges::any_of(convictions.all, [&](const Conviction& it) { return it.is_same_as(one); });
@@ -31,16 +30,13 @@ ConvictionBook::ConvictionBook(const ClusterConfig& config, const ConvictionHost
       boot_(boot),
       started_wall_(clock.wall()),
       is_coordinator_(config.find(self_.node())->role == Role::kCoordinator),
-      kept_{host.saved},
-      has_news_(!host.saved.empty()) {}
+      // An earlier release saved them without a checksum.
+      kept_{.all = host.saved, .is_unsaved = !host.saved.empty()},
+      has_news_(is_coordinator_ && !host.saved.empty()) {}
 
 void ConvictionBook::on_message(const Envelope& envelope) {
   const Address from = envelope.from;
-  if (envelope.kind == RollCall::kKind) {
-    caller_ = from.node();
-    if (!kept_.all.empty()) transport_.send(from, kept_);
-    if (!own_.all.empty() && !have_saved_.contains(caller_)) transport_.send(from, own_);
-  }
+  envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
   if (envelope.kind == Gossip::kKind) {
     Convictions proved;
     std::ranges::copy_if(kept_.all, std::back_inserter(proved.all), &Conviction::is_proved);
@@ -52,11 +48,22 @@ void ConvictionBook::on_message(const Envelope& envelope) {
   envelope.handle<Confession>([&](const Confession& confession) { on_confession(confession); });
   if (from == self_) return;
   envelope.handle<Convictions>([&](const Convictions& heard) {
-    if (is_coordinator_) keep(heard);
+    keep(heard);
     if (heard.wants_answer) return transport_.send(from, kept_);
-    if (std::ranges::all_of(own_.all, [&](const Conviction& it) { return has(heard, it); }))
+    if (!heard.is_unsaved &&
+        std::ranges::all_of(own_.all, [&](const Conviction& it) { return has(heard, it); }))
       have_saved_.insert(from.node());
   });
+}
+
+void ConvictionBook::on_roll_call(Address from, const RollCall& call) {
+  caller_ = from.node();
+  if (is_coordinator_) {
+    if (!kept_.all.empty()) transport_.send(from, kept_);
+  } else if (call.era != CacheEra::after(kept_.all).number) {
+    transport_.send(from, Convictions{kept_.all, /*wants_answer=*/true});
+  }
+  if (!own_.all.empty() && !have_saved_.contains(caller_)) transport_.send(from, own_);
 }
 
 void ConvictionBook::on_confession(const Confession& confession) {
@@ -71,15 +78,14 @@ void ConvictionBook::on_confession(const Confession& confession) {
     tell_hubs(confession);
     drain_();
   }
-  if (!is_coordinator_) return;
   keep(own_);
-  have_saved_.insert(self_.node());
 }
 
 void ConvictionBook::keep(const Convictions& heard) {
   bool has_changed = false;
   for (const Conviction& conviction : heard.all) {
     const auto known = std::ranges::find_if(kept_.all, std::bind_front(&Conviction::is_same_as, &conviction));
+    if (!is_coordinator_ && (known != kept_.all.end() || !conviction.is_proved())) continue;
     if (known == kept_.all.end()) {
       kept_.all.emplace_back(conviction).is_dated = false;
     } else if (conviction.heard_wall > known->heard_wall) {
@@ -90,8 +96,8 @@ void ConvictionBook::keep(const Convictions& heard) {
     has_changed = true;
   }
   if (!date() && !has_changed) return;
-  host_.save(kept_);
-  has_news_ = true;
+  kept_.is_unsaved = !host_.save(kept_);
+  has_news_ = is_coordinator_;
 }
 
 // Streams that are made later are not checked, so no single clock may decide that time.
@@ -121,19 +127,26 @@ bool ConvictionBook::most_have_saved() const {
   const NodeConfig* member = config_.find(is_coordinator_ ? self_.node() : caller_);
   if (!member) return !have_saved_.empty();
   const std::vector<const NodeConfig*> all = config_.coordinators(member->group);
-  const auto has_saved = [this](const NodeConfig* it) { return have_saved_.contains(it->id()); };
+  const auto has_saved = [this](const NodeConfig* it) {
+    return it->id() == self_.node() ? !kept_.is_unsaved : have_saved_.contains(it->id());
+  };
   return 2 * std::ranges::count_if(all, has_saved) > std::ssize(all);
 }
 
 Micros ConvictionBook::poll() {
   if (!is_all_dated()) keep({});
+  if (kept_.is_unsaved && clock_.now() >= save_at_) {
+    save_at_ = clock_.now() + kRetry;
+    kept_.is_unsaved = !host_.save(kept_);
+  }
   if (std::exchange(has_news_, false)) {
     tell_hubs(kept_);
     transport_.send(self_, kept_);
   }
   const auto proved = std::ranges::find_if(own_.all, &Conviction::is_proved);
   if (proved != own_.all.end() && most_have_saved()) host_.stop(*proved);
-  return is_all_dated() ? kNever : clock_.now() + kDatingRetry;
+  if (!is_all_dated()) return clock_.now() + kRetry;
+  return kept_.is_unsaved ? save_at_ : kNever;
 }
 
 }  // namespace moehub

@@ -167,7 +167,8 @@ class Membership::Impl {
 
   void call(const Member& member) {
     transport_.send(Address::of(member.id),
-                    RollCall{clock.now(), health.serving, clock.now() <= key_alarm_until});
+                    RollCall{clock.now(), health.serving, clock.now() <= key_alarm_until,
+                             CacheEra::after(view.convictions).number});
   }
 
   void on_roll_call(Address from, const RollCall& roll_call) {

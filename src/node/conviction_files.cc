@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include "base/files.h"
 #include "node/detached.h"
@@ -16,6 +17,89 @@ namespace fs = std::filesystem;
 
 // A node goes on without a disk that hangs.
 constexpr std::chrono::seconds kPatience(2);
+constexpr std::chrono::seconds kRestAfterFailure(1);
+
+struct SavedConviction {
+  NodeId node = 0;
+  uint64_t boot = 0;
+  NodeId rival = 0;
+  std::string work;
+  Micros started_wall = 0;
+  Micros found_wall = 0;
+  Micros heard_wall = 0;  // 0 until it is dated
+};
+
+// The file is a checksum and then this. The checksum has the form of a field, so release 0.14.0 skips it.
+// That release wrote none, and began with the first conviction's tag.
+struct SavedConvictions {
+  std::vector<SavedConviction> all;
+  bool unused = false;
+};
+constexpr protozero::pbf_tag_type kChecksumTag = 15;
+constexpr char kStartWithoutChecksum = 0x0a;
+
+std::string checksum_field(std::string_view rest) {
+  std::string field;
+  protozero::pbf_writer(field).add_fixed64(kChecksumTag, XXH3_64bits(rest.data(), rest.size()));
+  return field;
+}
+
+std::string file_of(const Convictions& convictions) {
+  SavedConvictions saved;
+  for (const Conviction& it : convictions.all) {
+    saved.all.push_back({it.node, it.boot, it.rival, it.work, it.started_wall, it.found_wall,
+                         it.is_dated ? it.heard_wall : 0});
+  }
+  const Bytes bytes = tagged::encode(saved);
+  const std::string rest(bytes.begin(), bytes.end());
+  return checksum_field(rest) + rest;
+}
+
+std::optional<std::vector<Conviction>> convictions_in(std::string_view file) {
+  const bool has_checksum = !file.starts_with(kStartWithoutChecksum);
+  const std::string_view rest =
+      file.substr(has_checksum ? std::min(file.size(), checksum_field("").size()) : 0);
+  SavedConvictions saved;
+  if ((has_checksum && !file.starts_with(checksum_field(rest))) ||
+      !tagged::decode(Bytes(rest.begin(), rest.end()), saved))
+    return std::nullopt;
+  std::vector<Conviction> all;
+  all.reserve(saved.all.size());
+  for (SavedConviction& it : saved.all) {
+    all.push_back({it.node, it.boot, it.rival, std::move(it.work), it.started_wall, it.found_wall,
+                   it.heard_wall, it.heard_wall != 0});
+  }
+  return all;
+}
+
+// With one write at a time, since a disk may hang.
+class BookWriter {
+ public:
+  explicit BookWriter(fs::path path) : path_(std::move(path)) {}
+
+  bool operator()(const Convictions& convictions) {
+    if (writing_.valid()) {
+      if (writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
+      const Result<> written = std::exchange(writing_, {}).get();
+      if (!written && !has_failed_) spdlog::error("{}: trying again", written.error().message);
+      has_failed_ = !written;
+    }
+    std::string contents = file_of(convictions);
+    if (contents == latest_ && !has_failed_) return true;
+    latest_ = contents;
+    writing_ = start_detached([path = path_, contents = std::move(contents), rests = has_failed_] {
+      if (rests) std::this_thread::sleep_for(kRestAfterFailure);
+      return write_file_atomically(path, contents, 0600);
+    });
+    return false;
+  }
+
+ private:
+  fs::path path_;
+  std::string latest_;
+  std::shared_future<Result<>> writing_;
+  bool has_failed_ = false;
+};
 
 void write_or_complain(const fs::path& path, const std::string& contents) {
   start_detached([path, contents] {
@@ -50,23 +134,15 @@ ConvictionHost open_conviction_files(const fs::path& data_dir) {
   const fs::path note = data_dir / "miscomputed";
   const fs::path book = data_dir / "convictions";
   if (read_if_there(note)) stay_down(note);
-  Convictions saved;
-  if (const std::optional<std::string> text = read_if_there(book);
-      text && !decode_message(Bytes(text->begin(), text->end()), saved)) {
-    spdlog::warn("{} is damaged, so this node relies on its peers' copies", book.string());
-    saved = {};
-  }
-  return {.saved = std::move(saved.all),
-          .save =
-              [book](const Convictions& convictions) {
-                const Bytes bytes = encoded_message(convictions);
-                write_or_complain(book, {bytes.begin(), bytes.end()});
-              },
-          .stop =
-              [note](const Conviction& own) {
-                write_or_complain(note, fmt::format("{} {}\n", own.found_wall / kSecond, own.work));
-                stay_down(note);
-              }};
+  const std::optional<std::string> file = read_if_there(book);
+  std::optional<std::vector<Conviction>> saved = file ? convictions_in(*file) : std::nullopt;
+  if (file && !saved) spdlog::warn("{} is damaged, so this node relies on its peers' copies", book.string());
+  return {.saved = std::move(saved).value_or(std::vector<Conviction>()),
+          .save = BookWriter(book),
+          .stop = [note](const Conviction& own) {
+            write_or_complain(note, fmt::format("{} {}\n", own.found_wall / kSecond, own.work));
+            stay_down(note);
+          }};
 }
 
 }  // namespace moehub

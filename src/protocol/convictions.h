@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -34,11 +35,12 @@ struct Conviction {
   }
 };
 
-// All that the sender knows of. A coordinator keeps the union of what it hears.
+// All that the sender knows of. Each node keeps the union of what it hears.
 struct Convictions {
   static constexpr MessageKind kKind = 0x05e1;
   std::vector<Conviction> all;
   bool wants_answer = false;
+  bool is_unsaved = false;  // the sender's disk may lack some
 };
 
 // From a hub, through the control lanes, to the hubs of its group's other coordinators. Otherwise each change
@@ -61,9 +63,9 @@ struct CacheEra {
   uint64_t number = 0;
   Micros began_wall = 0;  // no stream that was made later has rows of an earlier one
 
-  static CacheEra after(const Convictions& convictions) {
+  static CacheEra after(std::span<const Conviction> convictions) {
     CacheEra era;
-    for (const Conviction& conviction : convictions.all) {
+    for (const Conviction& conviction : convictions) {
       if (!conviction.is_proved()) continue;
       era.number += conviction.boot | 1;
       era.began_wall = std::max(era.began_wall, conviction.is_dated ? conviction.heard_wall : kNever);

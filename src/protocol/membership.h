@@ -23,6 +23,7 @@ struct RollCall {
   Micros sent_at = 0;
   bool serving = false;
   bool key_alarm = false;  // a change of keys is being confirmed, which another coordinator may lack
+  uint64_t era = 0;        // the number of the caller's CacheEra
 };
 
 struct PartUse {

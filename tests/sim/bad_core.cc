@@ -91,7 +91,7 @@ void BadCore::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<Confession>([&](const Confession& confession) { on_confession(from, confession); });
   if (cores_.empty()) return;
   envelope.handle<Convictions>([&](const Convictions& told) {
-    const uint64_t number = CacheEra::after(told).number;
+    const uint64_t number = CacheEra::after(told.all).number;
     if (to.lane() != kFirstHubLane || number == eras_[from].number) return;
     eras_[from] = {number, cluster_.network.now()};
     era_began_at_.try_emplace(number, cluster_.network.now());

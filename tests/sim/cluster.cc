@@ -97,7 +97,10 @@ void SimCluster::start(SimNode& node) {
   process.spec.newest_format = installed_format;
   process.spec.tampering = node.tampering;
   process.spec.convictions = node.convictions;
-  process.spec.convictions.save = [&node](const Convictions& kept) { node.convictions.saved = kept.all; };
+  process.spec.convictions.save = [&node](const Convictions& kept) {
+    node.convictions.saved = kept.all;
+    return true;
+  };
   if (scenario.changing_settings && node.is_coordinator) {
     Settings& settings = process.spec.config.settings;
     for (Micros* setting : {&settings.deadline, &settings.retention})

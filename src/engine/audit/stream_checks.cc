@@ -73,7 +73,7 @@ bool StreamChecks::judge(const HubStream& stream, const CheckOutcome& outcome, M
   if (!outcome.differs) progress = {.noted_at = now};
   if (outcome.differs) progress.differed_at = std::min(progress.differed_at, now);
   if (outcome.differs && is_repeated && now - progress.differed_at >= kTimeForAudits) {
-    // No stream has this index, so a keeper of release 0.13.1 saves nothing.
+    // It carries no token, so it has an index that no stream has.
     context_.transport.send(context_.control_lane(),
                             TokensMade{{{stream.id, UINT32_MAX, 0, Finish::kDiverged, stream.stamp.driver}}});
     return false;

@@ -63,7 +63,7 @@ class Hub final : public Actor {
     if (tokens_.take(envelope)) return;
     survey_.on_message(envelope, era_.number, now_);
     envelope.handle<Convictions>(
-        [&](const Convictions& convictions) { enter(CacheEra::after(convictions)); });
+        [&](const Convictions& convictions) { enter(CacheEra::after(convictions.all)); });
     envelope.handle<TokensChecked>([&](const TokensChecked& told) { checks_.on_checked(told, now_); });
     envelope.handle<Allowance>([&](const Allowance& allowance) { sender_.allow(allowance, now_); });
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });

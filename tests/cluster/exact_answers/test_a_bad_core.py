@@ -107,6 +107,34 @@ def test_it_is_found_and_its_streams_are_checked(start_cluster, options, name, k
     assert risks(observer).count("miscomputed") == 1
 
 
+def test_spoiled_blocks_stay_barred_though_every_coordinator_loses_its_convictions(start_cluster):
+    cluster = start_cluster(rtt_ms=6, workers=3, set=["spans=1", "workers.max_expert_share=1/1"])
+    observer, node = cluster.node("c1"), cluster.node("w1")
+    others = [worker for worker in cluster.workers if worker is not node]
+    give_a_bad_core(cluster, node, LAYER, ALWAYS_ALIKE)
+    for other in others:
+        other.kill()
+    # Alone, it cannot be proved wrong.
+    right = [answer["token_ids"] for answer in cluster.reference(prompts(30))]
+    assert [cluster.finish(observer.stream(body)) for body in prompts(30)] != right
+    wait_until(lambda: any(file.stat().st_size for file in node.data_dir.glob("checkpoints/*")), "its blocks")
+    node.expected_alive = False
+    for other in others:
+        other.restart()
+    work_until(observer, lambda: not node.alive(), "the bad node to stop")
+
+    for other in cluster.nodes:
+        if other is not node:
+            other.kill()
+    (node.data_dir / "miscomputed").unlink()
+    for coordinator in cluster.coordinators:
+        (coordinator.data_dir / "convictions").unlink(missing_ok=True)
+    for other in [*cluster.coordinators, node]:
+        other.restart()
+    wait_until(observer.healthy, "the mended worker to serve")
+    assert_right_answers(cluster, observer)
+
+
 def test_two_holders_that_always_disagree_are_both_named_and_both_stay(start_cluster):
     cluster = start_cluster(rtt_ms=6, workers=2, layout="per-layer")
     observer, node = cluster.node("c1"), cluster.node("w1")

@@ -19,6 +19,7 @@ class ConvictionBookTest : public testing::Test {
     ConvictionHost host;
     std::optional<ConvictionBook> book;
     bool knows_the_time = true;
+    bool has_disk = true;
     bool is_stopped = false;
   };
 
@@ -30,11 +31,14 @@ class ConvictionBookTest : public testing::Test {
   NodeId id_of(const std::string& name) const { return config_.find(name)->id(); }
   SimLane& lane_of(const std::string& name) { return network_.lane(Address::of(id_of(name))); }
   Micros true_wall() const { return SimNetwork::kWallAtStart + network_.now(); }
-  CacheEra era_at(const std::string& name) { return CacheEra::after({nodes_.at(name).host.saved}); }
+  CacheEra era_at(const std::string& name) { return CacheEra::after(nodes_.at(name).host.saved); }
 
   void start(const std::string& name) {
     Node& node = nodes_[name];
-    node.host.save = [&node](const Convictions& kept) { node.host.saved = kept.all; };
+    node.host.save = [&node](const Convictions& kept) {
+      if (node.has_disk) node.host.saved = kept.all;
+      return node.has_disk;
+    };
     node.host.stop = [&node](const Conviction&) { node.is_stopped = true; };
     const auto group_wall = [this, &node] {
       return node.knows_the_time ? std::optional(true_wall()) : std::nullopt;
@@ -109,6 +113,35 @@ TEST_F(ConvictionBookTest, OnlyItsOwnGroupsMajorityLetsACoordinatorStop) {
   EXPECT_FALSE(nodes_.at("c0").is_stopped);
   send("c1", "c0", RollCall{});
   EXPECT_TRUE(nodes_.at("c0").is_stopped);
+}
+
+TEST_F(ConvictionBookTest, AFailedSaveIsRepeatedAndCountsOnlyOnceItSucceeds) {
+  nodes_.at("c0").has_disk = false;
+  convict("w0");
+  EXPECT_FALSE(nodes_.at("w0").is_stopped);
+  nodes_.at("c0").has_disk = true;
+  network_.run_for(kSecond);
+  EXPECT_EQ(era_at("c0").number, era_at("c1").number);
+  send("c0", "w0", RollCall{});
+  EXPECT_TRUE(nodes_.at("w0").is_stopped);
+}
+
+TEST_F(ConvictionBookTest, WorkersTellCoordinatorsThatHaveAllForgotten) {
+  convict("w0");
+  const uint64_t era = era_at("c0").number;
+  send("c0", "w1", RollCall{.era = era});
+  for (const char* name : {"c0", "c1", "c2"}) nodes_.at(name).host.saved.clear();
+  for (const char* name : {"c0", "c1", "c2", "w1"}) {
+    network_.crash(id_of(name));
+    start(name);
+  }
+  const Micros came_back = true_wall();
+  send("c2", "w1", RollCall{});
+  EXPECT_EQ(era_at("c2").number, era);
+  EXPECT_GE(era_at("c2").began_wall, came_back);
+
+  network_.on_send = [](Address, const Envelope& envelope) { EXPECT_NE(envelope.kind, Convictions::kKind); };
+  send("c2", "w1", RollCall{.era = era});
 }
 
 // An outage is better than wrong tokens (journal/audits.md).
