@@ -73,11 +73,11 @@ A bug that makes a batch and its repeat differ would convict sound workers one a
 
 - A conviction proves that one input gave two results. Nobody can tell from there whether the batch or the repeat is wrong, and wrong tokens are worse than an outage.
 - A cap would keep a proved machine serving just when a shared cause, such as heat or microcode, hits many.
-- A part's last holder has no witness, so it is not sampled. Such a bug would therefore usually leave one unaudited holder of each part, with the alert raised.
+- Since 0.15.0 a part's last holder repeats its own samples, so such a bug would stop that one too.
 
 The way back is the last release, which has no audits, and deleting each `miscomputed`.
 
-A node that dies between its confession and the next roll call takes the proof with it. It then counts as not found yet.
+A node that dies before its confession is on its own disk takes the proof with it. It then counts as not found yet.
 
 ## Seen to fail
 
@@ -108,3 +108,50 @@ Under the Fernhollow load, a worker that spoils one of 100 batches of a layer is
 Audits do not cover a hub's own embedding and draws, a runner's sum of the experts' replies, or a part with one holder. They skip a row that attends to over 1 MiB of one layer's cache,
 and a latent layer that reuses an earlier layer's selection. A fault in only those goes unnoticed.
 
+## Every kind of work
+
+[A crew's rows were never sampled](bugs/audits-never-sample-a-crews-rows.md), because samples were added path by path. In 0.15.0 `kinds.h` lists the kinds, and a test spoils each alone. The rejected options were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Turns | Each kind has its own | One turn for all rows of a layer goes to whichever pass comes first. A kind that is in one pass of 1,000 would wait 1,000 turns |
+| Their time | The four old kinds keep their 0.4% of a thread, and the eight new ones share as much again | One budget would have made a rare fault in a layer up to three times slower to find |
+| A long row | Pieces of 512 KiB, each asked for by the witness, up to 64 MiB. The wait after it grows with its cost, to ten minutes | A mirror has the rows already, but not every stream has one. Sending by a timer would fill a slow link |
+| A split head | Three samples: the logits, a holder's answer to one question, and a hub's search with the answers that it heard | Repeating a whole draw would not say whether the hub or a holder erred |
+| A search's window | The witness declines if it would have chosen another | Hashing it. It is chosen with floating-point numbers, so two sound machines may differ |
+| A part's only holder | It repeats its own samples | Having others read its weights for each sample would copy the whole part to them |
+| A prompt's last layer, of which only keys and values are made | No kind of its own, since every other layer's samples cover the same projection | |
+
+We counted the cost, since the machine was too busy to time it. These are single runs of 20 s under `moehub bench`, on four cores of a Zen 5 host with a load of over 60.
+
+| Cluster | Workers' samples a second, before and after | Rows a second through parts | Audits' own functions, of all processor time |
+|---|---|---|---|
+| Fernhollow, 15 workers | 249 and 237 | 105,000 and 112,000 | 0.27% and 0.41% |
+| `scale` with 8 layers, 6 workers in step | 13 and 49 | 154,000 and 137,000 | 0.17% and 0.25% |
+
+A repeat is one row of one layer or part, so the 36 added samples are 0.03% of that cluster's rows. The last column leaves out the kernels that repeats share with real work, and the links. The pace bounds those by their measured time.
+The rows a second mostly show the host's load. They neither confirm nor refute a cost of under 2%.
+
+## A third opinion
+
+[Two holders that always disagreed](bugs/two-holders-that-always-disagree-both-serve.md) both went on serving.
+
+| Option | Verdict |
+|---|---|
+| Place the part on a third worker | Rejected. Often none has the memory, and it takes minutes |
+| Send the weights with the sample | Rejected. They would come from a suspect |
+| Stop both | Rejected. A sound machine would need an operator, even when a third could have decided a second later |
+| Any node on a third machine reads what the sample needs | Chosen. It routes the row first and then reads only the chosen experts |
+
+While nobody has decided, both are left out of the roster. The accuser reports that, so it ends with either process. It also ends when a new third machine comes after the sample is gone:
+a sample is of a user's text, so it is kept for only two minutes, and only new work can give that machine something to judge.
+If the sound one of the two goes down, the other serves again as an only holder. The status still names both.
+
+## The simulator's excuses, in 0.15.0
+
+| `--bad-core` excused | Now |
+|---|---|
+| A stream that went on after a wrong token, if the news of a conviction may have come late | Nothing |
+| The same, if any core had spoiled anything in that era | Only if that very token was also drawn in that era. It is then one of the first wrong tokens of a machine that is not found yet |
+| Not finding a core that was disputed with two holders, or that errs in one batch of 60 | Nothing |
+| Not finding a part's only holder | Only if its fault is the same each time |

@@ -1,8 +1,8 @@
 # A stream whose last token was held back skipped its check
 
-Rank 2, fixed. No release had it.
+Rank 1, fixed.
 
-**Found by** a model that read the code, and shown by a unit test.
+**Found by** a model that read the code, and shown by a unit test. Another model showed it on real processes of 0.14.0, in 3 of 3 runs.
 
 **Cause.** A choice of a list keeps its last token in its driver's memory until the list can be answered, which can take minutes. The driver then saves that token without a hub.
 So a stream that was unfinished at a conviction could finish later with wrong tokens.

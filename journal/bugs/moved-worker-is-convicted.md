@@ -11,4 +11,4 @@ Links compare models and layouts only within a group, and a sample named neither
 
 **Fix.** A sample carries a digest of the protocol version, the model's fingerprint and the layout. A holder with another one gives no result. A fresher roster would only have made the case rarer.
 
-**Test.** `Audit.AHolderOfAnotherModelOrLayoutDoesNotTestify`.
+**Test.** `AuditorTest.AHolderOfAnotherModelOrLayoutDoesNotTestify`.

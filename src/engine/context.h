@@ -24,7 +24,8 @@ struct EngineMachine {
   // Both or neither. The executor has one thread.
   CheckpointDisk* disk = nullptr;
   Executor* disk_executor = nullptr;
-  ScriptedGuesses* guesses = nullptr;  // only in tests
+  ScriptedGuesses* guesses = nullptr;     // only in tests
+  Executor* referral_executor = nullptr;  // for an audit's third opinion, which waits for weights
 };
 
 // What the engine's actors on one lane share. All of it outlives them.

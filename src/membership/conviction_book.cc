@@ -37,11 +37,7 @@ ConvictionBook::ConvictionBook(const ClusterConfig& config, const ConvictionHost
 void ConvictionBook::on_message(const Envelope& envelope) {
   const Address from = envelope.from;
   envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
-  if (envelope.kind == Gossip::kKind) {
-    Convictions proved;
-    std::ranges::copy_if(kept_.all, std::back_inserter(proved.all), &Conviction::is_proved);
-    if (!proved.all.empty()) transport_.send(from, proved);
-  }
+  if (envelope.kind == Gossip::kKind && !kept_.all.empty()) transport_.send(from, kept_);
   envelope.handle<TokensChecked>([&](const TokensChecked& checked) {
     from.node() == self_.node() ? tell_peers(checked) : tell_hubs(checked);
   });
@@ -67,8 +63,9 @@ void ConvictionBook::on_roll_call(Address from, const RollCall& call) {
 }
 
 void ConvictionBook::on_confession(const Confession& confession) {
-  const Conviction conviction{self_.node(),    boot_,         confession.rival,
-                              confession.work, started_wall_, clock_.wall()};
+  const Conviction conviction{self_.node(),     boot_ ^ confession.sample,
+                              confession.rival, confession.work,
+                              started_wall_,    clock_.wall()};
   if (has(own_, conviction)) return;
   own_.all.push_back(conviction);
   have_saved_.clear();
@@ -85,7 +82,7 @@ void ConvictionBook::keep(const Convictions& heard) {
   bool has_changed = false;
   for (const Conviction& conviction : heard.all) {
     const auto known = std::ranges::find_if(kept_.all, std::bind_front(&Conviction::is_same_as, &conviction));
-    if (!is_coordinator_ && (known != kept_.all.end() || !conviction.is_proved())) continue;
+    if (!is_coordinator_ && known != kept_.all.end()) continue;
     if (known == kept_.all.end()) {
       kept_.all.emplace_back(conviction).is_dated = false;
     } else if (conviction.heard_wall > known->heard_wall) {

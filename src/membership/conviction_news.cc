@@ -43,13 +43,25 @@ std::vector<std::string> tell_of_convictions(const GroupView& view) {
     const Member* member = view.find(it.node);
     if (it.is_dated && view.self().report.wall - it.heard_wall > kDay && (!member || member->live)) continue;
     if (!it.is_proved()) {
-      lines.push_back(fmt::format("{} or {} miscomputes {}, and no third holder can say which: test both",
+      lines.push_back(fmt::format("{} or {} miscomputes {}, and no third machine can say which: test both",
                                   name_of(it.node, view), name_of(it.rival, view), it.work));
       continue;
     }
     lines.push_back(fmt::format(
         "{} miscomputed {} and was stopped; answers that were finished from {} to {} UTC may be wrong",
         name_of(it.node, view), it.work, utc(it.started_wall), utc(std::max(it.found_wall, it.heard_wall))));
+  }
+  // Two nodes may fall out many times.
+  lines.erase(std::ranges::unique(lines).begin(), lines.end());
+  for (const auto& [one, other] : view.standoffs()) {
+    lines.push_back(fmt::format("{} and {} get no work until an audit finds which of them miscomputes",
+                                one->config.name, other->config.name));
+  }
+  for (const Member& member : view.members()) {
+    if (const std::string& work = member.report.audits.unaudited; member.live && !work.empty()) {
+      lines.push_back(fmt::format("{} is not audited: no other machine has lately repeated its samples of {}",
+                                  member.config.name, work));
+    }
   }
   return lines;
 }

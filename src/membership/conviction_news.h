@@ -11,7 +11,7 @@ namespace moehub {
 
 // The wall time of its latest conviction or unsettled dispute, or 0.
 Micros miscomputed_at(const Member& member, const GroupView& view);
-// Of the last day, and of members that are down.
+// Of the last day, and of members that are down. Also of audits that are stuck.
 std::vector<std::string> tell_of_convictions(const GroupView& view);
 
 }  // namespace moehub

@@ -27,8 +27,8 @@ void note_hold_up(Member& member, Micros now) {
 // The fields that the roster and the plan depend on.
 auto standing(const NodeReport& report) {
   return std::tie(report.boot, report.draining, report.can_propose, report.worker.plan,
-                  report.worker.assigned, report.worker.loaded, report.worker.unloadable,
-                  report.worker.fault);
+                  report.worker.assigned, report.worker.loaded, report.worker.unloadable, report.worker.fault,
+                  report.audits.rivals);
 }
 
 // Before `report` replaces the member's last.
@@ -210,15 +210,32 @@ void GroupView::set_link_fault(NodeId worker, std::string fault) {
   known = std::move(fault);
 }
 
+std::vector<std::pair<const Member*, const Member*>> GroupView::standoffs() const {
+  std::vector<std::pair<const Member*, const Member*>> pairs;
+  for (const Member& member : members_) {
+    for (const NodeId id : member.report.audits.rivals) {
+      const Member* rival = find(id);
+      if (member.live && rival && rival->live && std::ranges::count(pairs, std::pair(rival, &member)) == 0)
+        pairs.emplace_back(&member, rival);
+    }
+  }
+  return pairs;
+}
+
 bool GroupView::refresh() {
   if (!std::exchange(changed_, false)) return false;
   roster_.holders.clear();
+  peers_.clear();
+  std::set<const Member*> suspects;
+  for (const auto& [one, other] : standoffs()) suspects.insert({one, other});
   std::vector<std::set<uint32_t>> machines(layout_.part_count());
   std::vector<bool> served(layout_.part_count());
   for (const Member& member : members_) {
     Holder holder = holder_of(member);
-    if (!member.live || (holder.parts.empty() && holder.leaving.empty())) continue;
+    if (!member.live) continue;
     const uint32_t machine = member.config.machine_id();
+    peers_.push_back({member.id, machine, member.report.boot, !member.is_worker()});
+    if (suspects.contains(&member) || (holder.parts.empty() && holder.leaving.empty())) continue;
     for (const PartId part : holder.parts) machines[part].insert(machine);
     for (const PartId part : holder.leaving) served[part] = true;
     roster_.holders.push_back(std::move(holder));

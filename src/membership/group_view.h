@@ -9,6 +9,7 @@
 
 #include "model/config.h"
 #include "plan/cluster_config.h"
+#include "protocol/audits.h"
 #include "protocol/convictions.h"
 #include "protocol/key_facts.h"
 #include "protocol/membership.h"
@@ -87,6 +88,9 @@ class GroupView {
 
   const Roster& roster() const { return roster_; }
   const Holder* holder(NodeId node) const;
+  const std::vector<AuditPeer>& peers() const { return peers_; }
+  // Pairs of live members of which one miscomputes. Neither is in the roster.
+  std::vector<std::pair<const Member*, const Member*>> standoffs() const;
   // Machines on which each part is staying.
   const std::vector<uint32_t>& copies() const { return copies_; }
   const std::vector<PartId>& missing_parts() const { return missing_parts_; }
@@ -127,6 +131,7 @@ class GroupView {
   bool changed_ = true;
 
   Roster roster_;
+  std::vector<AuditPeer> peers_;
   std::vector<uint32_t> copies_;
   std::vector<PartId> missing_parts_;
   std::string missing_coverage_ = "starting";

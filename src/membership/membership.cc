@@ -74,6 +74,7 @@ class Membership::Impl {
     envelope.handle<Convictions>([&](Convictions& kept) {
       if (from == transport_.self()) view.convictions = std::move(kept.all);
     });
+    envelope.handle<AuditState>([&](const AuditState& state) { lane_audits_[from.lane()] = state; });
     envelope.handle<LinkVerdict>([&](const LinkVerdict& verdict) {
       if (Member* member = view.find(verdict.node)) member->refusal = verdict.refusal;
     });
@@ -152,6 +153,10 @@ class Membership::Impl {
                       .seeks_spare = proposer_.seeks_spare(),
                       .farthest_part_us = own_lag.farthest_part()};
     for (const auto& [lane, totals] : lane_reports_) add_hub_report(totals, report.hubs);
+    for (const auto& [lane, audits] : lane_audits_) {
+      report.audits.unaudited = std::max(report.audits.unaudited, audits.unaudited);
+      std::ranges::copy(audits.rivals, std::back_inserter(report.audits.rivals));
+    }
     return report;
   }
 
@@ -263,14 +268,16 @@ class Membership::Impl {
     }
     coverage.look(clock.now());
     const bool changed = view.roster().holders != sent_roster_.holders;
-    if (changed) {
-      sent_roster_ = view.roster();
-      for (Lane lane = 0; lane < hub_lanes_; ++lane) {
-        transport_.send(Address::of(view.self().id, kFirstHubLane + lane), sent_roster_);
-      }
-    }
+    if (changed) tell_hubs(sent_roster_ = view.roster());
+    if (changed || view.peers() != sent_peers_)
+      tell_hubs(HoldersListed{sent_roster_, sent_peers_ = view.peers()});
     if ((changed || repeat) && view.layout().kind == LayoutKind::kMixed) send_roster_to_runners();
     if (view.has_workers()) proposer_.step(repeat);
+  }
+
+  void tell_hubs(const auto& message) {
+    for (Lane lane = 0; lane < hub_lanes_; ++lane)
+      transport_.send(Address::of(view.self().id, kFirstHubLane + lane), message);
   }
 
   void send_roster_to_runners() {
@@ -314,10 +321,12 @@ class Membership::Impl {
   size_t called_ = 0;        // members, since the last tick
   size_t calls_together_ = kCallsTogether;
   std::map<Lane, HubReport> lane_reports_;
+  std::map<Lane, AuditState> lane_audits_;
   uint64_t tokens_at_tick_ = 0;
   double token_rate_ = 0;
   Micros ballast_at_ = 0;
   Roster sent_roster_;
+  std::vector<AuditPeer> sent_peers_;
   std::vector<std::pair<Address, uint64_t>> queries_;
   StatusReply status_;
 };

@@ -61,6 +61,7 @@ void WorkerAgent::join(GroupId group) {
 void WorkerAgent::on_message(const Envelope& envelope) {
   if (envelope.handle<Claim>([&](const Claim& claim) { on_claim(envelope.from, claim); })) return;
   if (envelope.handle<NodeFacts>([&](const NodeFacts& facts) { facts_ = facts; })) return;
+  changed_ |= envelope.handle<AuditState>([&](const AuditState& state) { audits_ = state; });
   if (envelope.from.lane() != kControlLane || !report_due_.contains(envelope.from.node())) return;
   envelope.handle<RollCall>([&](const RollCall& call) {
     serving_until_[envelope.from.node()] = call.serving ? clock_.now() + settings_.silence_timeout : 0;
@@ -234,7 +235,8 @@ void WorkerAgent::report(NodeId coordinator, Micros answers) {
                                                        .facts = facts_,
                                                        .worker = state(),
                                                        .hears_another_serve = hears_another_serve,
-                                                       .key_alarms = key_alarms_});
+                                                       .key_alarms = key_alarms_,
+                                                       .audits = audits_});
 }
 
 }  // namespace moehub

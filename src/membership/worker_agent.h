@@ -74,6 +74,7 @@ class WorkerAgent final : public Actor {
   uint64_t memory_ = 0;
   Settings settings_;
   NodeFacts facts_;
+  AuditState audits_;
   std::map<GroupId, std::vector<NodeId>> coordinators_of_;
   bool spare_ = false;
 

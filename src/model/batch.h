@@ -37,6 +37,9 @@ class Batch {
   // rows in one batch lie within its slack(). After this only attend_and_route() touches the cache.
   void add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden);
   size_t rows() const { return places_.size(); }
+  std::pair<SpanCache*, uint32_t /*position*/> place_of(size_t row) const {
+    return {places_[row].cache, places_[row].position};
+  }
 
   // Consecutive layers, each with all of its experts. A pool gains from having several at once.
   void run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts);
@@ -72,6 +75,9 @@ class Batch {
   // The sum of a row's partials in this layer, or nothing if it has had none.
   std::span<const int32_t> received(size_t row) const;
   void set_received(size_t row, std::span<const int32_t> sum);
+  // What its latest layer with an index has selected, and the layers after it reuse. Only if the model has
+  // one.
+  std::vector<uint32_t>& selection(size_t row) { return selections_[row]; }
 
   void finish_layer();
   // hidden_bytes() long. Consecutive rows are adjacent in memory.

@@ -70,7 +70,7 @@ WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transp
       delays_(clock, transport),
       samples_(seed_for(spec, transport, 3), spec.tampering),
       context_(engine_context(spec, clock, transport, delays_, samples_, machine)),
-      auditor_(make_auditor(context_, holdings_)),
+      auditor_(make_auditor(context_, {holdings_, nullptr, spec.open_model})),
       head_(make_head_server(context_, holdings_)),
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
@@ -139,7 +139,7 @@ HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, c
       delays_(clock, transport),
       samples_(seed_for(spec, transport, 3), spec.tampering),
       context_(engine_context(spec, clock, transport, delays_, samples_, machine)),
-      auditor_(make_auditor(context_, holdings_)),
+      auditor_(make_auditor(context_, {holdings_, &weights.head, spec.open_model})),
       hub_(make_hub(context_, weights.head, tokenizer)) {
   if (!weights.span) return;
   const uint64_t weight_bytes = HeadWeights::bytes_for(spec.model) + bytes_of(spec.model, *weights.span);

@@ -37,6 +37,7 @@ struct NodeSpec {
   std::function<uint64_t()> link_bytes = [] { return uint64_t{0}; };
   uint32_t newest_format = kNewestFormat;  // of the stream store; the simulator's upgrades raise it
   ConvictionHost convictions;
+  std::function<std::shared_ptr<const TensorSource>()> open_model;  // as in AuditWeights
   Tampering tampering = tampering_of_this_program();
 
   const NodeConfig& self() const { return *config.find(name); }

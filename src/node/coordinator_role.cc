@@ -21,6 +21,7 @@
 #include "node/old_usage_files.h"
 #include "node/removed_usage_log.h"
 #include "node/roles.h"
+#include "node/thread_executor.h"
 #include "streams/store/rocks_store.h"
 #include "streams/store/spare_names.h"
 
@@ -126,8 +127,9 @@ class CoordinatorRole final : public NodeRole {
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstHubLane + index);
-      const EngineMachine machine =
+      EngineMachine machine =
           weights_.span ? hub_disks_.emplace_back(spec_, lane).machine_with(pool) : EngineMachine{pool};
+      if (index == 0) machine.referral_executor = &referral_thread_.emplace(lane, "referrals", 1);
       hubs_.emplace_back(spec_, clock_, lane, weights_, tokenizer_.get(), machine);
       for (Actor* actor : hubs_.back().actors()) lane.add(*actor);
     }
@@ -157,6 +159,7 @@ class CoordinatorRole final : public NodeRole {
   std::optional<RemovedUsageLog> removed_usage_log_;
   std::deque<HubActors> hubs_;
   std::deque<HubDisk> hub_disks_;
+  std::optional<ThreadExecutor> referral_thread_;  // after the hubs, since its jobs are theirs
   std::vector<std::unique_ptr<Actor>> api_actors_;
 };
 

@@ -135,7 +135,7 @@ class Node {
     });
   }
 
-  std::shared_ptr<const SuppliedWeights> weights_for_worker(const ModelFolder& model) {
+  std::shared_ptr<const SuppliedWeights> supplied_weights(const ModelFolder& model) {
     return std::make_shared<SuppliedWeights>(model, spec_.model_folder, [this](FetchOrder order) {
       return supply_->order(std::move(order)).get().map_error([](const SupplyFault& fault) {
         return Error{fault.message};
@@ -219,9 +219,10 @@ class Node {
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
           supply_.emplace(*network_, spec_.config, RunningModel{spec_.model_folder, model.fingerprint});
+          spec_.open_model = [this, model] { return supplied_weights(model); };
           return self.role == Role::kCoordinator
                      ? open_coordinator(spec_, model, std::move(hub_weights), *network_)
-                     : open_worker(spec_, weights_for_worker(model), *network_, lock_);
+                     : open_worker(spec_, supplied_weights(model), *network_, lock_);
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }

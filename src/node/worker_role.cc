@@ -67,8 +67,10 @@ class WorkerRole final : public NodeRole, private Actor {
         witness_file_(spec.self().data_dir, data_dir),
         compute_(std::in_place, lane_, "compute", spec.self().threads),
         disk_thread_(std::in_place, lane_, "checkpoints", 1),
+        referral_thread_(std::in_place, lane_, "referrals", 1),
         worker_(spec, clock_, lane_, loader_, witness_file_,
-                {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_, &disk_, &*disk_thread_}) {
+                {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_, &disk_, &*disk_thread_,
+                 nullptr, &*referral_thread_}) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
     lane_.add(*this);
     begin_wiping();
@@ -80,6 +82,7 @@ class WorkerRole final : public NodeRole, private Actor {
     exit_deadline_.start();
     compute_.reset();
     disk_thread_.reset();
+    referral_thread_.reset();
   }
 
   Result<> open_monitor(const Endpoint& endpoint) {
@@ -114,6 +117,7 @@ class WorkerRole final : public NodeRole, private Actor {
   void drop_buffers() override {
     compute_->pool().wipe_threads();
     disk_thread_->pool().wipe_threads();
+    referral_thread_->pool().wipe_threads();
   }
 
   MonitorReport ask_the_lane() {
@@ -133,6 +137,7 @@ class WorkerRole final : public NodeRole, private Actor {
   WitnessFile witness_file_;
   std::optional<ThreadExecutor> compute_;
   std::optional<ThreadExecutor> disk_thread_;
+  std::optional<ThreadExecutor> referral_thread_;
   WorkerActors worker_;
   std::unique_ptr<Monitor> monitor_;
   uint64_t rows_when_asked_ = 0;

@@ -16,13 +16,14 @@ namespace moehub {
 struct Confession {
   static constexpr MessageKind kKind = 0x05e0;
   std::string work;
-  NodeId rival = 0;  // if set, one of the two did, and no third holder can say which
+  NodeId rival = 0;     // if set, one of the two did, and no third machine can say which
+  uint64_t sample = 0;  // that they disagree on
 };
 
 struct Conviction {
   NodeId node = 0;
-  uint64_t boot = 0;
-  NodeId rival = 0;  // as in Confession
+  uint64_t boot = 0;  // in a dispute, mixed with its sample, since the two may fall out again
+  NodeId rival = 0;   // as in Confession
   std::string work;
   Micros started_wall = 0;  // of that process
   Micros found_wall = 0;
@@ -49,7 +50,7 @@ struct TokensChecked {
   static constexpr MessageKind kKind = 0x05e2;
   struct Stream {
     StreamId id;
-    uint32_t count = 0;  // its first tokens, which have been made in that era
+    uint32_t count = 0;  // its first entries, which have been made in that era
     uint64_t digest = 0;
     std::optional<Micros> differed_for;  // since the next one first came out otherwise
   };
@@ -57,8 +58,8 @@ struct TokensChecked {
   std::vector<Stream> streams;
 };
 
-// Each conviction begins an era. Hubs mix its number into the names of caches and blocks, so that no row of
-// an earlier era is found again, in any runner's memory or on any disk.
+// Each conviction or dispute begins an era. Hubs mix its number into the names of caches and blocks, so that
+// no row of an earlier era is found again, in any runner's memory or on any disk.
 struct CacheEra {
   uint64_t number = 0;
   Micros began_wall = 0;  // no stream that was made later has rows of an earlier one
@@ -66,7 +67,6 @@ struct CacheEra {
   static CacheEra after(std::span<const Conviction> convictions) {
     CacheEra era;
     for (const Conviction& conviction : convictions) {
-      if (!conviction.is_proved()) continue;
       era.number += conviction.boot | 1;
       era.began_wall = std::max(era.began_wall, conviction.is_dated ? conviction.heard_wall : kNever);
     }

@@ -118,6 +118,14 @@ struct LinkVerdict {
   std::string refusal;  // empty if it was accepted, or is simply absent
 };
 
+// From a lane's auditor to its own control lane, whenever this changes.
+struct AuditState {
+  static constexpr MessageKind kKind = 0x05e3;
+  std::string unaudited;       // a kind of work, none of whose samples has been repeated lately
+  std::vector<NodeId> rivals;  // it or each of them miscomputes, and nobody has said which
+  bool operator==(const AuditState&) const = default;
+};
+
 // Also sent unasked: on any change, and while no roll call comes.
 struct NodeReport {
   static constexpr MessageKind kKind = 0x0503;
@@ -143,6 +151,7 @@ struct NodeReport {
   bool seeks_spare = false;                // it proposes, and has asked every spare in vain
   HubReport hubs;                          // summed over its lanes
   std::optional<Micros> farthest_part_us;  // to its nearest holder, at worst
+  AuditState audits;                       // from workers too
 };
 
 // A worker refuses numbers below the highest that it has seen. One number always means the same `parts`.

@@ -6,8 +6,9 @@
 #include <deque>
 
 #include "base/check.h"
+#include "engine/audit/repeats.h"
+#include "engine/audit/results.h"
 #include "engine/audit/sample_tray.h"
-#include "engine/audit/samples.h"
 #include "kernels/isa.h"
 #include "model/presets.h"
 #include "model/synthetic.h"
@@ -86,13 +87,18 @@ WorkSample sample_of(const Fields& fields, ByteView pattern, const ModelConfig& 
                     .prompt_length = fields.prompt_length,
                     .mask = filled<uint64_t>(fields.has_mask % 2 * kVocabulary / 64, pattern),
                     .ids = fields.ids};
-  sample.input = filled<uint8_t>(sample.kind == SampleKind::kExperts  ? expert_input_bytes(model)
-                                 : sample.kind == SampleKind::kLogits ? head_input_bytes(model)
-                                                                      : hidden_bytes(model),
+  const bool is_of_logits = sample.kind == SampleKind::kLogits || sample.kind == SampleKind::kSliceAnswer;
+  sample.input = filled<uint8_t>(sample.kind == SampleKind::kExperts ? expert_input_bytes(model)
+                                 : sample.kind == SampleKind::kSum   ? partial_bytes(model)
+                                 : is_of_logits                      ? head_input_bytes(model)
+                                                                     : hidden_bytes(model),
                                  pattern);
   if (sample.layer < kLayers) {
-    const uint32_t reach =
-        std::min(sample.position, model.attends_to_all(sample.layer) ? ~0U : model.window - 1);
+    const uint32_t reach = reach_of(model, sample.layer, sample.position);
+    if (reuses_a_selection(model, sample.layer, sample.position)) {
+      for (const uint8_t position : filled<uint8_t>(model.index.count, pattern))
+        sample.selection.push_back(position);
+    }
     sample.context = filled<uint8_t>(reach * SpanShape(model, sample.layer, 1).row_bytes(true), pattern);
   }
   for (const uint8_t token : filled<uint8_t>(sample.position, pattern)) sample.text.push_back(token);
@@ -110,7 +116,9 @@ void check_sample(const Fields& fields, ByteView pattern) {
   const WorkSample sample = sample_of(fields, pattern, holder.source.config());
   const auto result_with = [&](Isa isa) {
     force_isa(isa);
-    return repeat(holder.context, sample, {&holder.parts[fields.part % holder.parts.size()], 1});
+    SampleWeights weights;
+    weights.parts = {holder.parts[fields.part % holder.parts.size()]};
+    return repeat(holder.context, sample, weights);
   };
   const std::optional<uint64_t> result = result_with(Isa::kPortable);
   MOEHUB_CHECK(result_with(Isa::kPortable) == result);

@@ -10,17 +10,32 @@ namespace {
 // In which it spoils something. Each has several samples.
 constexpr uint32_t kMostBursts = 100;
 constexpr uint32_t kMostIdleBursts = 10;
-// Too rare for those, so that some computations come through and others do not.
+// So that some computations come through and others do not.
 constexpr uint32_t kRarely = 60;
 constexpr Micros kNewsLimit = 10 * kSecond;
 // Of a stream once the cores are mended: one that was spoiled and two that agree, for each of two drivers.
 constexpr size_t kMostComputations = 6;
 
-std::vector<SampleKind> kinds_of_work(const Layout& layout) {
-  std::vector kinds{SampleKind::kLayer};
-  if (!layout.shards.empty()) kinds.push_back(SampleKind::kExperts);
-  if (runners_draw(layout)) kinds.push_back(SampleKind::kDraw);
-  if (layout.splits_head && !runners_draw(layout)) kinds.push_back(SampleKind::kLogits);
+struct Work {
+  SampleKind kind = SampleKind::kLayer;
+  bool is_a_hubs = false;
+};
+
+// A crew's rows and long ones are too rare here, so only the tests of real processes spoil those alone.
+std::vector<Work> kinds_of_work(const Layout& layout, const ModelConfig& model) {
+  using enum SampleKind;
+  const bool hubs_run = layout.kind == LayoutKind::kPerLayer;
+  std::vector<Work> kinds{
+      {kLayer, hubs_run}, {kLayer, hubs_run}, {kGuessedRow, hubs_run}, {kEmbedding, true}};
+  if (model.index.count > 0) kinds.push_back({kReusedSelection, hubs_run});
+  if (!layout.shards.empty()) kinds.insert(kinds.end(), {{kExperts}, {kExperts}, {kSum, hubs_run}});
+  if (runners_draw(layout)) {
+    kinds.insert(kinds.end(), {{kDraw}, {kEmbedding}});
+  } else if (layout.splits_head) {
+    kinds.insert(kinds.end(), {{kLogits}, {kSliceAnswer}, {kSearch, true}});
+  } else {
+    kinds.push_back({kDraw, true});
+  }
   return kinds;
 }
 
@@ -34,11 +49,10 @@ BadCore::BadCore(SimCluster& cluster, bool is_there)
   cluster.miscompute = [](TokenMade&) {};
   const Layout& layout = cluster.scenario.layout;
   const bool has_layers_at_hubs = layout.kind == LayoutKind::kPerLayer;
-  const std::vector<SampleKind> kinds = kinds_of_work(layout);
-  const SampleKind kind = dice_.pick(kinds);
-  SimNode& first =
-      *dice_.pick(has_layers_at_hubs && kind == SampleKind::kLayer ? cluster.coordinators : cluster.workers);
-  add_core({.node = first, .kind = kind, .one_in = dice_.pick({0U, 1U, 3U})});
+  const std::vector<Work> kinds = kinds_of_work(layout, cluster.workload.model());
+  const Work work = dice_.pick(kinds);
+  SimNode& first = *dice_.pick(work.is_a_hubs ? cluster.coordinators : cluster.workers);
+  add_core({.node = first, .kind = work.kind, .one_in = dice_.pick({0U, 1U, 3U})});
   if (!dice_.one_in(3)) return;
   std::vector<SimNode*> others = cluster.workers_of(first.group);
   std::erase(others, &first);
@@ -92,8 +106,8 @@ void BadCore::on_sent(Address to, const Envelope& envelope) {
   if (cores_.empty()) return;
   envelope.handle<Convictions>([&](const Convictions& told) {
     const uint64_t number = CacheEra::after(told.all).number;
-    if (to.lane() != kFirstHubLane || number == eras_[from].number) return;
-    eras_[from] = {number, cluster_.network.now()};
+    if (to.lane() != kFirstHubLane || number == eras_[from]) return;
+    eras_[from] = number;
     era_began_at_.try_emplace(number, cluster_.network.now());
   });
   envelope.handle<StartStream>([&](const StartStream& order) { on_start(from, order); });
@@ -101,7 +115,10 @@ void BadCore::on_sent(Address to, const Envelope& envelope) {
     for (const TokenMade& token : made.tokens) on_token(token);
   });
   envelope.handle<BatchDone>([&](const BatchDone& done) {
-    for (const Step& step : done.steps) on_step(step);
+    for (size_t index = 0; index < done.steps.size(); ++index) {
+      on_step(done.steps[index]);
+      note_drawn(done.steps[index], done.guesses.empty() ? 0 : done.guesses[index].tokens.size());
+    }
   });
 }
 
@@ -110,7 +127,6 @@ void BadCore::on_confession(NodeId from, const Confession& confession) {
   for (Core& core : cores_) {
     if (core.spoiled_at < 0 || (core.node.id != from && core.node.id != confession.rival)) continue;
     is_deserved = true;
-    core.is_disputed |= confession.rival != 0;
     if (confession.rival == 0) core.confessed_in_start = core.node.starts;
   }
   if (!is_deserved)
@@ -121,13 +137,15 @@ void BadCore::on_start(NodeId host, const StartStream& order) {
   const auto& samples = cluster_.workload.samples();
   const std::vector<Token>& right =
       std::ranges::find(samples, order.generation, &Workload::Sample::generation)->answer.tokens;
-  if (eras_[host].number != 0 && !order.tokens.empty())
+  if (eras_[host] != 0 && !order.tokens.empty())
     cluster_.note("{} starts {} after {} tokens, as driver {}", cluster_.node(host).name,
                   order.id.to_string(), order.tokens.size(), order.driver);
-  first_started_at_.try_emplace(order.id, cluster_.network.now());
-  starts_[{order.id, order.driver}] = {&right, order.generation.prompt.size() + order.tokens.size(),
-                                       std::ranges::mismatch(order.tokens, right).in1 != order.tokens.end(),
-                                       eras_[host]};
+  const size_t prompt = order.generation.prompt.size();
+  const auto wrong = std::ranges::mismatch(order.tokens, right).in1;
+  starts_[{order.id, order.driver}] = {
+      &right, prompt + order.tokens.size(),
+      wrong == order.tokens.end() ? std::nullopt : std::optional(prompt + (wrong - order.tokens.begin())),
+      eras_[host]};
 }
 
 void BadCore::on_token(const TokenMade& made) {
@@ -135,30 +153,29 @@ void BadCore::on_token(const TokenMade& made) {
   const bool is_ended = made.finish == Finish::kDiverged;
   has_made_a_wrong_token_ |=
       !is_ended && (made.index >= start.right->size() || made.token != (*start.right)[made.index]);
-  if (start.is_wrong == is_ended) return;
+  if (start.wrong_position.has_value() == is_ended) return;
   if (is_ended) {
     // Two computations agree on a wrong result only if a core repeats its error.
     const auto may_have_misled = [&](const Core& core) {
-      return !core.never_errs_alike && core.spoiled_at >= era_began_at_.at(start.era.number);
+      return !core.never_errs_alike && core.spoiled_at >= era_began_at_.at(start.era);
     };
-    if (start.era.number == 0 || std::ranges::none_of(cores_, may_have_misled))
+    if (start.era == 0 || std::ranges::none_of(cores_, may_have_misled))
       cluster_.violation(fmt::format("audit: stream {} diverged though right", made.id.to_string()));
     return;
   }
-  // A later stream may have been spoiled where the news came late, and is checked once that is known.
-  if (start.era.number == 0 || (first_started_at_.at(made.id) > start.era.since && !has_news_settled_))
-    return;
-  const auto is_unfound = [&](const Core& core) {
-    return core.spoiled_at >= era_began_at_.at(start.era.number);
-  };
-  if (std::ranges::none_of(cores_, is_unfound))
+  if (start.era == 0) return;
+  // A core that is not found yet makes wrong tokens, in a check too. But that very token must have been drawn
+  // in this era, while a core was spoiling.
+  const auto has_spoiled = [&](const Core& core) { return core.spoiled_at >= era_began_at_.at(start.era); };
+  if (std::ranges::none_of(cores_, has_spoiled) ||
+      !drawn_.contains({made.id, start.era, *start.wrong_position}))
     cluster_.violation(fmt::format("audit: stream {} went on after a wrong token", made.id.to_string()));
 }
 
 void BadCore::on_step(const Step& step) {
   const auto start = starts_.find({step.id, step.stamp.driver});
   const uint32_t end = step.position + step.count;
-  if (start == starts_.end() || start->second.era.number == 0 || end >= start->second.saved_until) return;
+  if (start == starts_.end() || start->second.era == 0 || end >= start->second.saved_until) return;
   auto& computations = computations_[step.id];
   uint32_t& furthest = computations[{step.stamp.driver, step.generation_hash}];
   const bool is_furthest_yet =
@@ -166,6 +183,12 @@ void BadCore::on_step(const Step& step) {
   if (is_furthest_yet || (end > furthest && computations.size() <= kMostComputations))
     check_progress_at_ = cluster_.network.now();
   furthest = std::max(furthest, end);
+}
+
+void BadCore::note_drawn(const Step& step, size_t guessed) {
+  const auto start = starts_.find({step.id, step.stamp.driver});
+  for (size_t more = 0; start != starts_.end() && more <= guessed; ++more)
+    drawn_.emplace(step.id, start->second.era, step.position + step.count + more);
 }
 
 // Of any of its parts, among the running nodes of its group. It counts itself.
@@ -196,17 +219,16 @@ bool BadCore::is_known_to_all() const {
 }
 
 void BadCore::await_finding(Core& core, const std::function<void()>& run_burst) {
-  const auto is_undecidable = [&] { return core.is_disputed && fewest_holders(core.node) <= 2; };
-  core.is_disputed = false;
-  for (uint32_t bursts = 0, idle = 0;
-       !core.is_stopped && !core.has_confessed() && !is_undecidable() && idle < kMostIdleBursts;) {
+  // Only another holder can tell a steady fault.
+  const auto can_be_found = [&] { return core.one_in != 0 || fewest_holders(core.node) > 1; };
+  const uint32_t most_bursts = core.one_in == kRarely ? kRarely * kMostBursts : kMostBursts;
+  for (uint32_t bursts = 0, idle = 0; !core.is_stopped && !core.has_confessed() && idle < kMostIdleBursts;) {
     const Micros began = cluster_.network.now();
     run_burst();
-    ++(core.spoiled_at >= began && core.one_in != kRarely && fewest_holders(core.node) > 1 ? bursts : idle);
-    if (bursts > kMostBursts)
+    ++(core.spoiled_at >= began && can_be_found() ? bursts : idle);
+    if (bursts > most_bursts)
       return cluster_.violation(fmt::format("audit: {} was not found", core.node.name));
   }
-  if (is_undecidable()) MOEHUB_PROBE("sim.bad_core_disputed");
 }
 
 void BadCore::demand_conviction(const std::function<void()>& run_burst) {
@@ -225,7 +247,6 @@ void BadCore::demand_conviction(const std::function<void()>& run_burst) {
   MOEHUB_PROBE("sim.spoiled_rows_given_up");
   // From here on every new stream must be right, whatever blocks it finds.
   cluster_.has_spoiled_rows = false;
-  network.after(kNewsLimit, [this] { has_news_settled_ = true; });
   for (uint32_t more = 0; more < 3; ++more) run_burst();
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "protocol/steps.h"
 #include "sim/cluster.h"
@@ -32,20 +33,14 @@ class BadCore {
     uint32_t confessed_in_start = 0;
     bool is_stopped = false;
     bool is_mended = false;
-    bool is_disputed = false;
 
     bool has_confessed() const { return node.process && node.starts == confessed_in_start; }
   };
-  // What a coordinator has last told its hubs.
-  struct Era {
-    uint64_t number = 0;
-    Micros since = 0;
-  };
   struct Start {
     const std::vector<Token>* right = nullptr;
-    size_t saved_until = 0;  // a position
-    bool is_wrong = false;
-    Era era;
+    size_t saved_until = 0;                // a position
+    std::optional<size_t> wrong_position;  // of its first wrong token
+    uint64_t era = 0;
   };
 
   void add_core(Core core);
@@ -56,6 +51,7 @@ class BadCore {
   void on_start(NodeId host, const StartStream& order);
   void on_token(const TokenMade& made);
   void on_step(const Step& step);
+  void note_drawn(const Step& step, size_t guessed);
   size_t fewest_holders(const SimNode& node) const;
   bool is_known_to_all() const;
   void await_finding(Core& core, const std::function<void()>& run_burst);
@@ -63,15 +59,14 @@ class BadCore {
   SimCluster& cluster_;
   Dice dice_;
   std::deque<Core> cores_;
-  std::map<NodeId, Era> eras_;
+  std::map<NodeId, uint64_t> eras_;          // as each coordinator has last told its hubs
   std::map<uint64_t, Micros> era_began_at_;  // anywhere
-  std::map<StreamId, Micros> first_started_at_;
+  std::set<std::tuple<StreamId, uint64_t /*era*/, size_t /*position*/>> drawn_;
   std::map<std::pair<StreamId, uint64_t /*driver*/>, Start> starts_;
   // How far each computation has come, by its driver and its cache's name.
   std::map<StreamId, std::map<std::pair<uint64_t, uint64_t>, uint32_t>> computations_;
   Micros check_progress_at_ = 0;
   bool has_made_a_wrong_token_ = false;
-  bool has_news_settled_ = false;
 };
 
 }  // namespace moehub

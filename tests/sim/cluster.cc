@@ -96,6 +96,7 @@ void SimCluster::start(SimNode& node) {
       node.own_file.value_or(scenario.config), scenario.layout, workload.model(), 1, node.name, dice.bits()};
   process.spec.newest_format = installed_format;
   process.spec.tampering = node.tampering;
+  process.spec.open_model = [this] { return workload.source(); };
   process.spec.convictions = node.convictions;
   process.spec.convictions.save = [&node](const Convictions& kept) {
     node.convictions.saved = kept.all;

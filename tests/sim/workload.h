@@ -42,6 +42,7 @@ class Workload {
   // Its first ids are the model's.
   const Tokenizer& tokenizer() const { return *tokenizer_; }
   const std::vector<Sample>& samples() const { return samples_; }
+  std::shared_ptr<const TensorSource> source() const { return {std::shared_ptr<void>(), &source_}; }
   const HubWeights& hub_weights(const Layout& layout);
   const LoadedPart& part(const Layout& layout, PartId part);
 

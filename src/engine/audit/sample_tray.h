@@ -29,12 +29,14 @@ class SampleTray {
  public:
   SampleTray(uint64_t seed, Tampering tampering) : tampering_(std::move(tampering)), random_(seed) {}
 
+  bool is_due(SampleKind kind, Micros now) const {
+    return now >= due_at_[static_cast<size_t>(kind)].load(std::memory_order_relaxed);
+  }
   // Empty unless a sample is due. Otherwise the caller should add one, and may choose it with these dice.
   std::optional<std::minstd_rand> take_turn(SampleKind kind, Micros now) {
-    std::atomic<Micros>& due = due_at_[static_cast<size_t>(kind)];
-    if (now < due.load(std::memory_order_relaxed)) return std::nullopt;
+    if (!is_due(kind, now)) return std::nullopt;
     const std::lock_guard lock(mutex_);
-    due = now + kUntilNextTry;
+    set_due(kind, now + kUntilNextTry);
     return std::minstd_rand(random_());
   }
   void add(TakenSample taken) {
@@ -46,6 +48,14 @@ class SampleTray {
   void show(SampleKind kind, uint32_t batches, size_t rows, const auto& output_of) const {
     if (tampering_) [[unlikely]]
       tampering_(kind, batches, rows, output_of);
+  }
+  void show(SampleKind kind, ByteView output) const {
+    show(kind, 1, 1, [output](size_t) { return output; });
+  }
+  // Whatever its kind, it is also a row of a layer.
+  void show_row_of_layer(SampleKind kind, ByteView output) const {
+    show(SampleKind::kLayer, output);
+    if (kind != SampleKind::kLayer) show(kind, output);
   }
 
   std::vector<TakenSample> take_all() {

@@ -1,205 +1,223 @@
 #include "engine/audit/samples.h"
 
-#include <cstring>
-
 #include <fmt/core.h>
-#include <xxhash.h>
 
+#include "engine/audit/kinds.h"
 #include "engine/audit/sample_tray.h"
-#include "kernels/parallel_kernels.h"
-#include "plan/cost_model.h"
-#include "protocol/experts.h"
 
 namespace moehub {
 namespace {
 
-// A larger message would hold up the steps behind it on its link.
-constexpr size_t kMostContextBytes = 1 << 20;
-
-using Weights = std::span<const std::shared_ptr<const PartWeights>>;
-
-template <typename T>
-ByteView bytes_in(std::span<const T> values) {
-  return {reinterpret_cast<const uint8_t*>(values.data()), values.size_bytes()};
-}
+// Such a row's sample costs far more than others, so it has turns of its own.
+constexpr size_t kLongContextBytes = 1 << 20;
+// A search seldom has more.
+constexpr uint32_t kUsualExchanges = 3;
 
 Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 
 std::optional<std::minstd_rand> take_turn(const EngineContext& context, SampleKind kind) {
-  return context.samples->take_turn(kind, context.clock.now());
+  return context.samples ? context.samples->take_turn(kind, context.clock.now()) : std::nullopt;
 }
 
-// The positions before `position` that it attends to.
-uint32_t reach_of(const ModelConfig& config, uint32_t layer, uint32_t position) {
-  return config.attends_to_all(layer) ? position : std::min(position, config.window - 1);
+// On a worker, the head and the embedding come with the last span.
+std::vector<PartId> parts_with_the_head(const EngineContext& context) {
+  if (context.transport.self().lane() != kControlLane) return {};
+  return {static_cast<PartId>(context.layout.spans.size() - 1)};
 }
 
-bool calls_experts(const EngineContext& context, uint32_t layer) {
-  return !context.layout.shards.empty() && !context.config.is_dense(layer);
+WorkSample sample_of(const EngineContext& context, SampleKind kind, const Draw& draw) {
+  const auto& [extras, text, prompt_length, mask, guessed] = draw.steered;
+  WorkSample sample{.kind = kind,
+                    .parts = parts_with_the_head(context),
+                    .position = draw.position,
+                    .input = copy_of(draw.hidden),
+                    .sampling = draw.sampling,
+                    .prompt_length = prompt_length,
+                    .mask = {mask.begin(), mask.end()}};
+  if (extras) sample.extras = *extras;
+  const bool scores_its_prompt = draw.position < prompt_length;
+  const size_t length = scores_its_prompt                  ? draw.position + 1
+                        : extras && has_penalties(*extras) ? draw.position
+                                                           : 0;
+  for (size_t index = 0; index < length; ++index)
+    sample.text.push_back(index < text.size() ? text[index] : guessed[index - text.size()]);
+  return sample;
 }
 
-// All that leaves a layer: its hidden state, its cache row, and its call to remote experts.
-uint64_t digest_of_layer(const EngineContext& context, const Batch& batch, size_t row, SpanCache& cache,
-                         uint32_t layer, uint32_t position) {
-  Bytes all = copy_of(batch.hidden(row));
-  cache.export_layer(layer, position, position + 1, all);
-  if (calls_experts(context, layer)) {
-    for (const ByteView more : {batch.expert_input(row), bytes_in(batch.choices(row))})
-      all.insert(all.end(), more.begin(), more.end());
-  }
-  return digest_of(all);
+Bytes head_input(const EngineContext& context, const QuantizedRow& row) {
+  return copy_of(bytes_in<int8_t>({row.values, head_input_bytes(context.config)}));
 }
 
-std::optional<uint64_t> repeat_layer(const EngineContext& context, const WorkSample& sample,
-                                     const PartWeights& weights) {
-  const ModelConfig& config = context.config;
-  const auto own = std::ranges::find(weights.layers, sample.layer, &LayerWeights::layer);
-  if (own == weights.layers.end() || !config.may_begin_span(sample.layer) ||
-      sample.position >= config.context_limit || sample.input.size() != hidden_bytes(config) ||
-      (!sample.received.empty() && sample.received.size() != config.hidden))
-    return std::nullopt;
-  SpanCache cache(config, sample.layer, 1, sample.position + 1);
-  const uint32_t from = sample.position - reach_of(config, sample.layer, sample.position);
-  if (!cache.import_rows(from, sample.position, true, seal(sample.context))) return std::nullopt;
-  Batch batch(config, nullptr);
-  batch.add_rows(&cache, sample.position, 1, sample.input.data());
-  if (weights.experts.empty()) {
-    batch.attend_and_route(*own);
-    batch.add_shared_expert(*own);
-    batch.set_received(0, sample.received);
-    batch.finish_layer();
-  } else {
-    batch.run_layers({&*own, 1}, {&weights.experts[own - weights.layers.begin()], 1});
-  }
-  context.samples->show(SampleKind::kLayer, 1, 1, [&](size_t row) { return batch.hidden(row); });
-  return digest_of_layer(context, batch, 0, cache, sample.layer, sample.position);
-}
-
-std::optional<uint64_t> repeat_experts(const EngineContext& context, const WorkSample& sample,
-                                       Weights weights) {
-  std::vector<const ExpertWeights*> shards;
-  for (const auto& part : weights) {
-    const auto own = std::ranges::find(part->experts, sample.layer, &ExpertWeights::layer);
-    if (own != part->experts.end()) shards.push_back(&*own);
-  }
-  const auto is_held = [&](Choice choice) {
-    return std::ranges::count_if(shards, [&](const auto* it) { return it->holds(choice.expert); }) == 1;
-  };
-  if (sample.input.size() != expert_input_bytes(context.config) || sample.choices.empty() ||
-      sample.choices.size() > context.config.experts_per_token ||
-      !std::ranges::all_of(sample.choices, is_held))
-    return std::nullopt;
-  ExpertBatch batch(context.config, nullptr, reply_sizes(context.config, context.layout));
-  batch.add_row(sample.input, sample.choices);
-  batch.run(shards);
-  context.samples->show(SampleKind::kExperts, 1, 1, [&](size_t row) { return batch.partial(row); });
-  return digest_of(batch.partial(0));
-}
-
-bool is_a_draw(const WorkSample& sample, const ModelConfig& config) {
-  const Extras extras = sample.extras.value_or(Extras());
-  const Steering steering{
-      .repetition_penalty = extras.repetition_penalty, .biases = extras.biases, .allowed = sample.mask};
-  return sample.input.size() == hidden_bytes(config) && steering.suits({0, config.vocabulary}) &&
-         sample.prompt_length <= sample.position &&
-         (!has_penalties(extras) || sample.text.size() == sample.position) &&
-         std::ranges::all_of(sample.text, [&](Token token) { return token < config.vocabulary; });
-}
-
-std::optional<uint64_t> repeat_draw(const EngineContext& context, const WorkSample& sample,
-                                    const PartWeights& weights) {
-  if (!weights.drawing || !is_a_draw(sample, context.config)) return std::nullopt;
-  const Draw draw{
-      sample.input,
-      sample.sampling,
-      sample.position,
-      {sample.extras ? &*sample.extras : nullptr, sample.text, sample.prompt_length, sample.mask}};
-  Sampler sampler;
-  Token token = 0;
-  sampler.next_tokens(weights.drawing->head, {&draw, 1}, {&token, 1});
-  context.samples->show(SampleKind::kDraw, 1, 1, [&](size_t) { return bytes_in(sampler.entry(0).last(1)); });
-  return digest_of(bytes_in(sampler.entry(0)));
-}
-
-std::optional<uint64_t> repeat_logits(const EngineContext& context, const WorkSample& sample,
-                                      const PartWeights& weights) {
-  const ModelConfig& config = context.config;
-  if (sample.input.size() != head_input_bytes(config) || !weights.head.ids().contains(sample.ids) ||
-      sample.ids.count == 0 || sample.ids.first % IdRange::kUnit != 0)
-    return std::nullopt;
-  const Kernels& kernel = kernels(config.arithmetic);
-  QuantizedRows input;
-  input.reshape(1, config.hidden);
-  std::memcpy(input[0].values, sample.input.data(), sample.input.size());
-  kernel.restore_scales(config.hidden, input[0]);
-  Rows<int32_t> logits;
-  logits.reshape(1, logit_row_width(sample.ids));
-  const Product product{
-      weights.head.rows(sample.ids), input.data(), 1, logits[0], logits.width(), OutputKind::kLogits};
-  multiply_all(kernel, std::array{product}, nullptr);
-  const ByteView output = bytes_in<int32_t>({logits[0], sample.ids.count});
-  context.samples->show(SampleKind::kLogits, 1, 1, [&](size_t) { return output; });
-  return digest_of(output);
+size_t context_bytes(const ModelConfig& config, const SpanCache& cache, uint32_t layer, uint32_t position) {
+  return reach_of(config, layer, position) * cache.row_shape(layer).bytes();
 }
 
 }  // namespace
 
-bool LayerSampling::begin(PartId span) {
-  cache_ = nullptr;
-  const auto dice = context_.samples ? take_turn(context_, SampleKind::kLayer) : std::nullopt;
-  if (!dice) return false;
-  dice_ = *dice;
+void LayerSampling::begin(PartId span) {
+  chosen_.reset();
+  runs_.clear();
   span_ = span;
+  began_ = context_.clock.now();
   rows_offered_ = 0;
   layer_ = context_.layout.spans[span].first_layer + dice_() % context_.layout.spans[span].layer_count;
-  // Any other reads what an earlier layer has selected.
-  while (!context_.config.may_begin_span(layer_)) --layer_;
-  return true;
 }
 
-void LayerSampling::offer(SpanCache* cache, size_t first_row, uint32_t position, uint32_t rows) {
-  const uint32_t index = dice_() % rows;
-  const size_t bytes = reach_of(context_.config, layer_, position + index) * cache->row_shape(layer_).bytes();
-  if (bytes > kMostContextBytes) return;
-  rows_offered_ += rows;
-  if (dice_() % rows_offered_ >= rows) return;
-  cache_ = cache;
-  row_ = first_row + index;
-  position_ = position + index;
+SampleKind LayerSampling::kind_of(const Run& run, uint32_t index, uint32_t layer) const {
+  const uint32_t position = run.position + index;
+  if (context_bytes(context_.config, *run.cache, layer, position) > kLongContextBytes)
+    return SampleKind::kLongRow;
+  return reuses_a_selection(context_.config, layer, position) ? SampleKind::kReusedSelection : run.kind;
+}
+
+void LayerSampling::offer(const Run& run) {
+  if (!context_.samples || run.rows == 0) return;
+  if (context_.samples->is_tampered_with()) runs_.push_back(run);
+  const uint32_t index = run.rows == 1 ? 0 : dice_() % run.rows;
+  const SampleKind kind = kind_of(run, index, layer_);
+  if (!context_.samples->is_due(kind, began_) ||
+      context_bytes(context_.config, *run.cache, layer_, run.position + index) > kMostContextBytes)
+    return;
+  rows_offered_ += run.rows;
+  if (dice_() % rows_offered_ < run.rows)
+    chosen_ = {kind, run.cache, run.first_row + index, run.position + index, 1};
+}
+
+void LayerSampling::choose() {
+  if (chosen_ && !take_turn(context_, chosen_->kind)) chosen_.reset();
 }
 
 uint32_t LayerSampling::layers_at_once(uint32_t layer, uint32_t most) const {
-  return cache_ ? std::clamp(layer_ - layer, 1U, most) : most;
+  return chosen_ ? std::clamp(layer_ - layer, 1U, most) : most;
 }
 
 void LayerSampling::before(const Batch& batch, uint32_t layer) {
-  if (!cache_ || layer != layer_) return;
-  input_ = copy_of(batch.hidden(row_));
-  const std::span<const int32_t> received = batch.received(row_);
+  // A crew's part may have left the batch.
+  if (chosen_ && chosen_->first_row >= batch.rows()) chosen_.reset();
+  if (!chosen_ || layer != layer_) return;
+  input_ = copy_of(batch.hidden(chosen_->first_row));
+  const std::span<const int32_t> received = batch.received(chosen_->first_row);
   received_.assign(received.begin(), received.end());
 }
 
-bool LayerSampling::looks_at(uint32_t layer) const {
-  return (cache_ && layer == layer_) || (context_.samples && context_.samples->is_tampered_with());
-}
+bool LayerSampling::looks_at(uint32_t layer) const { return (chosen_ && layer == layer_) || !runs_.empty(); }
 
-void LayerSampling::after(const Batch& batch, uint32_t layer, uint32_t layers) {
-  if (!context_.samples) return;
+void LayerSampling::show(const Batch& batch, uint32_t layer, uint32_t layers) const {
   context_.samples->show(SampleKind::kLayer, layers, batch.rows(),
                          [&](size_t row) { return batch.hidden(row); });
-  if (!cache_ || layer != layer_) return;
+  std::array<std::vector<size_t>, kSampleKinds> rows_of_kind;
+  for (const Run& run : runs_) {
+    for (uint32_t index = 0; index < run.rows && run.first_row + index < batch.rows(); ++index)
+      rows_of_kind[static_cast<size_t>(kind_of(run, index, layer + layers - 1))].push_back(run.first_row +
+                                                                                           index);
+  }
+  for (size_t number = 0; const std::vector<size_t>& rows : rows_of_kind) {
+    if (const auto kind = static_cast<SampleKind>(number++); kind != SampleKind::kLayer && !rows.empty())
+      context_.samples->show(kind, layers, rows.size(),
+                             [&](size_t index) { return batch.hidden(rows[index]); });
+  }
+}
+
+void LayerSampling::after(Batch& batch, uint32_t layer, uint32_t layers) {
+  if (!runs_.empty()) show(batch, layer, layers);
+  if (!chosen_ || layer != layer_) return;
   const Micros began = context_.clock.now();
-  SpanCache& cache = *std::exchange(cache_, nullptr);
-  WorkSample sample{.kind = SampleKind::kLayer,
+  const auto [kind, cache, row, position, one] = *std::exchange(chosen_, std::nullopt);
+  WorkSample sample{.kind = kind,
                     .parts = {span_},
                     .layer = layer,
-                    .position = position_,
+                    .position = position,
                     .input = std::move(input_),
                     .received = std::move(received_)};
-  cache.export_layer(layer, position_ - reach_of(context_.config, layer, position_), position_,
-                     sample.context);
-  const uint64_t result = digest_of_layer(context_, batch, row_, cache, layer, position_);
+  if (reuses_a_selection(context_.config, layer, position)) sample.selection = batch.selection(row);
+  cache->export_layer(layer, position - reach_of(context_.config, layer, position), position, sample.context);
+  const uint64_t result = digest_of_layer(context_, batch, row, *cache, layer, position);
   context_.samples->add({std::move(sample), result, context_.clock.now() - began});
+}
+
+struct SearchSampling::Search {
+  uint64_t batch = 0;
+  size_t row = 0;
+  WorkSample sample;
+  SearchDigest digest;
+};
+
+SearchSampling::SearchSampling(const EngineContext& context) : context_(context) {}
+SearchSampling::~SearchSampling() = default;
+
+void SearchSampling::begin(uint64_t batch, std::span<const Draw> draws, const QuantizedRows& inputs,
+                           std::span<const IdRange> slices) {
+  auto dice = search_ ? std::nullopt : take_turn(context_, SampleKind::kSearch);
+  if (!dice) return;
+  const size_t row = (*dice)() % draws.size();
+  const Draw& draw = draws[row];
+  const auto steering = TokenChoice().steering_at(draw.steered, draw.position, context_.config.vocabulary);
+  search_ = std::make_unique<Search>(Search{batch,
+                                            row,
+                                            sample_of(context_, SampleKind::kSearch, draw),
+                                            {context_.config, inputs[row], steering, slices}});
+  search_->sample.slices.assign(slices.begin(), slices.end());
+}
+
+void SearchSampling::note_answers(uint64_t batch, std::span<const TokenSearch> searches,
+                                  std::span<const SliceAnswer> answers) {
+  if (!search_ || search_->batch != batch || searches[search_->row].is_done()) return;
+  const TokenSearch& search = searches[search_->row];
+  const size_t slices = search_->sample.slices.size();
+  answers = answers.subspan(search_->row * slices, slices);
+  search_->digest.add_question(search, slices);
+  search_->sample.exchanges.push_back({window_of(search), {answers.begin(), answers.end()}});
+}
+
+void SearchSampling::note_entries(uint64_t batch, std::span<const std::vector<uint32_t>> entries) {
+  if (context_.samples && !entries.empty()) {
+    context_.samples->show(SampleKind::kSearch, 1, entries.size(),
+                           [&](size_t row) { return bytes_in<uint32_t>({&entries[row].back(), 1}); });
+  }
+  if (!search_ || search_->batch != batch) return;
+  const std::unique_ptr<Search> ended = std::move(search_);
+  if (!entries.empty())
+    context_.samples->add({std::move(ended->sample), ended->digest.with_entry(entries[ended->row])});
+}
+
+void AnswerSampling::begin(const EngineContext& context, PartId span, IdRange ids,
+                           const QuantizedRows& inputs, std::span<const std::optional<Steering>> steerings) {
+  auto dice = take_turn(context, SampleKind::kSliceAnswer);
+  if (!dice) return;
+  row_ = (*dice)() % steerings.size();
+  answers_to_skip_ = (*dice)() % kUsualExchanges;
+  sample_ = std::make_shared<WorkSample>(WorkSample{.kind = SampleKind::kSliceAnswer,
+                                                    .parts = {span},
+                                                    .input = head_input(context, inputs[row_]),
+                                                    .ids = ids,
+                                                    .steering = steerings[row_]});
+}
+
+void AnswerSampling::note_answer(const EngineContext& context, size_t row, const SliceQuestion& question,
+                                 const SliceAnswer& answer) {
+  if (context.samples && answer.picked)
+    context.samples->show(SampleKind::kSliceAnswer, bytes_in<Token>({&answer.picked->token, 1}));
+  // An answer that picks a token is the row's last but for a score.
+  if (!sample_ || row != row_ || (!answer.picked && answers_to_skip_-- > 0)) return;
+  sample_->question = question;
+  context.samples->add({std::move(*std::exchange(sample_, nullptr)), digest_of(tagged::encode(answer))});
+}
+
+void add_and_sample_partials(const EngineContext& context, Batch& batch, std::span<const Partial> partials) {
+  auto dice = partials.empty() ? std::nullopt : take_turn(context, SampleKind::kSum);
+  const Partial* chosen = dice ? &partials[(*dice)() % partials.size()] : nullptr;
+  std::vector<int32_t> before;
+  if (chosen) before.assign(batch.received(chosen->row).begin(), batch.received(chosen->row).end());
+  batch.add_partials(partials);
+  if (!context.samples) return;
+  context.samples->show(SampleKind::kSum, 1, partials.size(),
+                        [&](size_t index) { return bytes_in(batch.received(partials[index].row)); });
+  if (!chosen) return;
+  context.samples->add({{.kind = SampleKind::kSum,
+                         .input = copy_of(chosen->bytes),
+                         .received = std::move(before),
+                         .choices = {{0, chosen->weight}}},
+                        digest_of(bytes_in(batch.received(chosen->row)))});
 }
 
 void sample_experts(const EngineContext& context, uint32_t layer, const ExpertBatch& batch) {
@@ -221,25 +239,24 @@ void sample_experts(const EngineContext& context, uint32_t layer, const ExpertBa
   context.samples->add({std::move(sample), digest_of(batch.partial(row))});
 }
 
+void sample_embedding(const EngineContext& context, Token token, ByteView hidden) {
+  if (!context.samples) return;
+  context.samples->show(SampleKind::kEmbedding, hidden);
+  if (!take_turn(context, SampleKind::kEmbedding)) return;
+  context.samples->add(
+      {{.kind = SampleKind::kEmbedding, .parts = parts_with_the_head(context), .text = {token}},
+       digest_of(hidden)});
+}
+
 void sample_draws(const EngineContext& context, std::span<const Draw> draws, const Sampler& sampler) {
   if (!context.samples || draws.empty()) return;
   context.samples->show(SampleKind::kDraw, 1, draws.size(),
                         [&](size_t row) { return bytes_in(sampler.entry(row).last(1)); });
   auto dice = take_turn(context, SampleKind::kDraw);
   if (!dice) return;
-  size_t row = (*dice)() % draws.size();
-  while (!draws[row].steered.guessed.empty()) --row;
-  const auto& [extras, text, prompt_length, mask, guessed] = draws[row].steered;
-  WorkSample sample{.kind = SampleKind::kDraw,
-                    .parts = {static_cast<PartId>(context.layout.spans.size() - 1)},
-                    .position = draws[row].position,
-                    .input = copy_of(draws[row].hidden),
-                    .sampling = draws[row].sampling,
-                    .prompt_length = prompt_length,
-                    .mask = {mask.begin(), mask.end()}};
-  if (extras) sample.extras = *extras;
-  if (extras && has_penalties(*extras)) sample.text.assign(text.begin(), text.begin() + sample.position);
-  context.samples->add({std::move(sample), digest_of(bytes_in(sampler.entry(row)))});
+  const size_t row = (*dice)() % draws.size();
+  context.samples->add(
+      {sample_of(context, SampleKind::kDraw, draws[row]), digest_of(bytes_in(sampler.entry(row)))});
 }
 
 void sample_logits(const EngineContext& context, PartId span, IdRange ids, const QuantizedRows& inputs,
@@ -250,32 +267,14 @@ void sample_logits(const EngineContext& context, PartId span, IdRange ids, const
   auto dice = take_turn(context, SampleKind::kLogits);
   if (!dice) return;
   const size_t row = (*dice)() % rows;
-  const ByteView input = bytes_in<int8_t>({inputs[row].values, head_input_bytes(context.config)});
-  context.samples->add({{.kind = SampleKind::kLogits, .parts = {span}, .input = copy_of(input), .ids = ids},
-                        digest_of(output_of(row))});
-}
-
-uint64_t digest_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
-
-std::optional<uint64_t> repeat(const EngineContext& context, const WorkSample& sample, Weights weights) {
-  if (weights.empty()) return std::nullopt;
-  switch (sample.kind) {
-    case SampleKind::kLayer:
-      return repeat_layer(context, sample, *weights[0]);
-    case SampleKind::kExperts:
-      return repeat_experts(context, sample, weights);
-    case SampleKind::kDraw:
-      return repeat_draw(context, sample, *weights[0]);
-    case SampleKind::kLogits:
-      return repeat_logits(context, sample, *weights[0]);
-  }
-  return std::nullopt;
+  context.samples->add(
+      {{.kind = SampleKind::kLogits, .parts = {span}, .input = head_input(context, inputs[row]), .ids = ids},
+       digest_of(output_of(row))});
 }
 
 std::string describe_work(const WorkSample& sample) {
-  if (sample.kind == SampleKind::kLayer) return fmt::format("layer {}", sample.layer);
-  if (sample.kind == SampleKind::kExperts) return fmt::format("the experts of layer {}", sample.layer);
-  return sample.kind == SampleKind::kDraw ? "a token's draw" : "the output head";
+  const KindOfWork& kind = kind_of_work(sample.kind);
+  return kind.has_a_layer ? fmt::format("{} of layer {}", kind.name, sample.layer) : std::string(kind.name);
 }
 
 }  // namespace moehub

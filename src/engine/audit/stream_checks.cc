@@ -4,12 +4,14 @@
 
 #include "base/probe.h"
 #include "engine/tuning/waits.h"
+#include "protocol/audits.h"
 
 namespace moehub {
 namespace {
 
 // A machine that errs alike each time makes two outcomes agree, but fails every audit. So a stream is
-// computed for this long before it is ended, and a conviction meanwhile begins its check afresh.
+// computed for this long before it is ended, each time with fresh samples at every node, and a conviction
+// meanwhile begins its check afresh.
 constexpr Micros kTimeForAudits = 8 * kSecond;
 // Enough for a right stream whose first computation was spoiled.
 constexpr uint32_t kComputationsWithoutRest = 3;
@@ -37,14 +39,16 @@ void StreamChecks::begin_era(uint64_t era) {
 }
 
 uint32_t StreamChecks::open(const StartStream& order) {
-  const std::vector<Token> saved = AnswerLayout(order.generation).answer_in(order.tokens);
+  const AnswerLayout layout(order.generation);
   Progress& known = progress_[order.id];
   const uint64_t generation_hash = CacheName::of(order.id, order.generation).generation_hash;
-  if (known.count > saved.size() ||
-      known.digest != digest_of_answer(std::span(saved).first(known.count), generation_hash))
+  const auto words = [&] { return size_t{known.count} * layout.entry_words(); };
+  if (words() > order.tokens.size() ||
+      known.digest !=
+          digest_of_answer(layout.answer_in(std::span(order.tokens).first(words())), generation_hash))
     known = {};
   if (known.count > 0) MOEHUB_PROBE("audit.check_resumed");
-  checks_[order.id] = known.count < saved.size() ? Check{.order = order, .from = known.count} : Check{};
+  checks_[order.id] = words() < order.tokens.size() ? Check{.order = order, .from = known.count} : Check{};
   return known.count;
 }
 
@@ -93,6 +97,7 @@ std::optional<StreamChecks::Computation> StreamChecks::take_due(Micros now) {
     if (found == checks_.end() || found->second.due != due) continue;
     Check& check = found->second;
     check.due = kNever;
+    context_.transport.send(context_.transport.self(), SampleNow{});
     return Computation{check.order, check.stamp, random_(), check.from};
   }
   return std::nullopt;
@@ -101,9 +106,11 @@ std::optional<StreamChecks::Computation> StreamChecks::take_due(Micros now) {
 // No further than is saved, or the next driver could not compare the digest.
 void StreamChecks::note_progress(const HubStream& stream, Micros now) {
   Progress& progress = progress_[stream.id];
-  progress.count = std::min(stream.made(), stream.saved);
-  progress.digest = digest_of_answer(std::span(stream.tokens).subspan(stream.prompt_length, progress.count),
-                                     stream.generation_hash ^ stream.block_names.era());
+  const uint32_t words = std::min(stream.words, stream.saved_words);
+  progress.count = words / stream.layout.entry_words();
+  progress.digest = digest_of_answer(
+      std::span(stream.tokens).subspan(stream.prompt_length, stream.layout.answer_tokens_in(words)),
+      stream.generation_hash ^ stream.block_names.era());
   progress.noted_at = now;
 }
 
@@ -125,7 +132,7 @@ void StreamChecks::report(Micros now) {
     progress.noted_at = now;
     TokensChecked::Stream& told = checked.streams.emplace_back(id, progress.count, progress.digest);
     if (progress.differed_at != kNever) told.differed_for = now - progress.differed_at;
-    if (!stream || (stream->made() < stream->doubted.size() && stream->confirmed > stream->start &&
+    if (!stream || (stream->is_being_checked() && stream->confirmed > stream->start &&
                     stream->progress_at >= reported_at_ && stream->setbacks <= kMostSetbacks))
       alive.ids.push_back(id);
   }

@@ -12,12 +12,12 @@
 
 namespace moehub {
 
-// Where a computation of a stream's saved tokens stopped: at the first that it made otherwise, or at the
-// last.
+// Where a computation of a stream's saved entries stopped: at the first that it made otherwise, or at the
+// last. Usually an entry is a token. With logprobs it has those too, and the prompt's may come first.
 struct CheckOutcome {
   bool differs = false;
   uint32_t index = 0;
-  Token token = 0;
+  uint64_t entry_digest = 0;
   uint64_t row_digest = 0;  // of the hidden state that gave it
 
   auto operator<=>(const CheckOutcome&) const = default;
@@ -32,7 +32,7 @@ class StreamChecks {
     StartStream order;
     Stamp stamp;        // after those of the stream's earlier computations
     uint64_t era = 0;   // after the first its own, so that it finds no row of any other
-    uint32_t from = 0;  // so many saved tokens are taken as they are
+    uint32_t from = 0;  // so many saved entries are taken as they are
   };
 
   StreamChecks(const EngineContext& context, const HubStreams& streams)
@@ -40,7 +40,7 @@ class StreamChecks {
 
   // Forgets every check. Those between two computations are handed back to their drivers.
   void begin_era(uint64_t era);
-  // Returns how many of its saved tokens some hub has already made in this era.
+  // Returns how many of its saved entries some hub has already made in this era.
   uint32_t open(const StartStream& order);
   void close(const StreamId& id) { checks_.erase(id); }
   void close_unless_resting(const StreamId& id);

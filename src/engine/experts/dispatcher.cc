@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "base/zones.h"
+#include "engine/audit/samples.h"
 #include "engine/tuning/waits.h"
 #include "protocol/ballast.h"
 
@@ -231,7 +232,7 @@ void Dispatcher::on_reply(Address from, Address via) {
 void Dispatcher::combine(Calls::iterator call, Address from, Micros now) {
   const TimedZone zone(Zone::kCombining);
   LayerExchange& exchange = *call->exchange;
-  exchange.batch->add_partials(partials_);
+  add_and_sample_partials(context_, *exchange.batch, partials_);
   if (std::optional<TickReport>& report = reply_.report) {
     const bool is_timed = call->tries == 1 && from != context_.transport.self();
     lockstep_.on_report(exchange, *report,

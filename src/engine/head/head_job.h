@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/audit/samples.h"
 #include "engine/context.h"
 #include "engine/holdings.h"
 #include "kernels/rows.h"
@@ -14,6 +15,7 @@ namespace moehub {
 struct LogitTable {
   std::shared_ptr<Rows<int32_t>> logits;  // shared by the tables that one product computes
   std::vector<LogitSlice> rows;
+  AnswerSampling sampling;  // the lane's, once it is computed
   // Only the lane uses these.
   bool is_computed = false;
   Micros used_at = 0;

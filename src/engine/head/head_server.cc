@@ -138,6 +138,8 @@ class HeadServer final : public Actor {
 
   void finish(HeadJob& job) {
     for (HeadRequest& request : job.requests) {
+      for (size_t index = 0; const auto& [row, question] : request.call.questions)
+        request.table->sampling.note_answer(context_, row, question, request.answers[index++]);
       request.table->is_computed = true;
       request.table->used_at = context_.clock.now();
       if (request.weights) holdings_.parts[request.call.span].busy_us += job.busy_us() / job.requests.size();

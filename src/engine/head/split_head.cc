@@ -78,6 +78,7 @@ size_t SplitHead::begin(std::span<const Draw> draws) {
     batch.inputs.insert(batch.inputs.end(), inputs_[row].values,
                         inputs_[row].values + head_input_bytes(context_.config));
   }
+  sampling_.begin(batch.serial, draws.first(hidden.size()), inputs_, ranges);
   batch.answers.resize(hidden.size() * ranges.size());
   begin_exchange(batch);
   return hidden.size();
@@ -102,6 +103,7 @@ void SplitHead::begin_exchange(Batch& batch) {
 
 void SplitHead::end_exchange(Batch& batch) {
   const size_t slices = batch.slices.size();
+  sampling_.note_answers(batch.serial, batch.searches, batch.answers);
   for (size_t row = 0; row < batch.searches.size(); ++row) {
     if (!batch.searches[row].is_done()) batch.searches[row].hear({&batch.answers[row * slices], slices});
   }
@@ -201,11 +203,14 @@ Micros SplitHead::poll() {
   return next_look_ = next;
 }
 
-std::optional<std::vector<TokenSearch>> SplitHead::take_ended() {
+std::optional<SplitHead::Entries> SplitHead::take_ended() {
   if (batches_.empty() || !batches_.front().slices.empty()) return std::nullopt;
-  std::vector<TokenSearch> searches = std::move(batches_.front().searches);
+  const Batch& batch = batches_.front();
+  Entries entries(batch.searches.size());
+  for (size_t row = 0; row < entries.size(); ++row) batch.searches[row].append_entry(entries[row]);
+  sampling_.note_entries(batch.serial, entries);
   batches_.pop_front();
-  return searches;
+  return entries;
 }
 
 }  // namespace moehub

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/audit/samples.h"
 #include "engine/head/head_holders.h"
 #include "engine/peers/usual_time.h"
 #include "model/token_search.h"
@@ -16,6 +17,8 @@ namespace moehub {
 // with one call to each holder for each exchange, and hands a late holder's slice to another.
 class SplitHead {
  public:
+  using Entries = std::vector<std::vector<uint32_t>>;  // by row, as AnswerLayout describes them
+
   SplitHead(const EngineContext& context, const HeadWeights& head, const RouteTable& routes);
 
   // How many rows a batch should have at most, and whether one may begin. The workers keep their logits.
@@ -29,8 +32,8 @@ class SplitHead {
   void on_reply(Address from, HeadReply& reply);
   // Returns when to call it again.
   Micros poll();
-  // The oldest batch's searches, once it has ended. There are none if it failed, as when a span is lost.
-  std::optional<std::vector<TokenSearch>> take_ended();
+  // The oldest batch's entries, once it has ended. There are none if it failed, as when a span is lost.
+  std::optional<Entries> take_ended();
 
  private:
   struct Slice : HeadHolders::Slice {
@@ -64,6 +67,7 @@ class SplitHead {
   const RouteTable& routes_;
   HeadHolders holders_;
   TokenChoice choice_;
+  SearchSampling sampling_{context_};
   QuantizedRows inputs_;
   std::deque<Batch> batches_;  // by serial, with none missing
   uint64_t next_serial_;

@@ -56,6 +56,8 @@ class Hub final : public Actor {
   }
 
   void on_message(const Envelope& envelope) override {
+    envelope.handle<Confession>([&](const Confession& confession) { is_guilty_ |= confession.rival == 0; });
+    if (is_guilty_) return;
     const Address from = envelope.from;
     now_ = context_.clock.now();
     if (trials_.take(envelope, now_)) return;
@@ -107,6 +109,7 @@ class Hub final : public Actor {
   void on_link_down(Address peer) override { watch_.on_link_down(peer, context_.clock.now()); }
 
   Micros poll() override {
+    if (is_guilty_) return kNever;
     const Micros next_draw = tokens_.poll();
     now_ = context_.clock.now();
     while (std::optional<StreamChecks::Computation> again = checks_.take_due(now_))
@@ -167,21 +170,18 @@ class Hub final : public Actor {
     if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
     stream.room = growth;
-    stream.words = start.tokens.size();
-    stream.saved = layout.answer_tokens_in(stream.words);
+    stream.words = stream.saved_words = start.tokens.size();
     stream.matcher = Matcher::of(generation, tokenizer_);
     if (generation.extras) {
       generation.extras->grammar = Bytes();
       stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
     }
-    std::vector<Token> saved = layout.answer_in(start.tokens);
-    stream.trusts_saved = !doubts_from && !saved.empty();
-    if (doubts_from && *doubts_from < saved.size()) {
-      stream.words -= (saved.size() - *doubts_from) * layout.entry_words();
-      stream.doubted = saved;
-      saved.resize(*doubts_from);
+    stream.trusts_saved = !doubts_from && stream.words > 0;
+    if (doubts_from && *doubts_from * layout.entry_words() < stream.words) {
+      stream.words = *doubts_from * layout.entry_words();
+      stream.doubted = start.tokens;
     }
-    for (const Token token : saved) {
+    for (const Token token : layout.answer_in(std::span(start.tokens).first(stream.words))) {
       stream.answer.push_for_finish(token);
       if (stream.matcher) stream.matcher->push(token);
       stream.tokens.push_back(token);
@@ -232,7 +232,7 @@ class Hub final : public Actor {
   }
 
   void queue_decoding(HubStream& stream) {
-    stream.awaits_saving = stream.made() >= stream.saved + kRunAhead;
+    stream.awaits_saving = stream.made() >= stream.saved() + kRunAhead;
     if (!stream.awaits_saving && recovery_.keep_to_track(stream, now_)) sender_.add_decoding(stream);
   }
 
@@ -240,7 +240,7 @@ class Hub final : public Actor {
     for (const auto& [id, count] : saved.streams) {
       HubStream* stream = streams_.find(id);
       if (!stream) continue;
-      stream->saved = std::max(stream->saved, stream->layout.answer_tokens_in(count));
+      stream->saved_words = std::max(stream->saved_words, count);
       if (stream->awaits_saving && stream->phase == Phase::kRunning) queue_decoding(*stream);
     }
   }
@@ -419,6 +419,7 @@ class Hub final : public Actor {
   Micros renew_at_ = 0;
   Micros report_at_ = 0;
   bool report_is_owed_ = false;
+  bool is_guilty_ = false;  // its machine has miscomputed, so it must make and vouch for no further token
 
   StepBatch batch_;
   BatchDone done_;

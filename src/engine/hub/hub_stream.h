@@ -60,7 +60,7 @@ struct HubStream {
   uint64_t attempt = 0;         // no other of this hub has the same
   uint32_t prompt_length = 0;
   RoomGrowth room;
-  uint32_t saved = 0;
+  uint32_t saved_words = 0;
   uint32_t start = 0;      // of this attempt
   uint32_t confirmed = 0;  // positions that every span has
   uint32_t sent = 0;
@@ -73,9 +73,9 @@ struct HubStream {
   Route route;
   Sampling sampling;
   std::vector<Token> tokens;  // the prompt, then the answer so far
-  // The saved answer, if it is from an earlier CacheEra. What `tokens` lack of it is made again and compared
+  // Its saved words, if they are from an earlier CacheEra. Those from `words` on are made again and compared
   // first.
-  std::vector<Token> doubted;
+  std::vector<uint32_t> doubted;
   AnswerText answer;
   AnswerLayout layout;
   uint32_t words = 0;  // of its record, saved or sent to be
@@ -93,11 +93,13 @@ struct HubStream {
 
   CacheName name() const { return {id, generation_hash}; }
   uint32_t made() const { return tokens.size() - prompt_length; }
+  uint32_t saved() const { return layout.answer_tokens_in(saved_words); }
+  bool is_being_checked() const { return words < doubted.size(); }
   // The first row whose hidden state is still wanted: the last, unless the prompt is being scored.
   uint32_t wanted_row() const { return layout.position_after(words) - 1; }
   bool is_scoring() const { return wanted_row() + 1 < prompt_length; }
   // The length to which `tokens` may grow before more of them are saved.
-  uint32_t run_ahead_limit() const { return prompt_length + saved + kRunAhead; }
+  uint32_t run_ahead_limit() const { return prompt_length + saved() + kRunAhead; }
   uint32_t capacity() const { return room.capacity_at(tokens.size()); }
   // Its stamp then follows any that a runner may have made under a permit.
   void outdate_steps() {

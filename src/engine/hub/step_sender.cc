@@ -1,6 +1,7 @@
 #include "engine/hub/step_sender.h"
 
 #include "base/check.h"
+#include "engine/audit/samples.h"
 #include "engine/guess/acceptance.h"
 
 namespace moehub {
@@ -125,6 +126,7 @@ void StepSender::add_step(Flight& flight, HubStream& stream, uint32_t count) {
   batch_.hidden.resize((flight.rows + count) * row_bytes_);
   for (uint32_t row = 0; row < count; ++row)
     head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
+  sample_embedding(context_, stream.tokens[stream.sent - 1], ByteView(batch_.hidden).last(row_bytes_));
   batch_.returns_all_rows = stream.is_scoring();  // then it is the batch's only step
   batch_.is_inside_prompt = stream.sent < stream.layout.first_position();
   stream.sent_at = now_;

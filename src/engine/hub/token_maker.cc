@@ -107,6 +107,7 @@ void TokenMaker::draw_here(std::deque<Row>& line) {
   if (line.empty()) return;
   words_.resize(draws_for(line, line.size()).size());
   sampler_.next_tokens(head_, draws_, words_, context_.machine.pool);
+  sample_draws(context_, draws_, sampler_);
   const Micros now = context_.clock.now();
   for (size_t index = 0; index < words_.size(); ++index) {
     hand_over(line.front(), line.front().hidden, line.front().guess.get(), sampler_.entry(index), now);
@@ -117,13 +118,11 @@ void TokenMaker::draw_here(std::deque<Row>& line) {
 
 Micros TokenMaker::draw_at_workers() {
   const Micros now = context_.clock.now();
-  while (const std::optional<std::vector<TokenSearch>> searches = split_head_.take_ended()) {
-    MOEHUB_CHECK(!batches_.empty() && (searches->empty() || searches->size() == batches_.front().size()));
-    for (size_t index = 0; const Row& row : batches_.front()) {
-      words_.clear();
-      if (!searches->empty()) (*searches)[index++].append_entry(words_);
-      hand_over(row, row.hidden, row.guess.get(), words_, now);
-    }
+  while (std::optional<SplitHead::Entries> entries = split_head_.take_ended()) {
+    MOEHUB_CHECK(!batches_.empty() && (entries->empty() || entries->size() == batches_.front().size()));
+    entries->resize(batches_.front().size());
+    for (size_t index = 0; const Row& row : batches_.front())
+      hand_over(row, row.hidden, row.guess.get(), (*entries)[index++], now);
     batches_.pop_front();
     if (batches_until_scored_ > 0) --batches_until_scored_;
     send_made();
@@ -181,15 +180,15 @@ bool TokenMaker::hand_over(const Row& row, ByteView hidden, const Guess* guess,
     return false;
   }
   if (row.position < stream->prompt_length) {
-    add_words(*stream, entry);
     scored_at_ = now;
+    if (const Finish finish = take_entry(*stream, entry, hidden, now); finish != Finish::kNone)
+      callbacks_.on_token(*stream, finish, now);
     return false;
   }
 
   MOEHUB_CHECK(row.position == stream->tokens.size());
   const Token token = entry.back();
-  const Finish finish = stream->made() < stream->doubted.size() ? compare(*stream, token, hidden, now)
-                                                                : pass_on(*stream, entry);
+  const Finish finish = take_entry(*stream, entry, hidden, now);
   if (stream->decoding && row.guessed == 0) report_.sample_us += now - row.queued_at;
   if (stream->matcher) stream->matcher->push(token);
   stream->tokens.push_back(token);
@@ -207,28 +206,30 @@ bool TokenMaker::hand_over(const Row& row, ByteView hidden, const Guess* guess,
   return true;
 }
 
-// An earlier driver may have saved the start of it.
-void TokenMaker::add_words(HubStream& stream, std::span<const uint32_t> entry) {
-  for (const uint32_t word : entry.subspan(stream.words % entry.size()))
+Finish TokenMaker::take_entry(HubStream& stream, std::span<const uint32_t> entry, ByteView hidden,
+                              Micros now) {
+  const uint32_t index = stream.words / entry.size();
+  const bool is_a_token = stream.layout.position_after(stream.words) >= stream.prompt_length;
+  // An earlier driver may have saved the start of it.
+  std::span<const uint32_t> unsaved = entry.subspan(stream.words % entry.size());
+  if (stream.is_being_checked()) {
+    const auto left = std::span(stream.doubted).subspan(stream.words);
+    const auto saved = left.first(std::min(left.size(), entry.size()));
+    const bool differs = !std::ranges::equal(saved, entry.first(saved.size()));
+    if ((differs || saved.size() == left.size()) &&
+        !callbacks_.may_go_on(stream, {differs, index, digest_of(bytes_in(entry)), digest_of(hidden)}, now))
+      return Finish::kDiverged;
+    MOEHUB_PROBE("audit.token_checked");
+    stream.words += saved.size();
+    unsaved = entry.subspan(saved.size());
+  }
+  for (const uint32_t word : unsaved)
     made_.tokens.push_back({stream.id, stream.words++, word, Finish::kNone, stream.stamp.driver});
-}
-
-Finish TokenMaker::pass_on(HubStream& stream, std::span<const uint32_t> entry) {
+  if (!is_a_token) return Finish::kNone;
+  const Finish finish = stream.answer.push_for_finish(entry.back());
+  if (unsaved.empty()) return Finish::kNone;
   ++report_.tokens;
-  add_words(stream, entry);
-  return made_.tokens.back().finish = stream.answer.push_for_finish(entry.back());
-}
-
-Finish TokenMaker::compare(HubStream& stream, Token token, ByteView hidden, Micros now) {
-  const uint32_t index = stream.made();
-  const bool differs = token != stream.doubted[index];
-  if ((differs || index + 1 == stream.doubted.size()) &&
-      !callbacks_.may_go_on(stream, {differs, index, token, digest_of(hidden)}, now))
-    return Finish::kDiverged;
-  MOEHUB_PROBE("audit.token_checked");
-  stream.words += stream.layout.entry_words();
-  stream.answer.push_for_finish(token);
-  return Finish::kNone;
+  return made_.tokens.back().finish = finish;
 }
 
 void TokenMaker::send_made() {

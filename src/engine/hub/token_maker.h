@@ -68,10 +68,9 @@ class TokenMaker {
   // True if the token bears out the guess, so that the next guessed row counts too.
   bool hand_over(const Row& row, ByteView hidden, const Guess* guess, std::span<const uint32_t> entry,
                  Micros now);
-  void add_words(HubStream& stream, std::span<const uint32_t> entry);
-  // Each for the stream's next token.
-  Finish pass_on(HubStream& stream, std::span<const uint32_t> entry);
-  Finish compare(HubStream& stream, Token token, ByteView hidden, Micros now);
+  // Compares whatever is doubted of the stream's next entry, and sends the rest to be saved. Only a token's
+  // entry may finish it, unless its check does not let it go on.
+  Finish take_entry(HubStream& stream, std::span<const uint32_t> entry, ByteView hidden, Micros now);
   void send_made();
 
   EngineContext context_;

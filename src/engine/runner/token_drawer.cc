@@ -138,7 +138,10 @@ bool TokenDrawer::run_slice() {
       accept_tokens(row, guess, first_draw);
       first_draw += 1 + guess.tokens.size();
       row.is_embedded = weights_->embedding.embed(row.permit->text.back(), {hidden, row_bytes_});
-      if (row.is_embedded) guess_next(row);
+      if (row.is_embedded) {
+        sample_embedding(context_, row.permit->text.back(), {hidden, row_bytes_});
+        guess_next(row);
+      }
       hidden += row_bytes_;
     }
   }

@@ -1,8 +1,10 @@
-// Samples of work, and what follows from their results. The simulator has the rest of audits.
+// Samples of work, and what follows from their results. auditor_test.cc has their way between nodes.
+
+#include <set>
 
 #include <gtest/gtest.h>
 
-#include "engine/audit/auditor.h"
+#include "engine/audit/repeats.h"
 #include "engine/audit/sample_tray.h"
 #include "engine/audit/samples.h"
 #include "engine/audit/verdict.h"
@@ -10,7 +12,6 @@
 #include "kernels/thread_pool.h"
 #include "model/presets.h"
 #include "model/synthetic.h"
-#include "protocol/convictions.h"
 #include "protocol/experts.h"
 #include "support/sim_network.h"
 
@@ -50,10 +51,10 @@ struct Machine {
       head.embed(7 * (position + row) % 4096, &hidden[row * hidden_bytes(context.config)]);
     Batch batch(context.config, &pool);
     batch.add_rows(&cache, position, rows, hidden.data());
-    for (const SampleKind kind : {SampleKind::kLayer, SampleKind::kExperts}) tray.set_due(kind, 0);
-    LayerSampling sampling(context);
-    ASSERT_TRUE(sampling.begin(0));
-    sampling.offer(&cache, 0, position, rows);
+    make_all_due();
+    sampling.begin(0);
+    sampling.offer({SampleKind::kLayer, &cache, 0, position, rows});
+    sampling.choose();
     for (uint32_t layer = 0; layer < kLayers; ++layer) {
       if (layout.shards.empty()) {
         sampling.before(batch, layer);
@@ -74,11 +75,72 @@ struct Machine {
     for (size_t row = 0; row < batch.rows(); ++row) call.add_row(batch.expert_input(row), batch.choices(row));
     call.run(holdings.parts[1].weights->experts[layer]);
     sample_experts(context, layer, call);
-    for (size_t row = 0; row < batch.rows(); ++row) batch.add_partial(row, call.partial(row));
+    for (uint32_t row = 0; row < batch.rows(); ++row)
+      add_and_sample_partials(context, batch,
+                              std::array{Partial{row, call.partial(row), batch.choices(row)[0].weight}});
   }
 
-  std::optional<uint64_t> repeated(const WorkSample& sample) {
-    return repeat(context, sample, {&holdings.parts[sample.parts[0]].weights, 1});
+  // As a hub and the holders of two slices would.
+  void search(const Draw& draw) {
+    make_all_due();
+    const ModelConfig& config = context.config;
+    const std::array slices{HeadShare::ids_of(config, 0, 2), HeadShare::ids_of(config, 1, 2)};
+    QuantizedRows inputs;
+    head.normalize({&draw.hidden, 1}, inputs);
+    Rows<int32_t> logits;
+    head.logits({&draw.hidden, 1}, logits);
+    std::array<std::optional<Steering>, 2> steerings;
+    if (const auto steering = TokenChoice().steering_at(draw.steered, draw.position, config.vocabulary))
+      std::ranges::copy(steering->split(slices), steerings.begin());
+    std::array<LogitSlice, 2> holders;
+    std::array<AnswerSampling, 2> answer_samplings;
+    for (size_t slice = 0; slice < 2; ++slice) {
+      const IdRange ids = slices[slice];
+      sample_logits(context, 0, ids, inputs, 1, logits[0] + ids.first, 0);
+      tray.set_due(SampleKind::kSliceAnswer, 0);
+      answer_samplings[slice].begin(context, 0, ids, inputs, {&steerings[slice], 1});
+      holders[slice].begin({logits[0] + ids.first, ids.count}, ids.first, steerings[slice]);
+    }
+    SearchSampling search_sampling(context);
+    search_sampling.begin(1, {&draw, 1}, inputs, slices);
+    TokenSearch token(head.kernel().sampling, draw, config.vocabulary, most_listed_by(2));
+    for (std::array<SliceAnswer, 2> answers; !token.is_done(); token.hear(answers)) {
+      for (size_t slice = 0; slice < 2; ++slice) {
+        if (!token.asks(slice)) continue;
+        holders[slice].answer(head.kernel().sampling, token.question(), answers[slice] = {});
+        answer_samplings[slice].note_answer(context, 0, token.question(), answers[slice]);
+      }
+      search_sampling.note_answers(1, {&token, 1}, answers);
+    }
+    std::vector<uint32_t> entry;
+    token.append_entry(entry);
+    search_sampling.note_entries(1, {&entry, 1});
+  }
+
+  void make_all_due() {
+    for (size_t kind = 0; kind < kSampleKinds; ++kind) tray.set_due(static_cast<SampleKind>(kind), 0);
+  }
+
+  // With what it holds, and then as a node that holds nothing.
+  void expect_that_repeats_agree(std::set<SampleKind>& kinds) {
+    const Isa usual = active_isa();
+    for (TakenSample& taken : tray.take_all()) {
+      kinds.insert(taken.sample.kind);
+      SampleWeights held;
+      held.hub = &head;
+      for (const PartId part : taken.sample.parts) held.parts.push_back(holdings.parts[part].weights);
+      for (const Isa isa : supported_isas()) {
+        force_isa(isa);
+        EXPECT_EQ(repeat(context, taken.sample, held), taken.result) << describe_work(taken.sample);
+      }
+      force_isa(usual);
+      SampleWeights read;
+      read.source = {std::shared_ptr<void>(), &source};
+      EXPECT_EQ(repeat(context, taken.sample, read), taken.result) << describe_work(taken.sample);
+      if (taken.sample.input.empty()) continue;
+      taken.sample.input.pop_back();
+      EXPECT_EQ(repeat(context, taken.sample, held), std::nullopt);
+    }
   }
 
   SyntheticWeights source;
@@ -92,35 +154,66 @@ struct Machine {
   Settings settings;
   SampleTray tray{1, {}};
   EngineContext context{source.config(), layout, settings, lane, lane, delays, {}, 1, 0, 1, &tray};
+  LayerSampling sampling{context};
 };
 
 Layout spans() { return {LayoutKind::kSpans, {{0, kLayers}}, {}}; }
 Layout mixed() { return {LayoutKind::kMixed, {{0, kLayers}}, {{0, kLayers, 0, 16}}}; }
 
 TEST(Audit, OneRowAloneGivesItsBatchsResultInEveryInstructionSet) {
-  const Isa usual = active_isa();
+  using enum SampleKind;
+  std::set<SampleKind> kinds;
   for (const ModelConfig& model : models()) {
     for (const Layout& layout : {spans(), mixed()}) {
       Machine machine(model, layout);
       SpanCache cache(machine.source.config(), 0, kLayers, 2048);
-      size_t samples = 0;
       for (uint32_t position = 0, rows = 1; position + rows <= 2048;
            position += rows, rows = rows * 5 % 101) {
         machine.run(cache, position, rows);
-        for (TakenSample& taken : machine.tray.take_all()) {
-          ++samples;
-          for (const Isa isa : supported_isas()) {
-            force_isa(isa);
-            EXPECT_EQ(machine.repeated(taken.sample), taken.result) << describe_work(taken.sample);
-          }
-          force_isa(usual);
-          taken.sample.input.pop_back();
-          EXPECT_EQ(machine.repeated(taken.sample), std::nullopt);
-        }
+        machine.expect_that_repeats_agree(kinds);
       }
-      EXPECT_GT(samples, 30);
     }
   }
+  EXPECT_EQ(kinds, std::set({kLayer, kExperts, kReusedSelection, kSum}));
+}
+
+TEST(Audit, SoDoesEachStepOfADraw) {
+  using enum SampleKind;
+  std::set<SampleKind> kinds;
+  std::minstd_rand random(1);
+  for (const ModelConfig& model : models()) {
+    Machine whole(model, spans());
+    Machine split(model, {.kind = LayoutKind::kSpans, .spans = {{0, kLayers}}, .splits_head = true});
+    for (uint32_t trial = 0; trial < 24; ++trial) {
+      const Token token = random() % model.vocabulary;
+      Bytes hidden(hidden_bytes(model));
+      whole.head.embed(token, hidden.data());
+      whole.make_all_due();
+      sample_embedding(whole.context, token, hidden);
+
+      const std::vector<Token> text{5, 6, 7, 8, 9, 5};
+      const std::vector<Token> guessed{7, 7};
+      const Extras extras{.presence_penalty = static_cast<int32_t>(random() % 2) << 12,
+                          .biases = {{9, 1 << 14}},
+                          .top_logprobs = random() % 3};
+      // It scores its prompt, follows its text, or follows two guessed tokens.
+      const uint32_t position = std::array{2U, 6U, 8U}[trial % 3];
+      Draw draw{hidden, {.seed = random()}, position, {&extras, text, 4, {}, guessed}};
+      draw.sampling.temperature = Sampling::kOne / 2 * (random() % 4);
+      draw.sampling.top_p = Sampling::kOne >> random() % 2;
+      draw.sampling.top_k = random() % 2 * 700;
+      if (trial % 6 == 1) draw.steered = {};
+
+      Sampler sampler;
+      Token drawn = 0;
+      sampler.next_tokens(whole.head, {&draw, 1}, {&drawn, 1});
+      sample_draws(whole.context, {&draw, 1}, sampler);
+      whole.expect_that_repeats_agree(kinds);
+      split.search(draw);
+      split.expect_that_repeats_agree(kinds);
+    }
+  }
+  EXPECT_EQ(kinds, std::set({kDraw, kLogits, kEmbedding, kSliceAnswer, kSearch}));
 }
 
 TEST(Audit, OneBadMachineNeverProvesASoundOneWrong) {
@@ -142,59 +235,6 @@ TEST(Audit, TwoResultsOrTwoOtherMachinesProveANodeWrong) {
   EXPECT_TRUE(prove_wrong({{{1, 1, 7}, {2, 2, 8}, {1, 1, 8}}}, 1));
   EXPECT_TRUE(prove_wrong({{{1, 1, 7}, {2, 2, 8}, {3, 3, 8}}}, 1));
   EXPECT_FALSE(prove_wrong({{{1, 1, 7}, {2, 2, 8}, {1, 1, 7}, {2, 2, 8}}}, 1));
-}
-
-// As the machine's auditor sends it to node 2.
-TakenSample sample_sent_by(Machine& machine, Actor& auditor) {
-  SpanCache cache(machine.source.config(), 0, kLayers, 128);
-  machine.run(cache, 0, 9);
-  TakenSample taken = machine.tray.take_all().back();
-  machine.tray.add(taken);
-  machine.network.on_send = [&](Address, const Envelope& envelope) { envelope.read(taken.sample); };
-  const Bytes roster = encoded_message(HoldersListed{{{{1, 1, {0}}, {2, 2, {0}}}}});
-  auditor.on_message({Address::of(9), HoldersListed::kKind, roster});
-  auditor.poll();
-  machine.network.on_send = {};
-  return taken;
-}
-
-TEST(Audit, AHolderOfAnotherModelOrLayoutDoesNotTestify) {
-  Machine asker(models()[0], spans());
-  const TakenSample taken = sample_sent_by(asker, *make_auditor(asker.context, asker.holdings));
-  const auto testimony = [&](const Layout& layout, uint64_t fingerprint) {
-    Machine machine(models()[0], layout);
-    machine.context.model_fingerprint = fingerprint;
-    const std::unique_ptr<Actor> auditor = make_auditor(machine.context, machine.holdings);
-    machine.lane.add(*auditor);
-    WorkRepeated answer;
-    machine.network.on_send = [&](Address, const Envelope& envelope) { envelope.read(answer); };
-    machine.network.lane(Address::of(2)).send(machine.lane.self(), taken.sample);
-    machine.network.run_for(kSecond);
-    EXPECT_EQ(answer.sample, digest_of(encoded_message(taken.sample)));
-    return answer.result;
-  };
-  EXPECT_EQ(testimony(spans(), 0), taken.result);
-  EXPECT_EQ(testimony(spans(), 1), std::nullopt);
-  EXPECT_EQ(testimony(mixed(), 0), std::nullopt);
-}
-
-TEST(Audit, AnAccusedNodeCountsOnlyResultsThatItGave) {
-  Machine machine(models()[0], spans());
-  const std::unique_ptr<Actor> auditor = make_auditor(machine.context, machine.holdings);
-  const TakenSample taken = sample_sent_by(machine, *auditor);
-  machine.lane.add(*auditor);
-  SimLane& accuser = machine.network.lane(Address::of(2));
-  const auto accuse = [&](std::vector<Testimony> testimonies) {
-    accuser.send(machine.lane.self(), taken.sample);
-    machine.network.run_for(kSecond);
-    accuser.send(machine.lane.self(),
-                 Accusation{digest_of(encoded_message(taken.sample)), "", std::move(testimonies)});
-    machine.network.run_for(kSecond);
-  };
-  accuse({{1, 1, taken.result + 1}, {1, 1, taken.result}, {2, 2, taken.result}, {3, 3, taken.result}});
-  EXPECT_TRUE(machine.holdings.holds(0));
-  accuse({{1, 1, taken.result}, {2, 2, taken.result + 1}, {3, 3, taken.result + 1}});
-  EXPECT_FALSE(machine.holdings.holds(0));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "engine/audit/stream_checks.h"
 
 #include "base/probe.h"
+#include "protocol/audits.h"
 #include "protocol/convictions.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -78,11 +79,12 @@ class CheckedStreamTest : public testing::Test {
   static constexpr uint32_t kPrompt = 30;
   static constexpr uint32_t kSaved = 20;
 
-  CheckedStreamTest() {
-    const Generation generation = cluster_.random_generation(kPrompt, 300);
+  CheckedStreamTest() { begin(cluster_.random_generation(kPrompt, 300), kSaved); }
+
+  void begin(const Generation& generation, uint32_t words) {
     order_ = {.id = cluster_.start(generation), .driver = 100, .generation = generation};
-    EXPECT_TRUE(cluster_.run_to_token(kSaved));
-    for (uint32_t index = 0; index < kSaved; ++index) order_.tokens.push_back(made()[index].token);
+    EXPECT_TRUE(cluster_.network.run_until([&] { return made().size() >= words; }, 60 * kSecond));
+    for (uint32_t index = 0; index < words; ++index) order_.tokens.push_back(made()[index].token);
     order_.created_wall = SimNetwork::kWallAtStart;
     tell(kHub, StopStream{order_.id});
     cluster_.network.run_for(kSecond);
@@ -137,6 +139,50 @@ TEST_F(CheckedStreamTest, AWrongOneKeepsItsReadersWaitingAndThenEnds) {
   start_again();
   EXPECT_EQ(await_token().finish, Finish::kDiverged);
   EXPECT_LT(cluster_.network.now() - heard_at, 5 * kSecond);
+}
+
+TEST_F(CheckedStreamTest, AnyWrongWordOfItsLogprobsEndsIt) {
+  constexpr uint32_t kEntryWords = 4;
+  convict(1);
+  std::minstd_rand random(1);
+  for (uint32_t trial = 0; trial < 24; ++trial) {
+    Generation generation = cluster_.random_generation(kPrompt, 300);
+    generation.extras = Extras{.top_logprobs = 1, .echo = trial % 2 == 0};
+    // It may have stopped within its prompt, or within an entry.
+    const uint32_t words = 1 + random() % (kEntryWords * (kPrompt + kSaved));
+    begin(generation, words);
+    const bool is_wrong = trial % 3 != 0;
+    const uint32_t word = trial % 3 == 1 ? words - 1 : random() % words;
+    order_.tokens[word] ^= is_wrong;
+    start_again();
+    const TokenMade next = await_token();
+    EXPECT_EQ(next.finish, is_wrong ? Finish::kDiverged : Finish::kNone) << word << " of " << words;
+    EXPECT_TRUE(is_wrong || next.index == words);
+    tell(kHub, StopStream{order_.id});
+  }
+}
+
+TEST_F(CheckedStreamTest, EachFurtherComputationIsAudited) {
+  int hurries = 0;
+  cluster_.network.on_send = [&](Address, const Envelope& envelope) {
+    hurries += envelope.kind == SampleNow::kKind;
+  };
+  convict(1);
+  order_.tokens[9] ^= 1;
+  start_again();
+  EXPECT_EQ(await_token().finish, Finish::kDiverged);
+  EXPECT_GE(hurries, 4);
+}
+
+TEST_F(CheckedStreamTest, AGuiltyHubMakesNoFurtherToken) {
+  start_again();
+  EXPECT_EQ(await_token().index, kSaved);
+  tell(kHub, Confession{"a token's draw"});
+  cluster_.network.run_for(kSecond / 100);
+  convict(1);
+  start_again();
+  cluster_.network.run_for(10 * kSecond);
+  EXPECT_TRUE(made().empty());
 }
 
 TEST_F(CheckedStreamTest, AnotherConvictionVoidsWhatItsComputationsHaveShown) {

@@ -77,12 +77,16 @@ TEST_F(ConvictionBookTest, AGroupThatWasAwayHearsOfItAndItsStreamsUntilThenAreDo
   }
 }
 
-TEST_F(ConvictionBookTest, ADisputeStaysInItsGroup) {
-  send("w0", "w0", Confession{"layer 1", id_of("w1")});
-  send("c0", "w0", RollCall{});
-  send("far", "c0", Gossip{.wants_answer = true});
-  EXPECT_EQ(nodes_.at("c0").host.saved.size(), 1);
-  EXPECT_TRUE(nodes_.at("far").host.saved.empty());
+// One of the two has spoiled rows, whichever the operator stops.
+TEST_F(ConvictionBookTest, EachDisputeBeginsAnEraEverywhereAndStopsNobody) {
+  std::set<uint64_t> eras{0};
+  for (const uint64_t sample : {100, 200}) {
+    send("w0", "w0", Confession{"layer 1", id_of("w1"), sample});
+    for (const char* caller : {"c0", "c1"}) send(caller, "w0", RollCall{});
+    send("far", "c0", Gossip{.wants_answer = true});
+    EXPECT_TRUE(eras.insert(era_at("far").number).second);
+  }
+  EXPECT_FALSE(nodes_.at("w0").is_stopped);
 }
 
 TEST_F(ConvictionBookTest, NoSingleClockDatesAnEra) {
