@@ -113,6 +113,8 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
       const bool only_on_its_host = node.api.is_loopback() && !node.link.is_loopback();
       if (!only_on_its_host) client.own_urls_[node.name] = client.urls_.back();
     }
+  } else if (address.ca_file.empty() && !address.config.empty()) {
+    if (const auto config = read_cluster_config(address.config)) client.credentials_.ca_file = config->tls_ca;
   }
   if (client.urls_.empty()) client.urls_ = {kDefaultUrl};
   if (!address.api_key.empty()) client.credentials_.api_keys = {address.api_key};

@@ -37,8 +37,7 @@ bool is_host(const std::string& host) {
 Result<> check_hosts(const Deployment& deployment) {
   std::set<std::string> seen;
   for (const auto& [host, rack, site] : deployment.hosts) {
-    if (!is_host(host) || host != host_in(host) || !deploy::check_destination(host))
-      return fail(fmt::format("{:?} is not a host name or address", host));
+    if (Result<> plain = check_host(host); !plain) return plain;
     if (!seen.insert(host).second) return fail(host + " is listed twice");
   }
   const size_t least = deployment.groups * std::max(2U, deployment.coordinators) + deployment.spares;
@@ -151,6 +150,11 @@ std::vector<std::string> find_crowded_coordinators(const ClusterConfig& config) 
     }
   }
   return crowds;
+}
+
+Result<> check_host(const std::string& host) {
+  if (is_host(host) && host == host_in(host) && deploy::check_destination(host)) return {};
+  return fail(fmt::format("{:?} is not a host name or address", host));
 }
 
 Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model) {

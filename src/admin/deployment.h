@@ -33,6 +33,9 @@ struct Deployment {
   Settings settings;  // before those
 };
 
+// For a node: with no user and no port.
+Result<> check_host(const std::string& host);
+
 // A group's first host runs only a coordinator. Each other host runs a worker, and the next few also run the
 // other coordinators. The last hosts, after spread_hosts(), are the spares. The cut is settled.
 Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model);

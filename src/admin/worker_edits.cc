@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "admin/deploy/remote.h"
+#include "admin/deployment.h"
 #include "base/edit_lock.h"
 #include "model/model_folder.h"
 #include "plan/pools.h"
@@ -77,8 +77,7 @@ Result<NodeConfig> table_for(const NewWorker& worker, const ClusterConfig& confi
 }  // namespace
 
 Result<NodeConfig> add_worker(const std::string& cluster_file, const NewWorker& worker) {
-  if (Result<> plain = deploy::check_destination(worker.host.address); !plain)
-    return tl::unexpected(plain.error());
+  if (Result<> plain = check_host(worker.host.address); !plain) return tl::unexpected(plain.error());
   return edit_workers(cluster_file, [&](ClusterConfig& config) {
     return table_for(worker, config).and_then([&](const NodeConfig& node) {
       config.nodes.push_back(node);

@@ -49,7 +49,7 @@ double hedged_share(const Ledger::Recent& recent) {
 }
 
 double avoided_share(const Ledger::Recent& recent) {
-  return recent.steps >= 1 ? recent.avoided / recent.verdicts : 0;
+  return recent.verdicts >= 1 ? recent.avoided / recent.verdicts : 0;
 }
 
 // The first few echoes also time the node's start.

@@ -453,6 +453,15 @@ TEST_F(Liveness, OnlyAWorkerThatMostHubsKeepAvoidingIsSlow) {
   EXPECT_EQ(status()["slow"][0]["node"], "w3");
 }
 
+TEST_F(Liveness, AWorkerThatEveryStreamHasLeftIsStillSlow) {
+  HubReport report = report_of(100, "");
+  report.runners[3] = {.node = report.runners[3].node, .avoided = true};
+  for (const char* coordinator : {"c0", "c1"}) send_to(coordinator, kFirstHubLane, report);
+  network.run_for(2 * kSecond);
+  ASSERT_EQ(status()["slow"].size(), 1);
+  EXPECT_EQ(status()["slow"][0]["node"], "w3");
+}
+
 TEST_F(Liveness, StatusNamesAWorkerBehindASlowLink) {
   network.set_delay(node_id_of("w9"), node_id_of("c0"), {20 * kMillisecond, 0});
   network.run_for(2 * kSecond);
