@@ -1,7 +1,9 @@
 """Workers with teams of threads that outnumber the cores. `make sanitize` finds a late thread here."""
 
 import json
+import os
 import signal
+from pathlib import Path
 
 import pytest
 from harness import completion, moehub
@@ -40,3 +42,10 @@ def test_answers_stay_right_while_workers_freeze_and_leave(start_cluster, tmp_pa
     cluster.node("w1").kill(signal.SIGINT)
     expected = [answer["token_ids"] for answer in cluster.reference(bodies)]
     assert [cluster.finish(stream) for stream in streams] == expected
+
+
+@pytest.mark.xfail(reason="journal/bugs/more-threads-than-cores.md", raises=AssertionError, strict=True)
+def test_a_team_is_no_larger_than_the_cores_that_it_may_use(start_cluster):
+    cores = len(os.sched_getaffinity(0))
+    cluster = start_cluster(coordinators=1, workers=1, set=f"workers.threads={min(cores + 64, 256)}")
+    assert len(list(Path(f"/proc/{cluster.workers[0].pid}/task").iterdir())) < cores + 32

@@ -137,6 +137,27 @@ def test_the_rolling_loop_turns_tls_on(start_cluster, tmp_path):
     moehub("plan", "--config", config, "--write", *(f"--set={key}={tmp_path / files[key]}" for key in files))
     follow(cluster, re.sub(r".*moehub drain.*\n", "", ROLL), tmp_path, MOEHUB_CONFIG=str(config))
     assert "sees it: serving" in command(cluster, "status").stdout
+    url = cluster.coordinators[0].url.replace("http:", "https:")
+    assert "sees it: serving" in moehub("status", "--config", config, "--url", url).stdout
+
+
+@pytest.mark.parametrize("host", ["127.0.0.14:21411", "ops@127.0.0.14", "127.0.0.300"])
+def test_a_new_workers_host_is_checked_as_init_checks_one(shared_cluster, host):
+    config = shared_cluster.dir / "cluster.toml"
+    before = config.read_text()
+    assert "is not a host name" in moehub("worker", "add", host, "--config", config, check=False).stderr
+    assert config.read_text() == before
+
+
+@pytest.mark.xfail(reason="journal/bugs/parked-stream-is-listed-without-its-tokens.md", strict=True)
+def test_a_parked_streams_tokens_are_listed_after_a_restart(start_cluster):
+    cluster = start_cluster(rtt_ms=2, set="reader_grace_s=0")
+    cluster.coordinators[0].stream(completion(1, max_tokens=20_000)).read(20).close()
+    wait_until(lambda: "parked" in command(cluster, "streams").stdout, "it to be parked")
+    for node in cluster.coordinators:
+        node.restart()
+        cluster.wait_calm()
+    assert not re.search(r"\b0 of 20000", command(cluster, "streams").stdout)
 
 
 def test_a_drain_that_waited_at_a_frozen_worker_is_not_carried_out(start_cluster):

@@ -1,73 +1,171 @@
-// Prompts and replays that queue at one runner, whose rounds are slow.
+// Open bugs of the engine in step, which show once rows are as wide as a real model's and rounds are slow.
+// Each has a page in journal/bugs.
+
+#include <gtest/gtest-spi.h>
 
 #include "engine_cluster.h"
 #include "plan/planner.h"
+#include "protocol/experts.h"
 
 namespace moehub {
 namespace {
 
-constexpr uint32_t kWorkers = 3;
+constexpr NodeId kWorker = EngineCluster::kFirstWorker;
 
-ModelConfig model_of(uint32_t layers) {
+// As cheap as it can be with `full`'s hidden states and pieces.
+ModelConfig wide_model() {
   ModelConfig model = *find_preset("tiny");
-  model.layers = layers;
+  model.layers = 2;
+  model.full_attention_period = 1;
+  model.hidden = 2560;
+  model.experts = 64;
   model.vocabulary = 64;
+  model.counts_as_large = true;
   return model;
 }
 
-Layout in_step_at_hubs(const ModelConfig& model) {
-  Layout layout = make_layout({LayoutKind::kPerLayer, 1, kWorkers}, model);
-  layout.in_step = true;
-  return layout;
+// Its cache rows are nearly as large as `full`'s.
+ModelConfig model_with_large_rows() {
+  ModelConfig model = wide_model();
+  model.layers = 16;
+  model.hidden = 32;
+  model.query_heads = model.kv_heads = 8;
+  model.head_size = 64;
+  return model;
 }
 
-TEST(SlowRounds, PromptsAreSaidToBeInLineWhileLayersEndAndNotAfter) {
-  const ModelConfig model = model_of(48);
-  Settings settings;
-  settings.stall_timeout = 2 * kSecond;
-  EngineCluster cluster(in_step_at_hubs(model), kWorkers, 2, 1, model, settings);
-  SimNetwork& network = cluster.network;
-  network.set_delay({40 * kMillisecond, 0});
-  std::map<StreamId, Micros> told_at;
-  for (int prompt = 0; prompt < 3; ++prompt)
-    told_at[cluster.start(cluster.random_generation(500, 1))] = network.now();
-  network.on_send = [&](Address, const Envelope& envelope) {
-    envelope.handle<RowsComputed>([&](const RowsComputed& rows) { told_at[rows.id] = network.now(); });
-    envelope.handle<StreamsInLine>([&](const StreamsInLine& in_line) {
-      for (const StreamId& id : in_line.ids) told_at[id] = network.now();
-    });
-  };
-  const auto silent = [&] {
-    return std::ranges::count_if(
-        told_at, [&](const auto& it) { return network.now() - it.second >= settings.stall_timeout / 2; });
-  };
-  EXPECT_FALSE(network.run_until([&] { return silent() > 0; }, 10 * kSecond));
-  ASSERT_TRUE(cluster.control().made.empty());
+class SlowRounds : public testing::Test {
+ protected:
+  void make(const ModelConfig& model, uint32_t workers) {
+    Layout layout = make_layout({LayoutKind::kMixed, 1, workers}, model);
+    layout.in_step = true;
+    cluster_.emplace(layout, workers, 2, 1, model, Settings{.checkpoint_disk_mib = 0});
+    cluster().let_draws_take(400 * kMillisecond / model.layers, /*are_timed=*/true);
+    cluster().give_every_worker(0);
+    cluster().network.on_send = [this](Address to, const Envelope& envelope) {
+      envelope.handle<StepBatch>([this](const StepBatch& batch) {
+        for (const Step& step : batch.steps) piece_rows_ += batch.decoding ? 0 : step.count;
+      });
+      if (envelope.kind == Locate::kKind) asked_.insert(to);
+    };
+  }
 
-  for (NodeId worker = 0; worker < kWorkers; ++worker) network.pause(EngineCluster::kFirstWorker + worker);
-  EXPECT_TRUE(network.run_until([&] { return silent() == 3; }, 4 * kSecond));
-  network.on_send = nullptr;
+  void start(uint32_t streams, uint32_t prompt_length) {
+    for (; streams > 0; --streams)
+      ids_.push_back(cluster().start(cluster().random_generation(prompt_length, 1000)));
+  }
+
+  // Until each stream has one more token.
+  double rounds_until_all_go_on() {
+    std::map<StreamId, size_t> before;
+    for (const StreamId& id : ids_) before[id] = cluster().control().made[id].size();
+    const auto has_gone_on = [&](const StreamId& id) {
+      return cluster().control().made[id].size() > before[id];
+    };
+    const Micros began = cluster().network.now();
+    EXPECT_TRUE(
+        cluster().network.run_until([&] { return std::ranges::all_of(ids_, has_gone_on); }, 600 * kSecond));
+    return static_cast<double>(cluster().network.now() - began) / kRound;
+  }
+
+  void restart(NodeId worker) {
+    cluster().kill(worker);
+    cluster().boot(worker);
+    cluster().publish_roster();
+  }
+
+  EngineCluster& cluster() { return *cluster_; }
+
+  static constexpr Micros kRound = 500 * kMillisecond;
+  uint64_t piece_rows_ = 0;
+  std::set<Address> asked_;
+
+ private:
+  std::optional<EngineCluster> cluster_;
+  std::vector<StreamId> ids_;
+};
+
+TEST_F(SlowRounds, ABurstOfShortPromptsFillsEveryWorker) {
+  make(wide_model(), 15);
+  start(160, 96);
+  const double rounds = rounds_until_all_go_on();
+  // A piece for each worker a round would take four.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(rounds, 8), "rounds");
 }
 
-TEST(SlowRounds, ReplaysShareARoundThatIsMostlyWire) {
-  const ModelConfig model = model_of(8);
-  EngineCluster cluster(in_step_at_hubs(model), kWorkers, 2, 1, model);
-  // So it has no mirrors.
-  cluster.holdings(EngineCluster::kOtherHub).cache_capacity_bytes = 0;
-  for (int stream = 0; stream < 5; ++stream) cluster.start(cluster.random_generation(370, 12));
-  ASSERT_TRUE(cluster.run_to_token(2));
-  constexpr Micros kDelay = 12 * kMillisecond;
-  const Micros round = 2 * kDelay * model.layers;
-  cluster.network.set_delay({kDelay, 0});
-  cluster.holdings(EngineCluster::kOtherHub).cache_capacity_bytes = 1 << 30;
-  for (auto& [id, made] : cluster.control().made) made.resize(2);
-  cluster.take_over(0);
-  cluster.kill(EngineCluster::kHub);
-  const Micros began = cluster.network.now();
-  ASSERT_TRUE(cluster.run_to_token(3, EngineCluster::kOtherHub));
-  EXPECT_LT(cluster.network.now() - began, 6 * round) << "each of them has three pieces";
-  EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, 5);
-  cluster.expect_reference_answers(EngineCluster::kOtherHub);
+TEST_F(SlowRounds, ReplaysAfterAnOutageFillEveryWorker) {
+  make(wide_model(), 15);
+  start(30, 380);
+  rounds_until_all_go_on();
+  for (NodeId worker = kWorker; worker < kWorker + 15; ++worker) cluster().kill(worker);
+  for (NodeId worker = kWorker; worker < kWorker + 15; ++worker) cluster().boot(worker);
+  cluster().publish_roster();
+  const double rounds = rounds_until_all_go_on();
+  // A piece for each worker a round would take three.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(rounds, 9), "rounds");
+}
+
+TEST_F(SlowRounds, MirrorsAreWholeAgainTwentyRoundsAfterARestart) {
+  make(model_with_large_rows(), 3);
+  start(60, 200);
+  rounds_until_all_go_on();
+  piece_rows_ = 0;
+  for (NodeId worker = kWorker; worker < kWorker + 3; ++worker) {
+    restart(worker);
+    cluster().network.run_for(20 * kRound);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_rows_, 0), "piece_rows_");
+}
+
+TEST_F(SlowRounds, NoStreamLeavesAWholeCacheOnAWorkerThatIsOnlySlow) {
+  make(model_with_large_rows(), 3);
+  start(60, 200);
+  rounds_until_all_go_on();
+  piece_rows_ = 0;
+  for (NodeId slow = kWorker; slow < kWorker + 3; ++slow) {
+    for (const Micros delay : {30 * kMillisecond, Micros{100}}) {
+      for (const NodeId other : {EngineCluster::kHub, kWorker, kWorker + 1, kWorker + 2}) {
+        if (other != slow) cluster().network.set_delay(slow, other, {delay, 0});
+      }
+      if (delay > kMillisecond) cluster().network.run_for(8 * kRound);
+    }
+  }
+  rounds_until_all_go_on();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_rows_, 0), "piece_rows_");
+}
+
+TEST_F(SlowRounds, AStreamThatMovesToItsMirrorAsksNoOtherWorker) {
+  make(wide_model(), 15);
+  start(1, 20);
+  rounds_until_all_go_on();
+  asked_.clear();
+  for (NodeId worker = kWorker; asked_.empty() && worker < kWorker + 15; ++worker) {
+    cluster().publish_roster(/*leaving=*/worker);
+    cluster().network.run_for(4 * kRound);
+  }
+  ASSERT_FALSE(asked_.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(asked_.size(), 4), "asked_");
+}
+
+// The pass holds its streams' rows, which may have been erased long ago.
+TEST_F(SlowRounds, AWorkerThatIsCutOffGivesItsPassUp) {
+  make(model_with_large_rows(), 5);
+  cluster().start_many(10, 4, 10);
+  ASSERT_TRUE(cluster().run_to_token(2));
+  cluster().network.run_for(kRound / 3);
+  for (NodeId other = EngineCluster::kHub; other < kWorker + 5; ++other) {
+    if (other != kWorker) cluster().network.cut(kWorker, other);
+  }
+  cluster().network.run_for(350 * kSecond);
+  cluster().expect_reference_answers();
+  size_t rows_sent = 0;
+  cluster().network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<ExpertCall>([&](const ExpertCall& call) { rows_sent += call.choices.size(); });
+  };
+  cluster().network.heal();
+  cluster().network.run_for(60 * kSecond);
+  cluster().network.on_send = nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows_sent, 0), "rows_sent");
 }
 
 }  // namespace
