@@ -82,7 +82,7 @@ void Coordinator::tell_api_lanes(const Message& message) {
 
 // With a wrong or unchecked clock it serves nothing itself, but they still pass requests on to other groups.
 void Coordinator::correct_api_lanes_clocks(const ReplicaHealth& records, Micros checked_offset) {
-  if (records.time_unknown) {
+  if (!streams_.replica().known_wall()) {
     const ClockCorrection& by_others = membership_.gossiper().clock_check();
     if (!correction_.holds_for(clock_) && by_others.holds_for(clock_))
       tell_api_lanes(correction_ = by_others);

@@ -314,8 +314,13 @@ void Relay::on_message(const Envelope& envelope) {
   });
   envelope.handle<Opened>([&](Opened& opened) {
     Trip* trip = find_sent(from, opened.reader);
+    if (trip && trip->is_later_stream(opened.request)) {
+      MOEHUB_PROBE("groups.reader_met_a_later_stream");
+      take_off(*trip, /*with_grace=*/true);
+      return give_up(*trip, {.why = Refusal::kNotFound, .message = "this stream has expired"});
+    }
     if (!trip || trip->stage() == kReading) return;
-    trip->on_opened(now);
+    trip->on_opened(opened.request, now);
     trip->round_.may_pause = opened.request.precedence.flex;
     opened.reader = trip->reader();
     const Micros sent_after = std::max(as_of, trip->round_.sent_at);

@@ -25,6 +25,11 @@ void Trip::limit_age(Micros most, Micros now) {
   age = std::min(most, age + now - std::min(std::exchange(aged_at_, now), now));
 }
 
+void Trip::count_sleep(Micros slept) {
+  if (Submit* submit = std::get_if<Submit>(&order_)) submit->age += slept;
+  if (search_.began_at != kNever) search_.began_at -= slept;
+}
+
 void Trip::read_again(OwnerId owner) {
   const Attach* before = std::get_if<Attach>(&order_);
   order_ = Attach{.reader = reader_,
@@ -181,7 +186,9 @@ Trip::Finding Trip::on_searched(const GroupTable& table, const KeyedFound& answe
   return Finding::kGoOn;
 }
 
-void Trip::on_opened(Micros now) {
+void Trip::on_opened(const Request& shown, Micros now) {
+  if (first_deadline_wall_ == kNever)
+    first_deadline_wall_ = std::max(shown.deadline_wall, shown.created_wall);
   stage_.enter(kReading);
   leave_claim();
   may_be_saved_ = true;

@@ -64,6 +64,8 @@ class Trip {
   void note_wait(Micros waited, bool may_displace_mirrors);
   // Its Submit counts as no older than `most` now, and ages on from there.
   void limit_age(Micros most, Micros now);
+  // Its lane has stood still for so long, which Clock::now() does not show.
+  void count_sleep(Micros slept);
   void read_again(OwnerId owner);
   // It goes on from the tokens that it has had.
   void release_last_token() { std::get<Attach>(order_).last_token = LastToken::kReleased; }
@@ -171,7 +173,9 @@ class Trip {
   void move_to(GroupId group);
   void widen_search(const Chooser& chooser, const KeyedFound& answer);
   Finding on_searched(const GroupTable& table, const KeyedFound& answer);
-  void on_opened(Micros now);
+  // Whether that stream began after the end of the one that this was first shown, and only shares its key.
+  bool is_later_stream(const Request& shown) const { return shown.created_wall > first_deadline_wall_; }
+  void on_opened(const Request& shown, Micros now);
   // Drops the tokens that it has had. False if that leaves no news.
   bool on_delivered(Delivered& delivered);
   // Words the round's last refusal for all of it.
@@ -187,6 +191,7 @@ class Trip {
   bool may_be_saved_ = false;
   uint32_t rounds_ = 0;
   Micros aged_at_ = kNever;  // its request's age was right then
+  Micros first_deadline_wall_ = kNever;
   uint8_t attempt_ = 0;
   Search search_;
   Round round_;

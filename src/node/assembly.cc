@@ -160,8 +160,6 @@ ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& tran
                    seed_for(spec, transport, 2), spec.takeover, spec.newest_format),
       book_(
           spec.config, spec.convictions, [this] { membership_.drain(); }, clock, transport, spec.seed,
-          [&replica = coordinator_.streams().replica()] {
-            return replica.health().time_unknown ? std::nullopt : std::optional(replica.wall());
-          }) {}
+          [&replica = coordinator_.streams().replica()] { return replica.known_wall(); }) {}
 
 }  // namespace moehub

@@ -40,6 +40,7 @@ struct AskToCopy {
   std::vector<StreamId> sources;
   Micros age = 0;               // as in Submit
   Micros copies_from_wall = 0;  // the date of the oldest source that was read in the receiver's group, or 0
+  Micros read_wall = kNever;    // as in OldestSource
 };
 
 struct CopyMarked {

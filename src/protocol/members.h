@@ -34,7 +34,8 @@ struct ClockReading {
   Micros read_after = 0;
   // The receiver's monotonic clock, which outlasts a restart but no reboot, bears `agreed` out.
   bool kept_pace = false;
-  Micros steady_for = kNever;  // the sender's wall clock has not been set for this long
+  Micros steady_for = kNever;             // the sender's wall clock has not been set for this long
+  std::optional<Micros> answers_sent_at;  // the receiver's last `sent_at`
 };
 
 struct StoreFormats {

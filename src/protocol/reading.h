@@ -164,7 +164,8 @@ struct Opened {
   StreamId id;
   Request request;
   uint32_t saved_tokens = 0;
-  bool ended = false;  // Ended follows at once too
+  bool ended = false;          // Ended follows at once too
+  std::optional<Micros> wall;  // its group's time, if that is known
 };
 
 // Saved on a majority; in order and without gaps. The batch with a complete answer's last token has `finish`

@@ -409,6 +409,11 @@ bool Replica::has_room_for(OwnerId owner) const { return parts_->table.budget().
 
 Micros Replica::wall() const { return parts_->group.wall(); }
 
+std::optional<Micros> Replica::known_wall() const {
+  const Micros now = wall();
+  return parts_->group.time().is_known() ? std::optional(now) : std::nullopt;
+}
+
 bool Replica::has_passed(Micros wall_time) const {
   const GroupClock& time = parts_->group.time();
   const Micros reached =
@@ -440,7 +445,7 @@ ReplicaHealth Replica::health() const {
                        .disk_low = group.disk_low(),
                        .memory_full = table.budget().is_full(),
                        .clock_far_off = group.time().own_is_far_off(),
-                       .time_unknown = !group.time().is_known(),
+                       .time_unknown = !group.time().is_known() && !group.time().is_being_read_again(),
                        .store_error = table.error().empty() ? group.why_disk_waits() : table.error(),
                        .damaged_wall = damaged_wall_,
                        .records_in_memory = table.in_memory().size(),

@@ -282,6 +282,8 @@ class Replica : public Actor {
 
   // The group's time, for stamping requests.
   Micros wall() const;
+  // The same, but empty while it may date nothing.
+  std::optional<Micros> known_wall() const;
   // Whether a majority's clocks have reached this time: the test for a deadline.
   bool has_passed(Micros wall_time) const;
   // Changes whenever a member starts.

@@ -60,6 +60,12 @@ void Faults::suspend_for(SimNode& node, Micros time) {
   }
   after(time, [=, this, &node] {
     cluster_.resume(node);
+    // As a kernel does. A hypervisor may leave it behind.
+    if (dice_.one_in(2)) {
+      set_clock(node, 0);
+      for (Micros delay = 0; node.is_coordinator && delay < kSecond / 5; delay += 10 * kMillisecond)
+        after(delay, [this, &node] { check_time_is_not_behind(cluster_, node); });
+    }
     if (!unaware) network_.heal();
     for (uint32_t users = dice_.between(0, 4); users > 0; --users)
       after(dice_.duration(kMillisecond, 4 * kSecond), [this] { clients_.add_user(); });
@@ -71,6 +77,18 @@ void Faults::suspend_for(SimNode& node, Micros time) {
         after(delay, [this, &node] { check_time_is_not_behind(cluster_, node); });
     });
   });
+}
+
+// Its API lane goes on with whatever it holds, perhaps after the erasures that were meant for that have
+// lapsed.
+void Faults::suspend_gateway() {
+  MOEHUB_PROBE("fault.gateway_suspended");
+  cluster_.note("suspend the gateway");
+  cluster_.api_gateway_frozen_until = kNever;
+  network_.suspend(kApiGatewayNode);
+  const Micros time = dice_.duration(kSecond / 5, kLongSuspension);
+  busy_until_ = std::max(busy_until_, network_.now() + time + 5 * kSecond);
+  after(time, [this] { thaw_gateway(); });
 }
 
 // It wakes among its workers, and finds only a little later that its links to its peers are broken.

@@ -79,8 +79,9 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
   }
   // These take long, so they are mostly for the seeds in which time shows.
   const bool short_lives = cluster.scenario.short_deadline || cluster.scenario.short_retention;
-  for (const auto kind : {&Faults::suspend_machine, &Faults::restart_beside_a_waking_peer,
-                          &Faults::jump_clock, &Faults::leave_wrong_clocks_alone}) {
+  for (const auto kind :
+       {&Faults::suspend_machine, &Faults::suspend_gateway, &Faults::restart_beside_a_waking_peer,
+        &Faults::jump_clock, &Faults::leave_wrong_clocks_alone}) {
     if (long_faults && dice_.one_in(short_lives ? 3 : 8)) kinds_.push_back(kind);
   }
   for (const auto kind : {&Faults::lose_workers_of_a_group, &Faults::cut_between_groups,

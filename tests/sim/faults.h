@@ -67,6 +67,7 @@ class Faults {
   void skew_clock();
   void pass_a_wrong_time_on();
   void suspend_machine();
+  void suspend_gateway();
   void restart_beside_a_waking_peer();
   void jump_clock();
   void leave_wrong_clocks_alone();

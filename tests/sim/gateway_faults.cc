@@ -18,6 +18,7 @@ void Faults::thaw_gateway() {
   cluster_.note("thaw the gateway");
   cluster_.api_gateway_frozen_until = network_.now();
   network_.resume(kApiGatewayNode);
+  network_.set_wall_error(kApiGatewayNode, 0);
 }
 
 // Little by little, as a queue fills, so that no coordinator falls silent.

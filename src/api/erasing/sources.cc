@@ -53,9 +53,10 @@ std::string salt_for_all(const std::set<std::string>& salts) {
 
 }  // namespace
 
-void Sources::add(const Mention& mention, const Request& earlier) {
+void Sources::add(const Mention& mention, const Request& earlier, Micros read_wall) {
   mentioned_.push_back(mention.stream);
-  const auto note_group = [&, group = mention.stream.group()](const StreamId& source) {
+  const GroupId group = mention.stream.group();
+  const auto note_group = [&](const StreamId& source) {
     uint32_t& known = read_in_.try_emplace(source, group).first->second;
     if (known != group) known = SourcesRead::kSeveralGroups;
   };
@@ -64,8 +65,9 @@ void Sources::add(const Mention& mention, const Request& earlier) {
     std::ranges::for_each(earlier.sources, note_group);
   }
   if (!earlier.cache_salt.empty()) salts_.insert(earlier.cache_salt);
-  Micros& oldest_wall = oldest_walls_.try_emplace(mention.stream.group(), kNever).first->second;
-  oldest_wall = std::min(oldest_wall, earlier.created_wall);
+  OldestSource& oldest = oldest_.try_emplace(group, OldestSource{group, kNever}).first->second;
+  oldest.created_wall = std::min(oldest.created_wall, earlier.created_wall);
+  oldest.read_wall = std::min(oldest.read_wall, read_wall);
   shortest_deadline_ = std::min(shortest_deadline_, earlier.deadline_wall - earlier.created_wall);
   if (mention.part == Mention::Part::kEverything) add_previous(mention.stream, earlier);
   if (mention.part == Mention::Part::kTurn && behind_items_.size() <= kUsualMostSources)
@@ -79,7 +81,7 @@ void Sources::add(const Mention& mention, const Request& earlier) {
 SourcesRead Sources::read_for(const Request& request) const {
   SourcesRead read{static_cast<uint32_t>(std::set(mentioned_.begin(), mentioned_.end()).size()),
                    shortest_deadline_};
-  for (const auto& [group, wall] : oldest_walls_) read.oldest.push_back({group, wall});
+  std::ranges::copy(std::views::values(oldest_), std::back_inserter(read.oldest));
   if (read_in_.size() > kMostSourcesTraced) return read;
   for (const StreamId& source : request.sources) read.read_in.push_back(read_in_.at(source));
   return read;
@@ -151,7 +153,8 @@ ApiResult<> Sources::give_to(Request& request) const {
     own.save_over(request.presentation);
   }
   if (request.cache_salt.empty()) request.cache_salt = salt_for_all(salts_);
-  request.created_wall = std::ranges::min(std::views::values(oldest_walls_));
+  request.created_wall =
+      std::ranges::min(std::views::values(oldest_), {}, &OldestSource::created_wall).created_wall;
   return {};
 }
 

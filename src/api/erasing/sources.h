@@ -18,8 +18,8 @@ namespace moehub {
 // holds no text of an age over n, except from the conversation's start.
 class Sources {
  public:
-  // `earlier` is the request of the stream that is mentioned.
-  void add(const Mention& mention, const Request& earlier);
+  // `earlier` is the request of the stream that is mentioned. `read_wall` is as in OldestSource.
+  void add(const Mention& mention, const Request& earlier, Micros read_wall = kNever);
   // Call after naming it, once it has its prompt.
   ApiResult<> give_to(Request& request) const;
   // Call after that.
@@ -40,7 +40,7 @@ class Sources {
   std::optional<StreamId> previous_;
   bool previous_may_be_first_ = false;
   std::set<std::string> salts_;             // of those mentioned
-  std::map<GroupId, Micros> oldest_walls_;  // of those mentioned, by each group's own clock
+  std::map<GroupId, OldestSource> oldest_;  // of those mentioned
   Micros shortest_deadline_ = kNever;       // of those mentioned
 };
 

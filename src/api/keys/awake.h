@@ -2,11 +2,12 @@
 
 #include <utility>
 
-#include "base/clock.h"
+#include "base/sleep_meter.h"
 
 namespace moehub {
 
-// Tells an actor since when it has run without a freeze, which makes what it knows as old as a restart does.
+// Tells an actor since when it has run without a freeze or a sleep, which make what it knows as old as a
+// restart does.
 class Awake {
  public:
   // The actor must call since() at least this often.
@@ -16,7 +17,9 @@ class Awake {
 
   Micros since() {
     const Micros now = clock_.now();
-    if (const Micros seen = std::exchange(last_seen_, now); now - seen > 4 * kPeriod) {
+    const Micros total = sleep_.look().total();
+    const Micros slept = total - std::exchange(slept_, total);
+    if (const Micros seen = std::exchange(last_seen_, now); now - seen + slept > 4 * kPeriod) {
       frozen_at_ = seen;
       since_ = now;
     }
@@ -27,6 +30,8 @@ class Awake {
 
  private:
   const Clock& clock_;
+  SleepMeter sleep_{clock_};
+  Micros slept_ = 0;
   Micros last_seen_ = clock_.now();
   Micros since_ = last_seen_;
   Micros frozen_at_ = since_;

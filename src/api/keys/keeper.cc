@@ -36,7 +36,7 @@ void KeyKeeper::answer(Address asker, const AskKeyFacts& ask) {
                     .memory = memory_,
                     .exhausted = watch_.exhausted_groups()};
   if (told.version != ask.version) told.facts = known_.all();
-  if (known_.complete_at != 0) told.complete_ago = clock_.now() - known_.complete_at;
+  if (known_.complete_at != 0) told.complete_ago = watch_.age_of(known_.complete_at);
   transport_.send(asker, told);
 }
 

@@ -15,6 +15,7 @@
 #include "api/keys/keys.h"
 #include "base/clock.h"
 #include "base/files.h"
+#include "base/sleep_meter.h"
 
 namespace moehub {
 
@@ -65,9 +66,10 @@ class Keyring {
   std::shared_ptr<Caller> find(std::string_view key) { return identify(key).value_or(nullptr); }
   KnownFacts& facts() { return facts_; }
   // Whether every Caller shows all changes that a command can have confirmed by `now`.
-  bool is_vouched_for(Micros now) {
-    if (applied_as_of_ < now - kKeyLease && applied_as_of_ != facts_.complete_at) refresh();
-    return applied_as_of_ >= now - kKeyLease || keyless();
+  bool is_vouched_for(Micros now, const SleepMeter& sleep) {
+    const auto is_fresh = [&] { return sleep.aged(applied_as_of_) >= now - kKeyLease; };
+    if (!is_fresh() && applied_as_of_ != facts_.complete_at) refresh();
+    return is_fresh() || keyless();
   }
   // Also of a key that has been revoked.
   std::optional<std::string> name_of(OwnerId owner);

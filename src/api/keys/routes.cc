@@ -81,7 +81,7 @@ bool ApiServer::knows_keys(Micros asked_at, Outage outage) const {
   const KnownFacts& known = front_->keyring->facts();
   const Micros as_of =
       std::max(known.complete_at.load(), outage == Outage::kWorks ? known.asked_around_at.load() : 0);
-  return as_of != 0 && as_of >= asked_at - kKeyLease;
+  return as_of != 0 && readers_.sleep().look().aged(as_of) >= asked_at - kKeyLease;
 }
 
 // Any group may know of a revocation.

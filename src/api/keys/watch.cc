@@ -53,7 +53,7 @@ std::vector<ExhaustedGroup> KeyWatch::exhausted_groups() const {
   if (known_.complete_at != 0) return {};
   std::vector<ExhaustedGroup> groups;
   for (const auto& [group, as_of] : exhausted_at_) {
-    if (as_of != 0) groups.push_back({group, clock_.now() - as_of});
+    if (as_of != 0) groups.push_back({group, age_of(as_of)});
   }
   for (const GroupId group : listed_) {
     if (!exists_.contains(group)) groups.push_back({group, kNever});
@@ -143,7 +143,7 @@ Micros KeyWatch::poll() {
   if (now < next_round_) return next_round_;
   if (now >= awake_.since() + kTimeToAnswer) known_.asked_around_at = now;
   for (const NodeId member : members_) ask(member);
-  const bool users_wait = known_.complete_at == 0 || now - known_.complete_at >= kKeyLease;
+  const bool users_wait = known_.complete_at == 0 || age_of(known_.complete_at) >= kKeyLease;
   return next_round_ = users_wait ? now + kHurriedRound : next_beat(now, Awake::kPeriod);
 }
 

@@ -25,6 +25,8 @@ class KeyWatch final : public Actor {
   void note_census(const std::vector<GroupFact>& census, bool is_read);
   // A coordinator takes no vouch that is dated earlier, since that could not end a doubt about its disk.
   Micros started_at() const { return started_at_; }
+  // Of that Clock::now(), with any sleep since.
+  Micros age_of(Micros time) const { return clock_.now() - sleep_.look().aged(time); }
   // Empty once the facts have been complete.
   std::vector<ExhaustedGroup> exhausted_groups() const;
   // As of when a majority of its own group with intact disks has last answered, or 0.
@@ -64,6 +66,7 @@ class KeyWatch final : public Actor {
   Transport& transport_;
   const Micros started_at_ = clock_.now();
   Awake awake_{clock_};
+  mutable SleepMeter sleep_{clock_};
   GroupId home_ = 0;
   std::vector<NodeId> members_;  // of its own group; none on a gateway
   std::map<NodeId, Informant> informants_;

@@ -183,7 +183,7 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
     if (!saved && mention.may_be_gone && (saved.error().status == 404 || saved.error().status == 409))
       return keep({});
     if (!saved) return front_->send_error(*exchange, refusal_of_mention(mention, saved.error()));
-    ordering->sources.add(mention, saved->request);
+    ordering->sources.add(mention, saved->request, saved->read_wall);
     const size_t bytes = encoded_bytes(saved->request) + saved->answer.size();
     offload(
         exchange, owner, bytes, [mention, earlier = std::move(*saved)] { return recall(mention, earlier); },

@@ -44,6 +44,7 @@ OpenRequest& Readers::add(Reading reading, std::optional<StreamOrder> order, Key
   auto request =
       std::make_unique<OpenRequest>(lane_, Agenda::Item(agenda_, id), std::move(reading),
                                     order ? Trip(std::move(*order), std::move(clues)) : Trip(), awake_at_);
+  request->count_sleep(slept_);
   request->item().wake();
   return *(requests_[id] = std::move(request));
 }
@@ -285,9 +286,13 @@ bool Readers::is_awaited(ReaderId reader) { return !find(reader)->reading().exch
 void Readers::note_freeze() {
   const Micros now = clock_.now();
   const Micros frozen = now - std::exchange(awake_at_, now);
-  const Micros wall = clock_.wall();
-  if (const Micros jump = wall - std::exchange(awake_wall_, wall) - frozen; jump >= kShortestFreeze) {
-    for (const auto& [id, request] : requests_) request->lease().on_wall_jump(jump, now);
+  const Micros slept = sleep_.look().total();
+  if (const Micros more = slept - std::exchange(slept_, slept); more > 0) {
+    lane_.streams_in_cluster = RequestLane::kUncounted;
+    for (const auto& [id, request] : requests_) {
+      request->count_sleep(slept);
+      if (!request->refuse_if_stale(0)) request->lease().on_wall_jump(more, now);
+    }
   }
   if (frozen < kShortestFreeze) return;
   lane_.streams_in_cluster = RequestLane::kUncounted;

@@ -48,6 +48,7 @@ class Readers final : public Actor, private RelayListener {
   bool knows_all_groups() const { return relay_.table().is_whole_for(clock_.now()); }
   // Calls `then` once that is so, or answers 503.
   void with_all_groups(std::shared_ptr<HttpExchange> exchange, std::function<void()> then);
+  SleepMeter& sleep() const { return sleep_; }
   KeyLimits& limits() { return limits_; }
   SlotLines& slot_lines() { return slot_lines_; }
   // Calls `then` with the time by which to date a request, or gives back its one prompt and answers 503.
@@ -105,6 +106,7 @@ class Readers final : public Actor, private RelayListener {
   const Clock& clock_;
   Transport& transport_;
   const Offload offload_;
+  mutable SleepMeter sleep_{clock_};
   LaneTime time_{clock_};
   std::vector<TableWait> table_waits_;
   Outbox outbox_;
@@ -113,8 +115,8 @@ class Readers final : public Actor, private RelayListener {
   SlotLines slot_lines_{front_, clock_, limits_};
   ErasureWatch erasure_watch_{transport_};
   Agenda agenda_;
-  RequestLane lane_{front_,  clock_,         relay_,
-                    limits_, erasure_watch_, std::bind_front(&Readers::run_errand, this)};
+  RequestLane lane_{
+      front_, clock_, sleep_, relay_, limits_, erasure_watch_, std::bind_front(&Readers::run_errand, this)};
   FlexLine flex_line_{lane_, std::bind_front(&Readers::find, this)};
   uint32_t flex_unsent_ = 0;  // as the control lane was last told
   // Flat, because every token looks here. Requests stay in place, since advancing one may add another.
@@ -124,7 +126,7 @@ class Readers final : public Actor, private RelayListener {
   bool answers_open_ = false;  // as last reported
   Micros next_sweep_ = 0;
   Micros awake_at_ = 0;
-  Micros awake_wall_ = 0;
+  Micros slept_ = 0;              // by then
   bool any_awaits_word_ = false;  // at the last sweep
   std::string scratch_;
 };

@@ -79,6 +79,7 @@ Draft::Draft(Opened opened, Presentation presentation, MadeWith made_with, const
       is_response_(presentation.shape == Shape::kResponse),
       saved_at_opening_(AnswerLayout(request_.generation).answer_tokens_in(opened.saved_tokens)),
       ended_at_opening_(opened.ended),
+      opened_wall_(opened.wall.value_or(kNever)),
       logprobs_(AnswerLayout(request_.generation).has_scores()
                     ? std::make_unique<Logprobs>(model_->tokenizer, request_.generation)
                     : nullptr),

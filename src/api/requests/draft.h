@@ -35,6 +35,8 @@ class Draft {
   Finish finish() const { return finish_; }
   uint32_t saved_at_opening() const { return saved_at_opening_; }
   bool ended_at_opening() const { return ended_at_opening_; }
+  // By its group's clock, or kNever.
+  Micros opened_wall() const { return opened_wall_; }
   bool is_response() const { return is_response_; }
   // The tokens that have been worded as events, or skipped.
   uint32_t worded() const { return worded_; }
@@ -81,6 +83,7 @@ class Draft {
   const bool is_response_;
   const uint32_t saved_at_opening_;
   const bool ended_at_opening_;
+  const Micros opened_wall_;
   const std::unique_ptr<Logprobs> logprobs_;
   const Subject subject_;
   const std::unique_ptr<Wording> wording_;

@@ -13,7 +13,7 @@ bool Lease::shows_a_stream() const {
 }
 
 bool Lease::has_good_key(Micros now) const {
-  return lane_.front.keyring->is_vouched_for(now) && !reply_.reading().caller->revoked();
+  return lane_.front.keyring->is_vouched_for(now, lane_.sleep) && !reply_.reading().caller->revoked();
 }
 
 bool Lease::outlasts_erasures(Micros held_up) const {

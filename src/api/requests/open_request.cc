@@ -21,6 +21,7 @@ OpenRequest::OpenRequest(RequestLane& lane, Agenda::Item item, Reading reading, 
       lease_(lane, trip_, reply_, item_, now) {
   const Reading& given = reply_.reading();
   held_up_ = given.exchange->waited() + (given.submitted_at == 0 ? 0 : now - given.submitted_at);
+  slept_ = lane.sleep.total_before(now - held_up_);
 }
 
 OpenRequest::~OpenRequest() {
@@ -70,6 +71,12 @@ bool OpenRequest::refuse_if_stale(Micros held_up) {
   reply_.fail(interruption(reply_.opened(), "this node was frozen or too busy while it held the request"));
   item_.wake();
   return true;
+}
+
+void OpenRequest::count_sleep(Micros total) {
+  const Micros slept = total - std::exchange(slept_, total);
+  held_up_ += slept;
+  trip_.count_sleep(slept);
 }
 
 void OpenRequest::on_moved(const StreamId& id) {

@@ -37,6 +37,8 @@ class OpenRequest {
   KeyLimits::Slot withdraw();
   // This node has held it for so much longer, whether frozen or busy. True if it is refused for that.
   bool refuse_if_stale(Micros held_up);
+  // A sleep holds it up as a freeze does. `total` is as in SleepMeter.
+  void count_sleep(Micros total);
 
   // These are as in RelayListener.
   void on_moved(const StreamId& id);
@@ -71,6 +73,7 @@ class OpenRequest {
   SlotHold slot_{lane_, trip_, reply_, item_};
   std::shared_ptr<ChoiceList> list_;
   Micros held_up_ = 0;
+  Micros slept_ = 0;             // as much of its lane's sleep as came before it, or has been counted
   bool follows_cancel_ = false;  // it only shows the response that was cancelled
   bool is_withdrawn_ = false;
 };

@@ -317,8 +317,8 @@ void Reply::word(std::string& out) {
 
 Reply::Progress Reply::send(std::string& text, Micros now) {
   if (reading_.take_snapshot)
-    return hand_over(
-        EarlierStream{draft_->request(), std::move(text), due_.end, draft_->tokens(), draft_->tokenizer()});
+    return hand_over(EarlierStream{draft_->request(), std::move(text), due_.end, draft_->tokens(),
+                                   draft_->tokenizer(), draft_->opened_wall()});
   if (reading_.form != Form::kEvents) return respond(std::move(text));
   const bool first = std::exchange(phase_, Phase::kStreaming) == Phase::kOpened;
   if (first) reading_.exchange->begin_events({{"X-Stream-Id", reading_.id.to_string()}});

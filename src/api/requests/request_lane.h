@@ -5,6 +5,7 @@
 
 #include "api/erasing/erasure_watch.h"
 #include "api/requests/reply.h"
+#include "base/sleep_meter.h"
 #include "groups/relay.h"
 
 namespace moehub {
@@ -22,6 +23,7 @@ struct RequestLane {
 
   Front& front;
   const Clock& clock;
+  const SleepMeter& sleep;
   Relay& relay;
   KeyLimits& key_limits;
   const ErasureWatch& erasures;

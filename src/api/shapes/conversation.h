@@ -28,6 +28,7 @@ struct EarlierStream {
   bool finished = false;
   std::vector<Token> tokens;
   std::shared_ptr<const Tokenizer> tokenizer;  // of its own model, which need not be a follow-up's
+  Micros read_wall = kNever;                   // as in OldestSource
 };
 
 // A place where a body names a saved stream, or an item of it.

@@ -111,6 +111,9 @@ void Intake::on_submit(Address from, Submit& submit) {
   // One that is sure to be sent back must not queue first.
   if (submit.sent_wall == 0 || (submit.only_copy && submit.boots_mark != replica_.boots_mark()))
     return readers_.send_back(reader.key);
+  // A date that is ahead of the group's time is sent back, and says nothing of its age.
+  submit.age = age_of_follow_up(submit.age, submit.sources_read.oldest_in(submit.id.group()).read_wall,
+                                std::min(submit.sent_wall.value_or(kNever), replica_.wall()));
   if (may_have_outwaited_an_erasure(submit, replica_))
     return readers_.refuse(reader, Refusal::kUnavailable,
                            "the request has waited for longer than `deadline_s`");
@@ -366,7 +369,7 @@ bool Intake::may_save_more() {
 
 void Intake::admit_waiting() {
   may_admit_ = false;
-  while (condition_.health.serving && closure_.is_known() && may_save_more()) {
+  while (condition_.health.serving && replica_.known_wall() && closure_.is_known() && may_save_more()) {
     if (const std::optional<ReaderKey> key = room_.next_with_room()) {
       Reader* reader = finding_room(*key);
       room_.remove(*key, reader != nullptr && save(*reader, room_.cached_tokens(*key)));

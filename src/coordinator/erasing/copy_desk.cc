@@ -14,14 +14,6 @@ std::span<const StreamId> sources_read_for(const Submit& submit) {
   return sources.first(std::min<size_t>(submit.sources_read.count, sources.size()));
 }
 
-// By that group's clock, or 0 if no source was read there.
-Micros date_of_oldest_source(const Submit& submit, GroupId group) {
-  const std::vector<OldestSource>& oldest = submit.sources_read.oldest;
-  if (oldest.empty()) return submit.request.created_wall;
-  const auto found = std::ranges::find(oldest, group, &OldestSource::group);
-  return found != oldest.end() ? found->created_wall : 0;
-}
-
 std::set<StreamId> sources_to_mark(const Submit& submit, const Replica& replica, const GroupTable& table) {
   const auto is_foreign = [&](const StreamId& source) { return source.group() != table.home; };
   // What comes from another group may be of a key's second stream, and the copies here of its first.
@@ -60,7 +52,9 @@ void CopyDesk::ask(uint64_t number, Held& held) {
   for (const StreamId& source : held.submit.request.sources) groups.insert(source.group());
   for (const GroupNews& news : table_.groups) {
     if (news.group == table_.home || !groups.contains(news.group)) continue;
-    question.copies_from_wall = date_of_oldest_source(held.submit, news.group);
+    const OldestSource oldest = held.submit.sources_read.oldest_in(news.group);
+    question.copies_from_wall = oldest.created_wall;
+    question.read_wall = oldest.read_wall;
     // At first only one is asked.
     for (const CoordinatorLoad& coordinator : news.coordinators) {
       if (held.turn == 0 && !coordinator.serving && &coordinator != &news.coordinators.back()) continue;
@@ -89,9 +83,10 @@ void CopyDesk::on_link_down(Address lane) {
 // other.
 void CopyDesk::on_asked(Address from, const AskToCopy& ask) {
   const CopyMarks* marks = replica_.copy_marks();
-  if (marks == nullptr || replica_.was_cut_off(ask.owner, ask.copies_from_wall, ask.age)) return;
+  const Micros age = age_of_follow_up(ask.age, ask.read_wall, replica_.wall());
+  if (marks == nullptr || replica_.was_cut_off(ask.owner, ask.copies_from_wall, age)) return;
   // A mark that a slow clock had dated could be forgotten at once.
-  if (replica_.health().time_unknown || replica_.may_outwait_erasures(ask.age)) return;
+  if (!replica_.known_wall() || replica_.may_outwait_erasures(age)) return;
   CopyMarked answer{.number = ask.number, .group = table_.home, .wall = replica_.wall()};
   std::vector<LedgerRow> rows;
   for (const StreamId& source : ask.sources) {
@@ -119,6 +114,9 @@ void CopyDesk::on_marked(const CopyMarked& answer) {
   Held& held = found->second;
   if (!answer.doomed.empty()) return deny(answer.number, held);
   held.leads[answer.group] = answer.wall - replica_.wall() + (clock_.now() - held.came_at);
+  held.submit.age =
+      age_of_follow_up(held.submit.age, held.submit.sources_read.oldest_in(answer.group).read_wall,
+                       answer.wall - (clock_.now() - held.came_at));
   const std::span read = sources_read_for(held.submit);
   for (const StreamId& source : answer.marked) {
     if (source.group() == answer.group || std::ranges::count(read, source) == 0) held.unmarked.erase(source);
@@ -144,7 +142,7 @@ void CopyDesk::release(uint64_t number) {
   // Its sources' date will be compared with this group's cut-offs.
   Micros oldest_wall = kNever;
   for (const StreamId& source : sources_read_for(held.submit)) {
-    if (const Micros date = date_of_oldest_source(held.submit, source.group()); date != 0)
+    if (const Micros date = held.submit.sources_read.oldest_in(source.group()).created_wall; date != 0)
       oldest_wall = std::min(oldest_wall, date - held.leads[source.group()]);
   }
   if (oldest_wall != kNever) held.submit.request.created_wall = oldest_wall;
@@ -178,7 +176,7 @@ void CopyDesk::tick() {
 void CopyDesk::keep_marks_in_force() {
   CopyMarks* marks = replica_.copy_marks();
   const ReplicaHealth health = replica_.health();
-  if (marks == nullptr || health.catching_up || health.time_unknown) return;
+  if (marks == nullptr || health.catching_up || !replica_.known_wall()) return;
   std::vector<GroupId> others;
   for (const GroupNews& news : table_.groups) {
     if (news.group == table_.home) continue;

@@ -211,9 +211,9 @@ void StreamReaders::send_due(Reader& reader, const RecordView& record) {
   std::optional<uint32_t>& sent = reader.delivery.sent;
   if (!sent) {
     sent = 0;
-    transport_.send(reader.key.lane,
-                    Opened{reader.key.reader, record.id, record.request,
-                           static_cast<uint32_t>(record.saved.size()), record.ending != Finish::kNone});
+    transport_.send(reader.key.lane, Opened{reader.key.reader, record.id, record.request,
+                                            static_cast<uint32_t>(record.saved.size()),
+                                            record.ending != Finish::kNone, replica_.known_wall()});
   }
   if (*sent >= record.saved.size()) return;
   delivered_.reader = reader.key.reader;

@@ -28,7 +28,9 @@ ClosureOrder Closure::order() const {
 
 bool Closure::is_forgotten() const { return holds_forgotten_streams(replica_.ledger().rows()); }
 
-bool Closure::is_known() const { return replica_.ledger().heard_as_of() > clock_.now() - kLease; }
+bool Closure::is_known() const {
+  return sleep_.look().aged(replica_.ledger().heard_as_of()) > clock_.now() - kLease;
+}
 
 void Closure::save(const ClosureOrder& wanted, const std::function<void(ClosureReply)>& done) {
   const ReplicaHealth health = replica_.health();

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/sleep_meter.h"
 #include "protocol/closure.h"
 #include "streams/replica.h"
 
@@ -29,6 +30,7 @@ class Closure {
  private:
   Replica& replica_;
   const Clock& clock_;
+  mutable SleepMeter sleep_{clock_};
   ClosureOrder saved_;
   Micros saved_at_ = 0;
 };

@@ -253,7 +253,8 @@ Micros ReplicaGroup::poll(const Condition& condition) {
   if (!started_) return kNever;
   const Micros now = clock_.now();
   update_alive(now);
-  const bool to_all = now >= heartbeat_at_ || condition.can_write != condition_.can_write;
+  const bool to_all =
+      now >= heartbeat_at_ || time_.is_outdated() || condition.can_write != condition_.can_write;
   if (to_all) {
     heartbeat_at_ = next_beat(now, kHeartbeat);
     time_.update(live_peers());

@@ -1,6 +1,7 @@
 #include "streams/time/group_clock.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/probe.h"
@@ -37,6 +38,7 @@ ClockReading GroupClock::reading_for(Seat peer) const {
   ClockReading reading{.wall = clock_.wall(),
                        .sent_at = now,
                        .read_after = peers_[peer].sent_at + now - peers_[peer].arrived_at};
+  reading.answers_sent_at = peers_[peer].sent_at;
   if (agreed_) reading.agreed = agreed_->plus(now - reading.wall);
   reading.kept_pace = has_kept_pace(peers_[peer]);
   // It may have been set since the last update.
@@ -52,6 +54,7 @@ void GroupClock::read(Seat peer, const ClockReading& reading, bool is_answer) {
   from.arrived_at = now;
   if (!is_answer) return;
   from.read_at = std::min(reading.read_after, now);
+  from.asked_at = reading.answers_sent_at.value_or(from.read_at);
   // A status that was held up makes its clock look slow, so the estimate moves only as far as it must.
   const Micros least = reading.wall - now;
   from.offset = std::clamp(from.offset.value_or(least), least, reading.wall - from.read_at);
@@ -67,9 +70,29 @@ bool GroupClock::has_kept_pace(const Peer& peer) const {
   return agreed_ && peer.last_memory && std::abs(peer.carried_memory() - agreed_->reached) <= max_skew_;
 }
 
+Micros GroupClock::unnoted_sleep() const {
+  const Micros gain = own_offset() - own_;
+  return gain >= kLeastJump ? gain : 0;
+}
+
+Micros GroupClock::longest_leap() const { return max_skew_ + kLongestStep; }
+
+bool GroupClock::is_being_read_again() const {
+  if (known_) return is_outdated();
+  return outdated_at_ && clock_.now() - *outdated_at_ < kReadingLife;
+}
+
+void GroupClock::note_sleep(Micros slept) {
+  MOEHUB_PROBE("records.may_have_slept");
+  woke_at_ = clock_.now();
+  if (known_) outdated_at_ = woke_at_;
+  latest_ = std::exchange(known_, std::nullopt).value_or(latest_) + slept;
+}
+
 void GroupClock::update(MemberSet live_peers) {
-  const Micros now = clock_.now();
   const Micros own_before = std::exchange(own_, own_offset());
+  if (own_ - own_before >= kLeastJump) note_sleep(own_ - own_before);
+  const Micros now = clock_.now();
   // Otherwise it may have been right just while a peer's wrong one was read.
   const uint64_t times_before = std::exchange(own_times_set_, clock_.times_set());
   if (std::abs(own_ - own_before) >= kLeastJump || own_times_set_ != times_before) own_set_at_ = now;
@@ -82,6 +105,8 @@ void GroupClock::update(MemberSet live_peers) {
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
     const Peer& peer = peers_[seat];
     if ((live_peers & only(seat)) == 0 || !peer.offset || peer.read_at < read_since) continue;
+    // What lay in a socket during a sleep tells the time from before it.
+    if (peer.asked_at <= woke_at_) continue;
     clocks.push_back(*peer.offset);
     if (!peer.agreed) {
       if (!has_kept_pace(peer)) {
@@ -105,7 +130,8 @@ void GroupClock::update(MemberSet live_peers) {
   note_what_a_majority_shows(clocks);
   unconfirmed_ = unconfirmed_after(elapsed);
 
-  if (has_agreement(clocks)) {
+  const bool clocks_agree = has_agreement(clocks);
+  if (clocks_agree) {
     const AgreedTime agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
     // Two clocks may have been wrong one after the other.
     const bool is_plain =
@@ -127,6 +153,11 @@ void GroupClock::update(MemberSet live_peers) {
   const bool was_known = std::exchange(known_, std::nullopt).has_value();
   // Losing the readings that disputed a memory does not make it right.
   if (!was_known && clocks.size() < majority_) return;
+  // Only its own monotonic clock says that so much time has passed.
+  if (agreed_ && unconfirmed_ > longest_leap()) {
+    if (was_known) outdated_at_ = now;
+    return;
+  }
   // A member without a memory has only its own clock to add to its peers'.
   if (remembered.empty() || (!agreed_ && remembered.size() + 1 < majority_)) return;
   const auto [earliest, latest] = std::ranges::minmax(remembered, {}, &AgreedTime::not_passed);
@@ -135,7 +166,14 @@ void GroupClock::update(MemberSet live_peers) {
   const size_t later = std::ranges::count_if(
       without_memory, [&](Micros clock) { return clock - latest.not_passed > max_skew_; });
   if (later > 0 && clocks.size() - later < majority_) return;
-  known_ = latest_ = latest.not_passed;
+  latest_ = latest.not_passed;
+  // A memory that is behind by less than the skew would still take that much off every retention.
+  if (clocks.size() >= majority_) {
+    for (const Micros clock : clocks | std::views::take(clocks_agree ? majority_ : clocks.size())) {
+      if (clock - latest.not_passed <= max_skew_) latest_ = std::max(latest_, clock);
+    }
+  }
+  known_ = latest_;
   if (agreed_) return;
   reached_ = std::min(own_, std::ranges::min(remembered, {}, &AgreedTime::reached).reached);
   unconfirmed_ = 0;
@@ -236,7 +274,7 @@ bool GroupClock::has_read_a_majority() const {
 }
 
 bool GroupClock::own_is_far_off() const {
-  return majority_ > 1 && known_ && std::abs(own_offset() - *known_) > max_skew_;
+  return majority_ > 1 && is_known() && std::abs(own_offset() - *known_) > max_skew_;
 }
 
 }  // namespace moehub

@@ -22,12 +22,17 @@ class GroupClock {
   void update(MemberSet live_peers);
 
   // Whether wall() may date a request. It may not while clocks disagree and nobody remembers which is right.
-  bool is_known() const { return known_.has_value(); }
+  // Nor after this machine may have slept, or its monotonic clock has leapt, until its peers have been read.
+  bool is_known() const { return known_ && !is_outdated(); }
+  // It has only just become unknown in that way, and may well be known again after a round trip.
+  bool is_being_read_again() const;
+  // Whether update() is needed now, and the peers should be asked for their clocks.
+  bool is_outdated() const { return unnoted_sleep() > 0 || clock_.now() - updated_at_ > longest_leap(); }
   // Until then wall() may be early, and must date no ending.
   bool has_read_a_majority() const;
   // While the time is not known, the latest that any clock has shown since, so that it shortens no stream's
   // life.
-  Micros wall() const { return clock_.now() + known_.value_or(latest_); }
+  Micros wall() const { return clock_.now() + known_.value_or(latest_) + unnoted_sleep(); }
   // A time that a majority's clocks have reached, or 0 if none has been known yet.
   Micros majority_wall() const { return reached_ ? clock_.now() + *reached_ : 0; }
   // The same, less any jump for which only this member's clock speaks. What cannot be undone waits for this.
@@ -52,7 +57,8 @@ class GroupClock {
     Micros sent_at = 0;  // on its own clock
     Micros arrived_at = 0;
     Micros read_at = 0;
-    Micros set_by = 0;  // its clock was not set between this and `read_at`
+    Micros asked_at = 0;  // when the status was sent that its reading answers
+    Micros set_by = 0;    // its clock was not set between this and `read_at`
     std::optional<Micros> offset;
     std::optional<AgreedTime> agreed;  // from its clock
     // What it remembered when this member last did the same, from its own monotonic clock.
@@ -63,6 +69,11 @@ class GroupClock {
   };
 
   Micros own_offset() const { return clock_.wall() - clock_.now(); }
+  // What the wall clock has gained since the last update. It may only have been set.
+  Micros unnoted_sleep() const;
+  void note_sleep(Micros slept);
+  // Of the monotonic clock, that needs no peer's word.
+  Micros longest_leap() const;
   bool has_kept_pace(const Peer& peer) const;
   bool has_agreement(const std::vector<Micros>& sorted) const;
   bool were_read_together() const;
@@ -92,6 +103,8 @@ class GroupClock {
   Micros own_;
   Micros own_set_at_;  // or the start, if that is later
   uint64_t own_times_set_;
+  Micros woke_at_ = 0;
+  std::optional<Micros> outdated_at_;
 };
 
 }  // namespace moehub

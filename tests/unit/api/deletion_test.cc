@@ -200,11 +200,12 @@ TEST(Sources, AreWhatIsCopiedAndWhatThatWasCopiedFrom) {
 TEST(Sources, HaveAnOldestDateInEachGroup) {
   Sources sources;
   for (const auto& [id, created_wall] : {std::pair(turn(0, 1), 30), {turn(1, 2), 10}, {turn(0, 3), 20}})
-    sources.add({.stream = id, .part = Mention::Part::kTurn}, {.created_wall = created_wall});
+    sources.add({.stream = id, .part = Mention::Part::kTurn}, {.created_wall = created_wall},
+                100 - created_wall);
   Request request;
   ASSERT_TRUE(sources.give_to(request));
   EXPECT_THAT(sources.read_for(request).oldest,
-              ElementsAre(testing::FieldsAre(0, 20), testing::FieldsAre(1, 10)));
+              ElementsAre(testing::FieldsAre(0, 20, 70), testing::FieldsAre(1, 10, 90)));
   EXPECT_EQ(request.created_wall, 10);
 }
 

@@ -143,6 +143,23 @@ TEST_F(KeyFacts, ARequestWaitsUntilTheKeysAreVouchedForAndIsThenCheckedAgain) {
   EXPECT_EQ(bobs->response.status, 200);
 }
 
+TEST_F(KeyFacts, AVouchFromBeforeASleepAgesWithIt) {
+  const std::string ana = add_key(file_, {.name = "ana"}).value();
+  start(file_);
+  for (const Micros sleep : {kKeyLease / 2, kKeyLease, kKeyLease / 4, 1000 * kKeyLease}) {
+    known().complete_at = known().asked_around_at = lane_.now();
+    network_.suspend(lane_.self().node());
+    network_.run_for(sleep + kMillisecond);
+    network_.resume(lane_.self().node());
+    network_.set_wall_error(lane_.self().node(), 0);
+    const ClientPtr client = get("/v1/models", ana);
+    EXPECT_EQ(client->complete, sleep < kKeyLease);
+    known().complete_at = lane_.now();
+    settle();
+    EXPECT_EQ(client->response.status, 200);
+  }
+}
+
 TEST_F(KeyFacts, NoBitOfOneCopyChangesWhatTheRightCopyGrants) {
   add_key(file_, {.name = "ana", .admin = true}).value();
   add_key(file_, {.name = "bob", .monitor = true}).value();

@@ -72,7 +72,10 @@ struct GoneStreams : testing::Test {
     Request request{{.prompt = {1}, .max_tokens = kLength}, kOwner};
     request.sources = {kStream};
     request.created_wall = at(1).mail.all<Opened>().at(0).request.created_wall;
-    at(4).ask(Submit{1, kFollowUp, request});
+    at(4).ask(Submit{.reader = 1,
+                     .id = kFollowUp,
+                     .request = request,
+                     .sources_read = {.oldest = {{0, request.created_wall}}}});
     network.run_for(kSecond);
   }
 
@@ -248,7 +251,7 @@ struct SkewedGroups : GoneStreams {
     Submit submit{1, kFollowUp, {{.prompt = {1}, .max_tokens = kLength}, kOwner}};
     submit.request.sources = {kParent};
     submit.request.created_wall = at(2).mail.all<Opened>().at(0).request.created_wall;
-    submit.sources_read.count = 1;
+    submit.sources_read.oldest = {{0, submit.request.created_wall}};
     submit.sent_wall = at(4).service.replica().wall();
     at(4).ask(submit);
     network.run_for(4 * kSecond);

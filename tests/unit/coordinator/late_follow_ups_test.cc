@@ -117,6 +117,27 @@ TEST_F(LateFollowUps, MayWaitOnlyForTheDeadlineThatTheirParentWasGiven) {
   EXPECT_FALSE(is_acknowledged(new_id(0), {kStream}, kDeadline + kSecond, {1, kDeadline}));
 }
 
+// Whether the follow-up is in another group than its source, and whether the whole owner is erased.
+struct FollowUpsWhoseLaneStoodStill : LateFollowUps, testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(FollowUpsWhoseLaneStoodStill, AreAsOldAsTheirReadOfTheSource) {
+  const auto [is_abroad, erases_owner] = GetParam();
+  const Opened shown = groups[0].mail.all<Opened>().at(0);
+  const SourcesRead read{.oldest = {{0, shown.request.created_wall, shown.wall.value()}}};
+  ASSERT_TRUE(is_acknowledged(new_id(is_abroad), {kStream}, 0, read));
+  if (erases_owner) {
+    groups[0].ask(Erase{.owner = kOwner, .all = true, .cut_off_wall = groups[0].service.replica().wall()});
+  } else {
+    erase_follow_ups();
+  }
+  network.run_for(kSecond);
+  for (const Micros end = network.now() + 2 * kErasuresLife; network.now() < end;)
+    EXPECT_FALSE(is_acknowledged(new_id(is_abroad), {kStream}, /*age=*/0, read)) << end - network.now();
+}
+
+INSTANTIATE_TEST_SUITE_P(Anywhere, FollowUpsWhoseLaneStoodStill,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 struct LateFollowUpsInAPatientGroup : LateFollowUps {
   LateFollowUpsInAPatientGroup() : LateFollowUps(1000 * kSecond) {}
 };

@@ -501,6 +501,24 @@ TEST_F(RelayTest, ANodeThatIsCutOffSoonSendsAMovedReaderAway) {
   EXPECT_EQ(refusal_, Refusal::kUnavailable);
 }
 
+TEST_F(RelayTest, AMovedReaderGoesOnOnlyInTheStreamThatItBegan) {
+  const Request first{.created_wall = 100 * kSecond, .deadline_wall = 200 * kSecond};
+  begin(Attach{kReader, kAway});
+  answer(Opened{.request = first});
+  answer(Delivered{.tokens = {1}});
+  const auto move_to = [&](const Request& shown, std::vector<Token> tokens) {
+    relay_.on_link_down(Address::of(asked_.back().node));
+    settle();
+    answer(Opened{.request = shown});
+    answer(Delivered{.tokens = std::move(tokens)});
+  };
+  move_to(first, {1, 2});
+  EXPECT_EQ(refusal_, std::nullopt);
+  move_to({.created_wall = 300 * kSecond, .deadline_wall = 400 * kSecond}, {7, 8, 9});
+  EXPECT_EQ(refusal_, Refusal::kNotFound);
+  EXPECT_EQ(tokens_, (std::vector<Token>{1, 2}));
+}
+
 TEST_F(RelayTest, ARequestThatIsNotYetSentCanBeInterrupted) {
   for (const RequestStage stage : {RequestStage::kInLine, RequestStage::kHeld}) {
     trip_ = Trip(Submit{.reader = kReader, .id = kAway});

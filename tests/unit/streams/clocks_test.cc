@@ -196,12 +196,27 @@ TEST_F(Clocks, AMemberThatFindsAWholeAnswerOnItsDiskDoesNotDateItsEndingAlone) {
   expect_stream_everywhere();
 }
 
-TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhateverItsClockDoes) {
+TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhenItsClockIsSetBack) {
   network_.isolate(a_.node);
-  set_clock(a_, kHours);
+  set_clock(a_, -kHours);
   wait(20 * kSecond);
   EXPECT_FALSE(a_->health().time_unknown);
   EXPECT_LT(std::abs(a_->wall() - true_time()), kSecond / 10);
+  EXPECT_FALSE(a_->has_passed(true_time() - 15 * kSecond)) << "a deadline needs a majority";
+  network_.heal();
+  wait();
+  expect_right_time(a_);
+}
+
+// To it, this looks just as if it had been suspended.
+TEST_F(Clocks, AMemberThatIsCutOffDatesAndDestroysNothingWhenItsClockIsSetForward) {
+  create(a_);
+  wait();
+  network_.isolate(a_.node);
+  set_clock(a_, kHours);
+  wait(20 * kSecond);
+  EXPECT_TRUE(a_->health().time_unknown);
+  EXPECT_TRUE(a_->holds(kId));
   EXPECT_FALSE(a_->has_passed(true_time() - 15 * kSecond)) << "a deadline needs a majority";
   network_.heal();
   wait();

@@ -169,6 +169,66 @@ TEST_F(DoubtedTime, AMemberThatWasSuspendedDoesNotGoBackToItsOwnTimeWhenItsClock
   }
 }
 
+// Its peer's heartbeats lie in its socket, from the whole sleep or only from its beginning.
+TEST_F(DoubtedTime, AMemberThatWakesNeverGoesByItsOldTime) {
+  b_.crash();
+  for (int round = 0; round < 60; ++round) {
+    const Micros sleep = kSecond + static_cast<Micros>(network_.random()() % (round % 2 ? 5 : 100) * kSecond);
+    const Micros heard_for = static_cast<Micros>(network_.random()() % sleep);
+    wait(static_cast<Micros>(network_.random()() % kSecond));
+    network_.suspend(c_.node);
+    wait(heard_for);
+    network_.isolate(c_.node);
+    wait(sleep - heard_for);
+    network_.resume(c_.node);
+    network_.set_wall_error(c_.node, 0);
+    ASSERT_FALSE(c_->known_wall());
+    for (int turn = 0; turn < 400; ++turn) {
+      ASSERT_GT(c_->wall(), true_wall() - kSecond / 10) << round;
+      if (turn == 10) network_.heal();
+      wait(10 * kMillisecond);
+    }
+    ASSERT_TRUE(c_->known_wall());
+  }
+}
+
+TEST_F(DoubtedTime, AClockThatIsSetForwardCostsItsMemberOnlyARoundTrip) {
+  network_.set_wall_skew(c_.node, 10 * kSecond);
+  for (int turn = 0; turn < 30; ++turn) {
+    wait(10 * kMillisecond);
+    ASSERT_FALSE(c_->health().time_unknown);
+  }
+  EXPECT_LT(std::abs(c_->known_wall().value() - true_wall()), kSecond / 10);
+}
+
+// The sleep stopped every clock, and left its memory less than the allowed skew behind.
+TEST_F(DoubtedTime, AMemoryThatIsALittleBehindGivesWayToALaterClock) {
+  network_.set_wall_skew(c_.node, -20 * kSecond);
+  wait();
+  suspend_c_for(25 * kSecond);
+  b_.crash();
+  restart(a_);
+  network_.heal();
+  wait();
+  const Micros right = network_.lane(Address::of(a_.node)).wall();
+  for (SimMember* member : {&a_, &c_}) EXPECT_GT((*member)->wall(), right - kSecond);
+}
+
+// Such a date would take a request past the erasures that are meant to cover it.
+TEST_F(DoubtedTime, AJumpThatNoPeerConfirmsDatesNoRequest) {
+  a_.crash();
+  b_.crash();
+  network_.jump_clocks(c_.node, 3 * kHour);
+  EXPECT_FALSE(c_->known_wall());
+  a_.start();
+  wait(5 * kSecond);
+  EXPECT_FALSE(c_->known_wall());
+  EXPECT_TRUE(c_->health().time_unknown);
+  b_.start();
+  wait(5 * kSecond);
+  EXPECT_LT(std::abs(c_->known_wall().value() - true_wall()), kSecond);
+}
+
 TEST_F(DoubtedTime, APeerThatRestartsDoesNotConfirmAJumpWithinTheAllowedSkew) {
   b_.crash();
   network_.jump_clocks(c_.node, 20 * kSecond);
