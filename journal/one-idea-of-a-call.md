@@ -61,6 +61,17 @@ The way out is a line break, or with gpt-oss a further channel. Going straight t
 Each state of the opening is both undecided and calling, so a redraw never takes a step towards a call. The writer now marks those states itself, which replaced
 a walk through a second grammar. That walk ran for each choice on an API lane.
 
+Trained Granite had one tool and 32 seeds, at a temperature of 0.8.
+
+| Asked | 0.14.0 | Now |
+|---|---|---|
+| For an HTML tag, with `json_object`: answers that became a call | 29 | 0 |
+| For two products' stock, with a strict or forced tool: answers with both calls | 28 | 28 |
+| The same with no grammar: answers whose calls were all whole | 28 | 28 |
+| To write a file with a custom tool: calls given as custom ones | 32 | 31 |
+
+The values in the first row were poor: 27 had not ended after 40 tokens, and the five that were read described the tool. The one other custom call had no arguments.
+
 ## During an upgrade
 
 A grammar is data, so 0.14.0 draws a new one alike. The reading is code, and saved streams keep theirs: 1.5 million random answers read the same in both releases under the four earlier readings.

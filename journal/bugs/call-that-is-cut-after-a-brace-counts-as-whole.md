@@ -8,7 +8,7 @@ Rank 1, fixed in 0.15.0.
 
 **Cause.** Being whole and being fit to run were decided apart, in each reader.
 
-**Fix.** A cut before the byte that follows the brace makes the call not whole. `PartList::seal_call` gives every call that is not whole a bracket that closes nothing.
+**Fix.** A cut before the byte that follows the brace makes the call not whole, also one by a stop string that does not close the call. `PartList::seal_call` gives every call that is not whole a bracket that closes nothing.
 
 **Cost.** A cut call's arguments end in up to three characters that the model did not write.
 

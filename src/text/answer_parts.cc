@@ -6,6 +6,15 @@
 #include "text/syntax/syntax_reader.h"
 
 namespace moehub {
+namespace {
+
+// Whether the text that a stop string cut off leaves it open if a call had more to come.
+bool may_go_on_with_call(std::string_view cut) {
+  const std::string_view rest = cut.substr(std::min(cut.find_first_not_of(kBlanks), cut.size()));
+  return !cut.empty() && !rest.starts_with("</tool_call") && !rest.starts_with(']');
+}
+
+}  // namespace
 
 AnswerParts::AnswerParts(AnswerFormat format)
     : format_(std::move(format)),
@@ -18,14 +27,15 @@ AnswerParts::~AnswerParts() = default;
 void AnswerParts::push(Token token, const TextPiece& piece) {
   const auto marker = std::ranges::find(format_.markers, token, &AnswerFormat::Marker::token);
   const std::string_view name = marker != format_.markers.end() ? marker->name : std::string_view();
-  const size_t bytes = text_read_ + piece.text.size() + piece.held_bytes + piece.cut_bytes - text_made_;
+  const size_t bytes = text_read_ + piece.text.size() + piece.held_bytes + piece.cut.size() - text_made_;
   const size_t begin = std::exchange(offset_, offset_ + bytes + name.size());
   if (bytes == 0 && !name.empty() && piece.ends_within_character) list_.put_off_character(begin, name.size());
   list_.add_token({begin, offset_ + (piece.ends_within_character ? 1 : 0)});
   waiting_.push_back({text_made_ += bytes, name});
   read(piece.text);
   if (piece.finish == Finish::kNone) return;
-  end(/*is_interrupted=*/piece.finish != Finish::kStop);
+  end(/*is_interrupted=*/piece.finish != Finish::kStop ||
+      (format_.seals_calls() && may_go_on_with_call(piece.cut)));
   if (bytes == 0) list_.add_silent_ending(begin);
 }
 

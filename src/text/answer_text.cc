@@ -41,10 +41,9 @@ TextPiece AnswerText::push(Token token) {
   if (finish != Finish::kStop) partial_character_ += tokenizer_->bytes_of(token);
   std::string characters;
   partial_character_.erase(0, append_valid_utf8(partial_character_, finish == Finish::kNone, characters));
-  if (const size_t uncut = held_.size() + characters.size(); hold_until_stop(characters)) {
+  if (std::string cut = hold_until_stop(characters); !cut.empty()) {
     partial_character_.clear();
-    const size_t cut_bytes = uncut - held_.size();
-    return {.text = flush(), .finish = Finish::kStop, .cut_bytes = cut_bytes};
+    return {.text = flush(), .finish = Finish::kStop, .cut = std::move(cut)};
   }
   if (finish != Finish::kNone) return {flush(), finish};
 
@@ -74,8 +73,9 @@ Finish AnswerText::count(Token token) {
   return tokens_left_ == 0 ? Finish::kLength : Finish::kNone;
 }
 
-// Adds to the held text. If that completes any stop string, cuts it where the earliest one starts.
-bool AnswerText::hold_until_stop(std::string_view text) {
+// Adds to the held text. If that completes any stop string, cuts it where the earliest one starts, and
+// returns what it cut off.
+std::string AnswerText::hold_until_stop(std::string_view text) {
   size_t cut = std::string::npos;
   for (const char byte : text) {
     held_ += byte;
@@ -85,9 +85,10 @@ bool AnswerText::hold_until_stop(std::string_view text) {
       }
     }
   }
-  if (cut == std::string::npos) return false;
+  if (cut == std::string::npos) return {};
+  std::string rest = held_.substr(cut);
   held_.resize(cut);
-  return true;
+  return rest;
 }
 
 }  // namespace moehub

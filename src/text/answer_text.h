@@ -16,7 +16,7 @@ struct TextPiece {
   // kNone, kStop or kLength. The token that ends an answer belongs to it.
   Finish finish = Finish::kNone;
   size_t held_bytes = 0;  // after `text`, as the possible start of a stop string
-  size_t cut_bytes = 0;   // after `text`, from the stop string on
+  std::string cut;        // after `text`, from the stop string on
   bool ends_within_character = false;
 };
 
@@ -52,7 +52,7 @@ class AnswerText {
 
   bool ends_answer(Token token) const { return !ignore_eos_ && limits_.ends_answer(token); }
   Finish count(Token token);
-  bool hold_until_stop(std::string_view text);
+  std::string hold_until_stop(std::string_view text);
 
   const Tokenizer* tokenizer_;
   TokenLimits limits_;

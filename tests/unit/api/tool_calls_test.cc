@@ -235,6 +235,15 @@ TEST_F(ToolCallsTest, AChatAndAResponseAgreeOnEveryCallWhateverFollowsItsBrace) 
   }
 }
 
+TEST_F(ToolCallsTest, AStopStringAfterABraceLeavesACallWholeOnlyIfItClosesTheCall) {
+  for (const std::string stop : {R"(, "day")", "\n</tool_call>"}) {
+    const ClientPtr client = ask("chat/completions", {{"stop", stop}});
+    const std::string call = R"(<tool_call>{"name": "stock", "arguments": {"sku": 1}})";
+    finish_with(accept().reader, tokenizer_->encode(call + stop), Finish::kStop);
+    EXPECT_EQ(client->json()["choices"][0]["finish_reason"], stop[0] == ',' ? "stop" : "tool_calls");
+  }
+}
+
 TEST_F(ToolCallsTest, EveryKindOfToolIsServedWhileAGroupHasNeverStarted) {
   reply(GroupTable{.groups = {{.store_format = 7}, {.group = 1}}});
   ask("responses", json::parse(R"({"tools": [{"type": "custom", "name": "stock"}],
