@@ -127,7 +127,7 @@ def test_a_new_cluster_that_lacks_coordinators_answers_as_its_reference(tmp_path
     formatted |= tools | model.says("So", "<tool_call>", "{}") | {"max_tokens": 8}
     custom = {"input": "Hi", "tools": [{"type": "custom", "name": "f"}], "max_output_tokens": 1}
     with Cluster(tmp_path, "--gateway", model=model.path, workers=2 * groups, groups=groups) as cluster:
-        missing = cluster.coordinators[2:] if groups == 1 else cluster.coordinators[3:]
+        missing = cluster.coordinators[-1:]
         for node in cluster.nodes:
             node.kill()
         for node in cluster.coordinators + cluster.workers:
