@@ -11,7 +11,6 @@
 #include "model/presets.h"
 #include "model/sampler.h"
 #include "model/span_cache.h"
-#include "model/tensors.h"
 #include "node/link_setup.h"
 #include "node/local/relocation.h"
 #include "node/memory_limit.h"
@@ -136,15 +135,27 @@ Result<std::vector<std::string>> provide_models(const LocalOptions& options, con
   return folders;
 }
 
+// A node would wait for another that has the file, and all share this folder.
+Result<> check_has_every_file(const fs::path& folder) {
+  return read_description(folder).and_then([&](const ModelDescription& model) -> Result<> {
+    for (const auto& [name, record] : model.manifest.files) {
+      const fs::path path = folder / name;
+      if (is_absent(path)) return fail(path.string() + " is missing");
+      if (std::error_code unknown; fs::file_size(path, unknown) < record.bytes)
+        return fail(path.string() + " is cut short");
+    }
+    return {};
+  });
+}
+
 Result<> open_models(LocalCluster& cluster) {
   for (const Offer& offer : offers_of(cluster.config)) {
     if (cluster.models.contains(offer.folder)) continue;
     const Result<ModelFolder> model = open_model(cluster.dir / offer.folder);
     if (!model) return tl::unexpected(model.error());
-    // Coordinators would wait for a node that has it, and all share this folder.
-    const fs::path head = cluster.dir / offer.folder / weight_file_name(head_spec(model->config).norm.group);
-    if (offer.use != Offer::Use::kOnlyRead && !model->weightless && is_absent(head))
-      return fail(head.string() + " is missing");
+    if (offer.use != Offer::Use::kOnlyRead && !model->weightless) {
+      if (Result<> whole = check_has_every_file(cluster.dir / offer.folder); !whole) return whole;
+    }
     cluster.models[offer.folder] = *model;
   }
   cluster.model = cluster.models.at(cluster.config.model);

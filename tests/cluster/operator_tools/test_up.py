@@ -270,6 +270,15 @@ def test_a_damaged_weight_file_is_named_and_keeps_the_worker_out(start_cluster, 
     wait_until(lambda: status_of(cluster, "w0")["parts"], "the repaired file to load")
 
 
+@pytest.mark.parametrize("damage", [cut_short, Path.unlink])
+def test_a_model_that_lacks_a_file_of_one_span_is_refused(tmp_path, damage):
+    moehub("synth", "--preset", "tiny", "--out", tmp_path / "model")
+    damage(file := tmp_path / "model/layer-003-experts-000.safetensors")
+    options = ("--model", tmp_path / "model", "--workers", 3, "--layout", "spans", "--port", 0)
+    refused = moehub("up", "--dir", tmp_path / "up", *options, check=False)
+    assert refused.returncode == 1 and str(file) in refused.stderr
+
+
 def test_groups_share_the_workers(start_cluster):
     cluster = start_cluster(groups=2, workers=5, coordinators=1, spares=1)
     nodes = json.loads((cluster.dir / "nodes.json").read_text())["nodes"]
