@@ -40,15 +40,21 @@ BackgroundLoader::~BackgroundLoader() {
 }
 
 void BackgroundLoader::begin(PartId part) {
-  loading_ = start_in_background([this, part] { return load(part); });
+  std::set<PartId> held;
+  for (const auto& [weights, id] : held_) held.insert(id);
+  loading_part_ = part;
+  loading_ = start_in_background([this, part, held] { return load(part, held); });
 }
 
 std::optional<Result<LoadedPart>> BackgroundLoader::finish() {
   if (!is_ready(loading_)) return {};
-  return loading_.get();
+  Result<LoadedPart> loaded = loading_.get();
+  if (loaded) held_[loaded->get()] = loading_part_;
+  return loaded;
 }
 
 void BackgroundLoader::discard(LoadedPart weights) {
+  held_.erase(weights.get());
   std::erase_if(freeing_, is_ready<void>);
   freeing_.push_back(start_in_background([weights = std::move(weights)]() mutable { weights.reset(); }));
 }
@@ -61,10 +67,10 @@ Result<uint8_t> BackgroundLoader::read_with_parity(const TensorSpec& tensor, std
   return stopping_ ? fail("the node is stopping") : source_->read_with_parity(tensor, out);
 }
 
-Result<LoadedPart> BackgroundLoader::load(PartId part) const {
+Result<LoadedPart> BackgroundLoader::load(PartId part, const std::set<PartId>& held) const {
   const std::string label = label_of(layout_, part);
   spdlog::info("loading {}", label);
-  if (const Result<> fetched = source_->prepare_part(layout_, part); !fetched)
+  if (const Result<> fetched = source_->prepare_part(layout_, part, held); !fetched)
     return tl::unexpected(fetched.error());
   const SystemClock clock;
   std::atomic<Micros> reported_at = clock.now();

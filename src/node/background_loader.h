@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -29,12 +30,14 @@ class BackgroundLoader final : public PartLoader, private TensorSource {
   Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const override;
   Result<uint8_t> read_with_parity(const TensorSpec& tensor, std::span<uint8_t> out) const override;
   QuickRead quick_read(const TensorSpec& tensor) const override { return source_->quick_read(tensor); }
-  Result<LoadedPart> load(PartId part) const;
+  Result<LoadedPart> load(PartId part, const std::set<PartId>& held) const;
 
   const std::shared_ptr<const SuppliedWeights> source_;
   const Layout& layout_;
   const uint32_t compute_threads_;
   std::atomic<bool> stopping_ = false;
+  std::map<const PartWeights*, PartId> held_;
+  PartId loading_part_ = 0;
   std::future<Result<LoadedPart>> loading_;
   std::vector<std::future<void>> freeing_;
 };

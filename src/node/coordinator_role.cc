@@ -94,7 +94,11 @@ class CoordinatorRole final : public NodeRole {
   }
   void drain() override { control_->membership().drain(); }
   bool drained() override { return control_->membership().drained(); }
-  bool is_busy() override { return control_->coordinator().streams().state().streams > 0; }
+  // Streams that wait for a missing part lose nothing by a fetch, which is what ends their wait.
+  bool is_busy() override {
+    return control_->coordinator().streams().state().streams > 0 &&
+           control_->membership().missing_coverage().empty();
+  }
 
  private:
   void keep_host_page() {

@@ -20,6 +20,9 @@ ModelSupply::ModelSupply(Network& network, const ClusterConfig& config, const Ru
       supplier_(stock_, *this, lane_, is_busy_),
       fetcher_({clock_, lane_, *this, is_busy_, std::mt19937_64(std::random_device()())}) {
   configure(config);
+  // The last process may have been killed while it made room.
+  if (const NodeConfig* self = config.find(lane_.self().node()); self && !running.folder.empty())
+    Depot(running.folder, self->name, 0).put_back_all_but({});
   lane_.add(supplier_);
   lane_.add(fetcher_);
   lane_.add(*this);

@@ -23,20 +23,32 @@ std::set<std::string> groups_of(const ModelConfig& model, const Layout& layout, 
   return groups;
 }
 
+std::set<std::string> groups_of_hubs(const ModelConfig& model, const Layout& layout) {
+  std::set<std::string> groups;
+  if (layout.kind == LayoutKind::kPerLayer) groups = groups_of(model, layout, 0);
+  groups.insert(head_spec(model).norm.group);
+  return groups;
+}
+
 }  // namespace
 
-Result<> SuppliedWeights::prepare_part(const Layout& layout, PartId part) const {
-  return prepare(groups_of(config(), layout, part));
+Result<> SuppliedWeights::prepare_part(const Layout& layout, PartId part,
+                                       const std::set<PartId>& held) const {
+  // A coordinator may share the folder.
+  std::set<std::string> needed = groups_of_hubs(config(), layout);
+  std::set<std::string> unneeded;
+  for (PartId other = 0; other < layout.part_count(); ++other)
+    (other == part || held.contains(other) ? needed : unneeded).merge(groups_of(config(), layout, other));
+  for (const std::string& group : needed) unneeded.erase(group);
+  return prepare(groups_of(config(), layout, part), unneeded);
 }
 
 Result<> SuppliedWeights::prepare_hubs(const Layout& layout) const {
-  std::set<std::string> groups;
-  if (layout.kind == LayoutKind::kPerLayer) groups = groups_of(config(), layout, 0);
-  groups.insert(head_spec(config()).norm.group);
-  return prepare(groups);
+  return prepare(groups_of_hubs(config(), layout), {});
 }
 
-Result<> SuppliedWeights::prepare(const std::set<std::string>& groups) const {
+Result<> SuppliedWeights::prepare(const std::set<std::string>& groups,
+                                  const std::set<std::string>& unneeded) const {
   const std::lock_guard lock(mutex_);
   last_mending_ = {};
   FetchOrder order{folder_, model_.fingerprint};
@@ -44,6 +56,7 @@ Result<> SuppliedWeights::prepare(const std::set<std::string>& groups) const {
     if (is_absent(std::filesystem::path(folder_) / weight_file_name(group)))
       order.files.push_back(weight_file_name(group));
   }
+  for (const std::string& group : unneeded) order.unneeded.push_back(weight_file_name(group));
   return model_.weightless || order.files.empty() ? Result<>() : fetch_(std::move(order));
 }
 

@@ -20,7 +20,8 @@ class SuppliedWeights final : public TensorSource {
       : model_(model), folder_(std::move(folder)), fetch_(std::move(fetch)) {}
 
   // Before a load, these fetch all the files that it would miss, at once.
-  Result<> prepare_part(const Layout& layout, PartId part) const;
+  // The files of parts that the node does not hold may give way to them.
+  Result<> prepare_part(const Layout& layout, PartId part, const std::set<PartId>& held) const;
   Result<> prepare_hubs(const Layout& layout) const;
 
   const ModelConfig& config() const override { return model_.weights->config(); }
@@ -30,7 +31,7 @@ class SuppliedWeights final : public TensorSource {
   QuickRead quick_read(const TensorSpec& tensor) const override { return model_.weights->quick_read(tensor); }
 
  private:
-  Result<> prepare(const std::set<std::string>& groups) const;
+  Result<> prepare(const std::set<std::string>& groups, const std::set<std::string>& unneeded) const;
   Result<> mend(const std::string& file) const;
 
   const ModelFolder model_;

@@ -29,6 +29,21 @@ uint64_t allocated_bytes(const fs::path& path) {
   return stat(path.c_str(), &status) == 0 ? status.st_blocks * 512 : 0;
 }
 
+// Unlimited if the disk does not say.
+uint64_t free_bytes(const fs::path& path) {
+  std::error_code unknown;
+  return fs::space(path, unknown).available;
+}
+
+// As many as can be read.
+std::vector<std::string> names_in(const fs::path& folder) {
+  std::vector<std::string> names;
+  std::error_code failed;
+  for (fs::directory_iterator it(folder, failed); !failed && it != end(it); it.increment(failed))
+    names.push_back(it->path().filename());
+  return names;
+}
+
 tl::unexpected<Error> in_the_way(const fs::path& path) {
   return fail(
       fmt::format("{} differs from the cluster's model and may be another's, so it is left alone; "
@@ -39,7 +54,10 @@ tl::unexpected<Error> in_the_way(const fs::path& path) {
 }  // namespace
 
 Depot::Depot(fs::path folder, const std::string& node, uint64_t reserve_bytes)
-    : folder_(std::move(folder)), drafts_(folder_ / ".fetching" / node), reserve_bytes_(reserve_bytes) {}
+    : folder_(std::move(folder)),
+      drafts_(folder_ / ".fetching" / node),
+      set_aside_(folder_ / ".fetching" / (node + " set aside")),
+      reserve_bytes_(reserve_bytes) {}
 
 Result<Depot::Needs> Depot::find_needs(uint64_t fingerprint, const std::vector<std::string>& names,
                                        bool reads_them) const {
@@ -70,24 +88,73 @@ Result<> Depot::check_may_replace(const std::string& name, const FileRecord& rec
   return {};
 }
 
-Result<> Depot::prepare_for(const std::vector<OfferedFile>& files) const {
-  return make_folders(drafts_).and_then([&]() -> Result<> {
+uint64_t Depot::bytes_to_take(const std::vector<OfferedFile>& files) const {
+  uint64_t bytes = 0;
+  for (const OfferedFile& file : files)
+    bytes += file.bytes - std::min(file.bytes, allocated_bytes(drafts_ / file.name));
+  return bytes;
+}
+
+Result<Depot::Shortage> Depot::look_for_room(const std::vector<OfferedFile>& files,
+                                             const std::vector<std::string>& unneeded) const {
+  return make_folders(drafts_).and_then([&]() -> Result<Shortage> {
     if (access(drafts_.c_str(), W_OK) != 0 || access(folder_.c_str(), W_OK) != 0)
       return fail_to("write in", folder_);
     std::error_code ignored;
-    for (const auto& draft : fs::directory_iterator(drafts_, ignored)) {
-      if (std::ranges::count(files, draft.path().filename().string(), &OfferedFile::name) == 0)
-        fs::remove(draft, ignored);
+    for (const std::string& draft : names_in(drafts_)) {
+      if (std::ranges::count(files, draft, &OfferedFile::name) == 0) fs::remove(drafts_ / draft, ignored);
     }
-    uint64_t needed = 0;
-    for (const OfferedFile& file : files)
-      needed += file.bytes - std::min(file.bytes, allocated_bytes(drafts_ / file.name));
-    std::error_code unknown;
-    const uint64_t free = fs::space(drafts_, unknown).available;
-    if (unknown || (needed <= free && reserve_bytes_ <= free - needed)) return {};
+    const uint64_t wanted = bytes_to_take(files) + reserve_bytes_;
+    Shortage shortage{wanted - std::min(wanted, free_bytes(drafts_))};
+    if (shortage.bytes == 0 || unneeded.empty()) return shortage;
+    const Result<ModelDescription> model = read_description(folder_);
+    if (!model || !make_folders(set_aside_)) return shortage;
+    for (const std::string& name : unneeded) {
+      const fs::path path = folder_ / name;
+      const auto listed = model->manifest.files.find(name);
+      // Deleting a link would free nothing.
+      if (listed == model->manifest.files.end() || fs::is_symlink(path, ignored) ||
+          fs::hard_link_count(path, ignored) != 1 ||
+          origin_of(path, listed->second) != FileOrigin::kThisModel)
+        continue;
+      if (rename(path.c_str(), (set_aside_ / name).c_str()) == 0)
+        shortage.set_aside[name] = allocated_bytes(set_aside_ / name);
+    }
+    return shortage;
+  });
+}
+
+void Depot::put_back_all_but(const std::vector<std::string>& names) const {
+  std::error_code ignored;
+  for (const std::string& name : names) fs::remove(set_aside_ / name, ignored);
+  if (!names.empty())
+    spdlog::info("made room in {} by deleting {} files that other nodes have", folder_.string(),
+                 names.size());
+  for (const std::string& name : names_in(set_aside_)) {
+    is_absent(folder_ / name) ? fs::rename(set_aside_ / name, folder_ / name, ignored)
+                              : void(fs::remove(set_aside_ / name, ignored));
+  }
+  fs::remove(set_aside_, ignored);
+}
+
+Result<> Depot::take_room(const std::vector<OfferedFile>& files) const {
+  std::vector<fs::path> made;
+  const auto check_room = [&](uint64_t needed) -> Result<> {
+    const uint64_t free = free_bytes(drafts_);
+    if (needed <= free && reserve_bytes_ <= free - needed) return {};
     return fail(fmt::format("the disk is too small: it has {} free, and needs {} for them and {} to spare",
                             format_bytes(free), format_bytes(needed), format_bytes(reserve_bytes_)));
-  });
+  };
+  Result<> taken = check_room(bytes_to_take(files));
+  for (const OfferedFile& file : files) {
+    if (!taken) break;
+    if (is_absent(drafts_ / file.name)) made.push_back(drafts_ / file.name);
+    taken = make_draft(file).and_then([&] { return check_room(0); });
+  }
+  if (taken) return {};
+  std::error_code ignored;
+  for (const fs::path& draft : made) fs::remove(draft, ignored);
+  return check_room(bytes_to_take(files)).and_then([&] { return taken; });
 }
 
 Result<> Depot::make_draft(const OfferedFile& file) const {

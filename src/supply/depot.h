@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,11 @@ class Depot {
     std::vector<OfferedFile> files;
   };
 
+  struct Shortage {
+    uint64_t bytes = 0;
+    std::map<std::string, uint64_t> set_aside;  // the bytes of each
+  };
+
   // It leaves `reserve_bytes` of the disk free.
   Depot(std::filesystem::path folder, const std::string& node, uint64_t reserve_bytes);
 
@@ -28,8 +34,14 @@ class Depot {
   // `reads_them`. With a `fingerprint`, a folder of another model is an error.
   Result<Needs> find_needs(uint64_t fingerprint, const std::vector<std::string>& names,
                            bool reads_them) const;
-  // Frees the room of other drafts. Fails if the folder cannot be written, or has no room for the files.
-  Result<> prepare_for(const std::vector<OfferedFile>& files) const;
+  // Frees the room of other drafts. If the disk is still short, the `unneeded` files leave the folder for
+  // now. Peers then cannot count on them, so no two nodes each delete a file because the other has it.
+  Result<Shortage> look_for_room(const std::vector<OfferedFile>& files,
+                                 const std::vector<std::string>& unneeded) const;
+  // Deletes those of the files that were set aside, and puts the others back.
+  void put_back_all_but(const std::vector<std::string>& names) const;
+  // All at once, since others may share the disk.
+  Result<> take_room(const std::vector<OfferedFile>& files) const;
 
   // Makes the draft if there is none, and returns what it lacks. If that is nothing, the file is now in
   // place.
@@ -38,6 +50,7 @@ class Depot {
   void remove_drafts() const;
 
  private:
+  uint64_t bytes_to_take(const std::vector<OfferedFile>& files) const;
   Result<> make_draft(const OfferedFile& file) const;
   Result<> place_weights(uint64_t fingerprint, const OfferedFile& file) const;
   Result<> place_description(uint64_t fingerprint, ByteView packed) const;
@@ -47,6 +60,7 @@ class Depot {
 
   std::filesystem::path folder_;
   std::filesystem::path drafts_;
+  std::filesystem::path set_aside_;
   uint64_t reserve_bytes_;
 };
 

@@ -68,7 +68,7 @@ void Fetcher::look_at_folder() {
         if (!needs) return finish(tl::unexpected(local_fault(needs.error())));
         transfers_description_ = needs->lacks_description;
         if (!needs->lacks_description)
-          return needs->files.empty() ? finish({}) : start_transfer(needs->fingerprint, needs->files);
+          return needs->files.empty() ? finish({}) : make_room(needs->fingerprint, needs->files);
         if (has_fetched_description_) return finish(tl::unexpected(SupplyFault{"the folder keeps changing"}));
         answers_.clear();
         canvass_.emplace(neighbours_, context_.clock, [this](NodeId node) {
@@ -89,7 +89,7 @@ void Fetcher::weigh_answers() {
   if (!offers.empty()) {
     canvass_.reset();
     order_.fingerprint = *chosen;
-    start_transfer(*chosen, {offers[context_.random() % offers.size()]});
+    make_room(*chosen, {offers[context_.random() % offers.size()]});
   } else if (canvass_->is_exhausted()) {
     const std::string why =
         chosen ? fmt::format("no node has model {:016x} intact", *chosen) : chosen.error().message;
@@ -97,13 +97,29 @@ void Fetcher::weigh_answers() {
   }
 }
 
-void Fetcher::start_transfer(uint64_t fingerprint, const std::vector<OfferedFile>& files) {
-  context_.errands.run([&depot = *depot_, files] { return depot.prepare_for(files); },
-                       [this, fingerprint, files](const Result<>& prepared) {
-                         if (!prepared) return finish(tl::unexpected(local_fault(prepared.error())));
-                         transfer_.emplace(context_, neighbours_, *depot_, fingerprint, files);
-                         transfer_began_ = context_.clock.now();
-                       });
+void Fetcher::make_room(uint64_t fingerprint, const std::vector<OfferedFile>& files) {
+  needs_ = {.fingerprint = fingerprint, .files = files};
+  context_.errands.run(
+      [&depot = *depot_, files, unneeded = order_.unneeded] { return depot.look_for_room(files, unneeded); },
+      [this](const Result<Depot::Shortage>& shortage) {
+        if (!shortage) return finish(tl::unexpected(local_fault(shortage.error())));
+        if (shortage->set_aside.empty()) return start_transfer({});
+        clearance_.emplace(context_, neighbours_, needs_.fingerprint, *shortage);
+      });
+}
+
+void Fetcher::start_transfer(const std::vector<std::string>& to_delete) {
+  context_.errands.run(
+      [&depot = *depot_, files = needs_.files, to_delete] {
+        depot.put_back_all_but(to_delete);
+        return depot.take_room(files);
+      },
+      [this](const Result<>& taken) {
+        if (!taken) return finish(tl::unexpected(local_fault(taken.error())));
+        transfer_.emplace(context_, neighbours_, *depot_, needs_.fingerprint, needs_.files);
+        transfer_began_ = context_.clock.now();
+      });
+  clearance_.reset();
 }
 
 void Fetcher::end_transfer(const Supplied<>& outcome) {
@@ -137,6 +153,7 @@ void Fetcher::finish(const Supplied<>& outcome) {
 void Fetcher::on_message(const Envelope& envelope) {
   if (envelope.from.lane() != kSupplyLane) return;
   if (transfer_) transfer_->on_message(envelope);
+  if (clearance_) clearance_->on_message(envelope);
   envelope.handle<ThisModel>([&](const ThisModel& answer) {
     if (canvass_ && answer.folder == order_.folder && canvass_->note_answer(envelope.from.node()))
       answers_[envelope.from.node()] = answer;
@@ -146,6 +163,7 @@ void Fetcher::on_message(const Envelope& envelope) {
 void Fetcher::on_link_down(Address peer) {
   if (peer.lane() != kSupplyLane) return;
   if (transfer_) transfer_->on_link_down(peer);
+  if (clearance_) clearance_->on_link_down(peer);
   if (canvass_) canvass_->note_link_down(peer.node());
 }
 
@@ -155,6 +173,11 @@ Micros Fetcher::poll() {
     weigh_answers();
   }
   if (canvass_) return canvass_->poll();
+  if (clearance_) {
+    const Micros next = clearance_->poll();
+    if (const auto& to_delete = clearance_->outcome()) start_transfer(*to_delete);
+    return next;
+  }
   if (!transfer_) return kNever;
   const Micros next = transfer_->poll();
   if (const std::optional<Supplied<>> outcome = transfer_->outcome()) end_transfer(*outcome);

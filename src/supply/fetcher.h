@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "plan/cluster_config.h"
+#include "supply/clearance.h"
 #include "supply/model_choice.h"
 #include "supply/transfer.h"
 
@@ -17,10 +18,11 @@ struct FetchOrder {
   bool suspects_damage = false;  // otherwise a file of the right size is taken for intact
   // An edit has just named the folder, so the model that others have at another path is the old one.
   bool is_newly_listed = false;
+  std::vector<std::string> unneeded;  // may be deleted to make room, if another node has them
 };
 
 // Carries out one order at a time: looks at the folder, asks which model belongs there if it does not say,
-// and transfers what is lacking.
+// makes room, and transfers what is lacking.
 class Fetcher final : public Actor {
  public:
   using Done = std::function<void(Supplied<>)>;
@@ -38,7 +40,8 @@ class Fetcher final : public Actor {
  private:
   void look_at_folder();
   void weigh_answers();
-  void start_transfer(uint64_t fingerprint, const std::vector<OfferedFile>& files);
+  void make_room(uint64_t fingerprint, const std::vector<OfferedFile>& files);
+  void start_transfer(const std::vector<std::string>& to_delete);
   void end_transfer(const Supplied<>& outcome);
   void finish(const Supplied<>& outcome);
 
@@ -53,6 +56,8 @@ class Fetcher final : public Actor {
   ModelAnswers answers_;
   bool has_fetched_description_ = false;
   bool transfers_description_ = false;
+  Depot::Needs needs_;  // of the next transfer
+  std::optional<Clearance> clearance_;
   std::optional<Transfer> transfer_;
   Micros transfer_began_ = 0;
 };

@@ -246,6 +246,43 @@ def test_a_disk_that_cannot_take_the_model_is_named(cluster, tmp_path, options, 
         assert done.returncode == 1 and complaint in done.stdout + done.stderr
 
 
+@needs_mounts
+def test_files_of_other_parts_give_way_on_a_full_disk_unless_no_other_node_has_them(start_cluster, tmp_path):
+    settings = ["restore_after_s=600", "min_free_disk_mib=1", "spans=2"]
+    cluster = start_cluster(preset="fernhollow", workers=4, layout="spans", set=settings)
+    cluster.wait_calm()
+    ((first, last),) = entry(cluster, "w0")["layers"]
+    old = shutil.copytree(cluster.model, tmp_path / "old")
+    for file in old.glob("layer-*"):
+        if first <= int(file.name[6:9]) <= last:
+            file.unlink()
+    last_copies = [file.name for file in sorted(old.glob("layer-*"))[::20]]
+    for name in last_copies:
+        Path(cluster.model, name).unlink()
+    disk, worker = tmp_path / "disk", cluster.node("w0")
+    disk.mkdir()
+    size = sum(map(len, contents_of(old).values())) * 3 // 2
+    use_folder(cluster, worker, disk)
+    worker.argv = in_container(
+        f"mount -t tmpfs -o size={size} none {disk} && cp {old}/* {disk}", *worker.argv
+    )
+    worker.restart()
+    wait_until(lambda: "loaded part" in log_of(cluster, "w0"), "w0 to load")
+    assert "made room" in log_of(cluster, "w0")
+    assert {*last_copies, "head.safetensors"} <= contents_of(f"/proc/{worker.pid}/root{disk}").keys()
+
+
+def test_a_stream_that_waits_for_a_part_does_not_hold_its_fetch_back(start_cluster, tmp_path):
+    """At the pace that spares streams, this fetch would take ten minutes."""
+    cluster = start_cluster(preset="fernhollow", coordinators=1, workers=1, layout="spans", rtt_ms=300)
+    answer = cluster.coordinators[0].stream(completion(1, max_tokens=3000)).read(1)
+    worker = cluster.node("w0")
+    use_folder(cluster, worker, tmp_path / "model")
+    worker.restart()
+    wait_until(lambda: "loaded part" in log_of(cluster, "w0"), "w0 to load")
+    assert answer.read(5).tokens[:5] == cluster.expected(completion(1, max_tokens=5))
+
+
 def test_preflights_pass_with_the_model_on_one_host(cluster, tmp_path):
     for node in cluster.nodes:
         node.kill()

@@ -258,6 +258,35 @@ TEST_F(FetchingFromTwo, NodesCanShareAFolder) {
   EXPECT_TRUE(files_in(folder_) == right_);
 }
 
+constexpr uint64_t kEndlessReserve = uint64_t{1} << 60;
+
+TEST_F(FetchingFromTwo, SetsAsideOnlyUnneededFilesAndOnlyIfTheDiskIsShort) {
+  cluster_.give_model("w0");
+  EXPECT_TRUE(Depot(folder_, "w0", 0).look_for_room({}, {kLayer})->set_aside.empty());
+  const Depot depot(folder_, "w0", kEndlessReserve);
+  EXPECT_THAT(depot.look_for_room({}, {kLayer})->set_aside, testing::ElementsAre(testing::Key(kLayer)));
+  EXPECT_FALSE(fs::exists(folder_ / kLayer));
+  depot.put_back_all_but({});
+  EXPECT_TRUE(files_in(folder_) == right_);
+}
+
+TEST_F(FetchingFromTwo, DeletesNothingIfThatWouldNotMakeRoom) {
+  cluster_.give_model("w0");
+  fs::remove(folder_ / kHead);
+  const SmallFiles before = files_in(folder_);
+  cluster_.config.settings.min_free_disk_mib = 1'000'000'000;
+  EXPECT_THAT(cluster_.fetch("w0", {.files = {kHead}, .unneeded = {kLayer}}), HasSubstr("disk is too small"));
+  EXPECT_TRUE(files_in(folder_) == before);
+}
+
+TEST_F(FetchingFromTwo, TakesTheRoomOfEveryFileAtOnce) {
+  ASSERT_EQ(cluster_.fetch("w0", {}), "");
+  const Depot depot(folder_, "w0", 0);
+  const std::vector<OfferedFile> files = depot.find_needs(0, weight_files(), false)->files;
+  ASSERT_TRUE(depot.look_for_room(files, {}) && depot.take_room(files));
+  EXPECT_EQ(files_in(folder_ / ".fetching/w0").size(), weight_files().size());
+}
+
 TEST(Fetching, TurnsToOtherGroupsAndTakesOnlyItsOwnGroupsModel) {
   SupplyCluster cluster;
   add_node(cluster.config, "far", Role::kCoordinator, 1);

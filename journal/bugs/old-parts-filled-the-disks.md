@@ -1,0 +1,16 @@
+# A replaced worker's layers got no second copy, since old parts filled the disks
+
+Rank 2, fixed.
+
+**Found by** a tester, a model, that followed the manual on made-up hosts.
+
+**How it showed.** Each disk had the room that the manual asks for. After a replacement no worker could change its part, and the next worker's death stopped the service for good.
+
+**Cause.** Nothing deleted the files of a part that had moved away.
+
+**Fix.** A worker whose disk is short deletes just enough files of parts that it does not hold, and only those that another node has.
+It first moves them out of the folder, and only then asks. Otherwise two nodes could each delete a file because the other has it, or a node that shares the folder could vouch for the very file.
+What is not deleted is put back, also by the next process after a kill. A peer vouches by size alone, so its copy may be damaged, and the model must then be copied in again.
+Deleting at each move was rejected, since those files make a move back quick and spread the sources.
+
+**Tests.** `test_files_of_other_parts_give_way_on_a_full_disk_unless_no_other_node_has_them` and `FetchingFromTwo.DeletesNothingIfThatWouldNotMakeRoom`.
