@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
+#include "admin/deploy/our_hosts.h"
 #include "admin/deploy/rollout.h"
 #include "admin/deployment.h"
 #include "cli/command.h"
@@ -61,7 +62,12 @@ Result<> ask_to_go_on(const DeployArguments& arguments, const Goal& goal) {
 
 Result<> follow_plan(const DeployArguments& arguments, const Goal& goal, const Ssh& ssh, const Plan& plan,
                      std::map<std::string, std::string>& missed) {
-  Rollout rollout{goal, ssh, arguments.address, arguments.wait_s * kSecond, !arguments.without_draining};
+  Rollout rollout{goal,
+                  ssh,
+                  arguments.address,
+                  arguments.wait_s * kSecond,
+                  !arguments.without_draining,
+                  plan.short_groups};
   if (std::string key = key_from_secret(rollout.address); !key.empty())
     rollout.address.api_key = std::move(key);
   if (!plan.steps.empty()) fmt::print("Carrying it out:\n");
@@ -82,10 +88,16 @@ Result<> deploy(DeployArguments arguments, const Goal& goal, FormerHosts former)
   }
   const Ssh ssh(arguments.ssh_options);
   Survey survey = survey_hosts(goal, arguments.skipped, ssh);
-  note_former_hosts(goal, survey, former);
+  const OurHosts ours(goal, survey, former);
+  for (const auto& [host, why] : ours.take_out_strangers(survey)) {
+    // It must not keep a revocation from the others.
+    if (!arguments.wishes.files_only) return fail(fmt::format("cannot deploy to {}: {}", host, why));
+    survey.missed[host] = why;
+  }
+  ours.note_former_hosts(survey, former);
   std::set<std::string> former_in_reach;
   if (!arguments.wishes.files_only)
-    former_in_reach = add_former_hosts(goal, former, arguments.skipped, ssh, survey);
+    former_in_reach = add_former_hosts(goal, former, ours, arguments.skipped, ssh, survey);
   const Result<Plan> plan = plan_steps(goal, survey, arguments.wishes);
   if (!plan) return tl::unexpected(plan.error());
   show_plan(goal, survey, *plan);
@@ -140,7 +152,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--skip", arguments->skipped, "Go on without this host; repeatable")->type_name("HOST");
   app.add_option("-o,--ssh-option", arguments->ssh_options, "As for ssh, such as User=ops; repeatable")
       ->type_name("KEY=VALUE");
-  app.add_option("--wait", arguments->wait_s, "Seconds for a node to drain or to come up")
+  app.add_option("--wait", arguments->wait_s, "Seconds for a node to drain, to stop or to come up")
       ->capture_default_str();
   app.add_option("--api-key", arguments->address.api_key, "An admin's, if the cluster's secret is not here")
       ->envname("MOEHUB_API_KEY");

@@ -85,6 +85,8 @@ def main():
     elif verb == "list-units":
         for name in sorted({file.stem for file in Path(STATE).glob("moehub*")}):
             print(f"{name}.service loaded")
+    elif verb == "list-jobs":
+        print(read(f"{STATE}/jobs"))
     elif verb == "show":
         print(pid_of(unit))
     elif verb == "is-enabled":

@@ -119,10 +119,13 @@ update() {
         # Nodes own these folders, so root writes nothing in them.
         next folder && next name
         receive "$kept/model-file"
+        # An operator on this host must be able to read them too.
+        umask 022
         [ -d "$folder" ] || as_moehub mkdir -p "$folder" 2> /dev/null ||
-          (umask 022; mkdir -p "${folder%/*}/" && mkdir "$folder" && chown -h moehub:moehub "$folder")
+          (mkdir -p "${folder%/*}/" && mkdir "$folder" && chown -h moehub:moehub "$folder")
         [ -e "$folder/$name" ] || as_moehub sh -c 'cat > "$1" && sync "$1" && mv -T "$1" "$2"' - \
           "$folder/.arriving" "$folder/$name" < "$kept/model-file"
+        umask 077
         rm "$kept/model-file" ;;
       remove)
         next name
@@ -131,17 +134,33 @@ update() {
   done
 }
 
+list_jobs() { systemctl list-jobs --no-legend | tr -s ' ' | paste -sd ';'; }
+
+# The job stays queued after the time is up.
+run_job() {
+  timeout "$wait" systemctl "$@" "$unit" || {
+    [ $? != 124 ] || echo "systemd has not done it in $wait s, and has these jobs: $(list_jobs)" >&2
+    exit 1
+  }
+}
+
 next verb
 case $verb in
   survey) survey ;;
   update) update ;;
   preflight)
     next name && next wait
+    while next folder; do
+      case $(realpath -m -- "$folder")/ in /tmp/* | /var/tmp/*)
+        echo "the service has its own /tmp and /var/tmp, and would not see $folder" >&2 && exit 1
+      esac
+    done
     ulimit -n 131072 2> /dev/null || true
     as_moehub moehub preflight --config $etc/cluster.toml --name="$name" --wait "$wait" ;;
-  start) next unit && systemctl enable --quiet "$unit" && systemctl restart "$unit" ;;
-  halt) next unit && { systemctl kill --signal=INT "$unit" || true; } && systemctl stop "$unit" ;;
-  disable) next unit && systemctl disable --quiet --now "$unit" ;;
+  start) next unit && next wait && systemctl enable --quiet "$unit" && run_job restart ;;
+  halt) next unit && next wait && { systemctl kill --signal=INT "$unit" || true; } && run_job stop ;;
+  disable) next unit && next wait && run_job disable --quiet --now ;;
+  jobs) list_jobs ;;
   pid) next unit && echo && pid_of "$unit" ;;
   log) next unit && journalctl --quiet --output=cat --lines=10 --unit "$unit" ;;
 esac

@@ -21,8 +21,7 @@ bool has_a_node(const HostState& host, const ClusterConfig& config) {
 
 bool has_a_unit(const HostState& host, const Goal& goal) {
   const auto is_here = [&](const std::string& gateway) { return host.names.contains(host_in(gateway)); };
-  return has_a_node(host, goal.config) || std::ranges::any_of(goal.gateways, is_here) ||
-         host.units.contains(kGatewayUnit);
+  return has_a_node(host, goal.config) || std::ranges::any_of(goal.gateways, is_here);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
+#include <thread>
 
 #include <fmt/format.h>
 #include <openssl/sha.h>
@@ -26,6 +28,10 @@ constexpr const char* kRemoteCommand =
 // ssh takes the first value that it is given, so the user's come before these.
 constexpr std::array kDefaultOptions{"BatchMode=yes", "ConnectTimeout=10", "ServerAliveInterval=5",
                                      "ServerAliveCountMax=6", "LogLevel=ERROR"};
+
+// A busy sshd, such as a jump host's, drops logins at random before it has greeted them.
+constexpr const char* kDroppedAtOnce = "kex_exchange_identification";
+constexpr unsigned kMostLogins = 6;
 
 // Unlike a pipe, it needs nobody to read it meanwhile.
 Result<Descriptor> memory_file(std::string_view contents) {
@@ -103,7 +109,12 @@ Result<std::string> Ssh::run(const std::string& destination, const HostOrder& or
     for (const std::string& option : options_) argv.insert(argv.end(), {"-o", option});
     for (const char* option : kDefaultOptions) argv.insert(argv.end(), {"-o", option});
     argv.insert(argv.end(), {"--", destination, kRemoteCommand});
-    return run_program(argv, fmt::format("{}\n{}", kHostScript.size(), kHostScript) + order.text_);
+    const std::string input = fmt::format("{}\n{}", kHostScript.size(), kHostScript) + order.text_;
+    for (unsigned login = 1;; ++login) {
+      Result<std::string> said = run_program(argv, input);
+      if (said || login == kMostLogins || !said.error().message.starts_with(kDroppedAtOnce)) return said;
+      std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % (100U << login)));
+    }
   });
 }
 

@@ -1,5 +1,6 @@
 #include "admin/deploy/rollout.h"
 
+#include <future>
 #include <sstream>
 #include <thread>
 
@@ -22,6 +23,7 @@ constexpr unsigned kUpdatesAtOnce = 16;
 constexpr std::chrono::milliseconds kUntilStatusIsFresh(750);
 constexpr std::chrono::seconds kUntilFilesAreRead(2);
 constexpr std::chrono::milliseconds kPollPeriod(200);
+constexpr std::chrono::seconds kUntilJobIsSlow(10);
 constexpr Micros kLongestRefusal = 30 * kSecond;
 constexpr Micros kFirstLookAtProcesses = 2 * kSecond;
 constexpr Micros kLongestBetweenLooks = 30 * kSecond;
@@ -33,10 +35,22 @@ std::vector<Result<std::string>> for_all(size_t count, unsigned at_once, const J
   return outcomes;
 }
 
+// systemd may queue a job behind another for ever, such as the wait for the host's clock.
+Result<std::string> order_one(const Rollout& rollout, const Unit& unit, const char* verb) {
+  const std::string& host = unit.host->destination;
+  const std::string seconds = std::to_string(std::max<Micros>(1, rollout.patience / kSecond));
+  auto outcome =
+      std::async(std::launch::async, [&] { return rollout.ssh.run(host, {verb, unit.service(), seconds}); });
+  if (outcome.wait_for(kUntilJobIsSlow) == std::future_status::timeout) {
+    fmt::print("      waiting: {} on {}, where systemd has these jobs: {}\n", unit.service(), host,
+               boost::trim_copy(rollout.ssh.run(host, {"jobs"}).value_or("")));
+    std::fflush(stdout);
+  }
+  return outcome.get();
+}
+
 std::vector<Result<std::string>> order_all(const Rollout& rollout, const Units& units, const char* verb) {
-  return for_all(units.size(), units.size(), [&](size_t i) {
-    return rollout.ssh.run(units[i].host->destination, {verb, units[i].service()});
-  });
+  return for_all(units.size(), units.size(), [&](size_t i) { return order_one(rollout, units[i], verb); });
 }
 
 Result<> order(const Rollout& rollout, const Units& units, const char* verb) {
@@ -88,7 +102,10 @@ Result<> update(const Rollout& rollout, const std::vector<HostUpdate>& updates,
 Result<> preflight(const Rollout& rollout, const Step& step) {
   const auto outcomes = for_all(step.units.size(), step.units.size(), [&](size_t i) {
     const Unit& unit = step.units[i];
-    return rollout.ssh.run(unit.host->destination, {"preflight", unit.node, step.checks_links ? "30" : "0"});
+    const ClusterConfig& config = rollout.goal.config;
+    const NodeConfig& node = *config.find(unit.node);
+    return rollout.ssh.run(unit.host->destination, {"preflight", unit.node, step.checks_links ? "30" : "0",
+                                                    config.model_of(node.own_group()), node.data_dir});
   });
   std::map<std::string, std::vector<std::string>> nodes_by_finding;
   std::vector<std::string> failed;
@@ -111,8 +128,10 @@ Result<> preflight(const Rollout& rollout, const Step& step) {
   return fail(fmt::format("preflight failed for {}", fmt::join(failed, ", ")));
 }
 
-// One that the cluster does not hear, or no longer lists, has no work to move.
-Result<> drain(const Rollout& rollout, const ClusterClient& cluster, const std::string& node) {
+// One that the cluster does not hear, or no longer lists, has no work to move. One that was in service is
+// added to `taken_out`.
+Result<> drain(const Rollout& rollout, const ClusterClient& cluster, const std::string& node,
+               std::set<std::string>& taken_out) {
   if (!rollout.drains) return {};
   std::optional<ClusterClient> draining;
   const auto begin = [&]() -> Result<> {
@@ -125,7 +144,10 @@ Result<> drain(const Rollout& rollout, const ClusterClient& cluster, const std::
       for (const nlohmann::json& row : status.value("nodes", nlohmann::json::array())) {
         if (row.at("name") != node || row.at("state") == "down") continue;
         return cluster.for_node(node).and_then([&](const ClusterClient& group) {
-          return group.command(node, "drain").map([&](const std::string&) { draining = group; });
+          return group.command(node, "drain").map([&](const std::string&) {
+            draining = group;
+            if (row.at("draining") == false) taken_out.insert(node);
+          });
         });
       }
     }
@@ -136,6 +158,31 @@ Result<> drain(const Rollout& rollout, const ClusterClient& cluster, const std::
         return Error{error.message + "\nTo go on although the service may pause, give --no-drain"};
       })
       .and_then([&] { return draining ? await_drained(*draining, node, rollout.patience) : Result<>(); });
+}
+
+// If a drain or `then` fails, the nodes go back in service.
+Result<> drain_for(const Rollout& rollout, const ClusterClient& cluster, const Units& units,
+                   const std::function<Result<>()>& then) {
+  std::set<std::string> taken_out;
+  Result<> done;
+  for (const Unit& unit : units)
+    done = done.and_then([&] { return drain(rollout, cluster, unit.node, taken_out); });
+  return done.and_then(then).map_error([&](Error error) {
+    for (const std::string& node : taken_out) {
+      if (!cluster.for_node(node).and_then([&](const auto& group) { return group.command(node, "undrain"); }))
+        error.message += fmt::format("\n{0} may still be drained; `moehub undrain {0}` puts it back", node);
+    }
+    return error;
+  });
+}
+
+// A coordinator never counts as up while one of its peers is away, so then it must serve instead.
+Result<> check_node(const Rollout& rollout, const ClusterClient& cluster, const std::string& name) {
+  const ClusterConfig& config = rollout.goal.config;
+  const NodeConfig& node = *config.find(name);
+  if (node.role != Role::kCoordinator || !rollout.short_groups.contains(node.group))
+    return cluster.check_up(name);
+  return config.workers(node.group).empty() ? Result<>() : cluster.check_health(config.url_of(node));
 }
 
 // With options of its own it may listen anywhere, so that its process runs must do.
@@ -170,8 +217,8 @@ Result<> await(const Rollout& rollout, const ClusterClient& cluster, const Units
   std::map<std::string, std::string> pids;
   std::string told;
   for (auto unit = units.begin(); unit != units.end();) {
-    Result<> up =
-        unit->node.empty() ? check_gateway(rollout, cluster, *unit->host) : cluster.check_up(unit->node);
+    Result<> up = unit->node.empty() ? check_gateway(rollout, cluster, *unit->host)
+                                     : check_node(rollout, cluster, unit->node);
     if (up) {
       ++unit;
       continue;
@@ -218,10 +265,7 @@ Result<> Rollout::carry_out(const Step& step, std::map<std::string, std::string>
   return ClusterClient::connect(address).and_then([&](const ClusterClient& cluster) -> Result<> {
     switch (step.kind) {
       case Kind::kDrain:
-        for (const Unit& unit : step.units) {
-          if (Result<> drained = drain(*this, cluster, unit.node); !drained) return drained;
-        }
-        return {};
+        return drain_for(*this, cluster, step.units, [] { return Result<>(); });
       case Kind::kUpdate:
         return update(*this, step.updates, missed);
       case Kind::kDisable:
@@ -239,9 +283,9 @@ Result<> Rollout::carry_out(const Step& step, std::map<std::string, std::string>
           return check_models_run(cluster, step.fingerprints);
         });
       case Kind::kRoll:
-        return drain(*this, cluster, step.units.front().node)
-            .and_then([&] { return start(*this, step.units); })
-            .and_then([&] { return await(*this, cluster, step.units); });
+        return drain_for(*this, cluster, step.units, [&] { return start(*this, step.units); }).and_then([&] {
+          return await(*this, cluster, step.units);
+        });
     }
     return {};
   });

@@ -45,13 +45,15 @@ class Planner {
       for (const HostState& host : survey.hosts) {
         if (host.names.contains(node.link.host)) add_due({&host, node.name}, &node);
       }
+      if (node.role == Role::kCoordinator && !is_reached(node)) plan_.short_groups.insert(node.group);
     }
     for (const HostState& host : survey.hosts) {
       const auto is_here = [&](const std::string& gateway) { return host.names.contains(host_in(gateway)); };
       const bool is_listed = std::ranges::any_of(goal.gateways, is_here);
-      // One that nobody has listed still needs the keys.
-      if (is_listed || runs({&host})) add_due({&host}, nullptr);
-      if (!is_listed && runs({&host}))
+      // One that nobody has listed still needs the keys, unless its host has left the cluster.
+      const bool is_forgotten = !is_listed && runs({&host}) && has(host, [](const Due&) { return true; });
+      if (is_listed || is_forgotten) add_due({&host}, nullptr);
+      if (is_forgotten)
         plan_.warnings.push_back(host.destination + " runs a gateway, so add it to " + kGatewaysFile);
     }
   }
@@ -137,6 +139,7 @@ class Planner {
     const NodeConfig& node = *due.node;
     if (!before.find(node.name)) return due.changes.push_back(kClusterFileName);
     std::ranges::copy(keys_awaiting_restart(before, config_, node.name), std::back_inserter(due.changes));
+    if (node.spare && has_other_coordinators(before)) due.changes.emplace_back("coordinators");
     if (node.spare || before.find(node.name)->own_group() != node.own_group()) return;
     if (coordinator_list(before, node.group) != coordinator_list(config_, node.group))
       due.splits_group = due.changes.emplace_back("coordinators");
@@ -148,6 +151,14 @@ class Planner {
     const bool has_new_lanes = was.settings.hub_lanes != 0 && was.settings.hub_lanes != is.settings.hub_lanes;
     if (has_new_cut || has_new_lanes) due.splits_group = "cut";
     if (was.model != is.model) due.splits_group = "model";
+  }
+
+  // A running node takes up a new group, but keeps the coordinators of those that it knows.
+  bool has_other_coordinators(const ClusterConfig& before) const {
+    return std::ranges::any_of(config_.groups(), [&](GroupId group) {
+      return !before.coordinators(group).empty() &&
+             coordinator_list(before, group) != coordinator_list(config_, group);
+    });
   }
 
   void compare_gateway(const ClusterConfig& before, Due& due) const {
@@ -170,6 +181,8 @@ class Planner {
     return std::ranges::any_of(due_, [&](const Due& due) { return due.unit.host == &host && matches(due); });
   }
 
+  bool is_reached(const NodeConfig& node) const { return std::ranges::count(due_, &node, &Due::node) > 0; }
+
   Units units_that(const auto& matches) const {
     Units units;
     for (const Due& due : due_) {
@@ -178,17 +191,18 @@ class Planner {
     return units;
   }
 
-  // Nodes on a host that the cluster file does not give them.
+  // Nodes on a host that the cluster file does not give them, and gateways on a host that has left.
   Units find_strays() const {
     Units strays;
     for (const HostState& host : survey_.hosts) {
       for (const auto& [service, state] : host.units) {
+        if (service == kGatewayUnit && survey_.missed.empty() && files_needed_on(host).empty())
+          strays.push_back({&host});
         if (!service.starts_with(kNodeUnitPrefix)) continue;
         const Unit unit{&host, service.substr(kNodeUnitPrefix.size())};
         // A host that was not reached may be this one under another name.
         const NodeConfig* listed = config_.find(unit.node);
-        const bool is_in_doubt =
-            listed && units_that([&](const Due& it) { return it.node == listed; }).empty();
+        const bool is_in_doubt = listed && !is_reached(*listed);
         if (!is_in_doubt && std::ranges::count(due_, unit, &Due::unit) == 0) strays.push_back(unit);
       }
     }
@@ -271,7 +285,7 @@ class Planner {
     for (const Due& due : due_) {
       if (due.node || due.goes_back != going_back) continue;
       if (due.restarts() || !due.runs) add(Kind::kStart, {due.unit}, why(due));
-      if (!going_back && knows_every_host()) add(Kind::kAwait, {due.unit});
+      if (!going_back) add(Kind::kAwait, {due.unit});
     }
   }
 
@@ -324,11 +338,8 @@ class Planner {
     }
   }
 
-  // A coordinator is not up while one of its peers is away.
   Plan with_last_steps() {
-    add(Kind::kAwait, units_that([this](const Due& due) {
-          return knows_every_host() ? due.node != nullptr : due.has_role(Role::kWorker);
-        }));
+    add(Kind::kAwait, units_that([](const Due& due) { return due.node != nullptr; }));
     const std::map<std::string, ModelCopy> wanted = wanted_models(goal_, survey_);
     for (const GroupId group : config_.groups()) {
       const auto model = wanted.find(config_.model_of(group));
@@ -383,8 +394,10 @@ std::string describe_step(const Step& step) {
   const bool is_restart = step.kind == Kind::kStart && !step.why.empty();
   std::vector<std::string> names;
   names.reserve(step.units.size());
-  for (const Unit& unit : step.units)
-    names.push_back(unit.name() + (step.kind == Kind::kDisable ? " on " + unit.host->destination : ""));
+  for (const Unit& unit : step.units) {
+    const bool needs_host = step.kind == Kind::kDisable && !unit.node.empty();
+    names.push_back(unit.name() + (needs_host ? " on " + unit.host->destination : ""));
+  }
   return fmt::format("{} {}{}", is_restart ? "Restart" : kVerbs.at(static_cast<size_t>(step.kind)),
                      fmt::join(names, ", "), step.why.empty() ? "" : " (" + step.why + ")");
 }

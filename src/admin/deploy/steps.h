@@ -57,6 +57,7 @@ struct Wishes {
 struct Plan {
   std::vector<Step> steps;
   std::vector<std::string> warnings;
+  std::set<GroupId> short_groups;  // those of which a coordinator's host is not reached
 
   // Something that runs.
   bool interrupts() const;

@@ -1,10 +1,10 @@
 #include "admin/deploy/survey.h"
 
-#include <filesystem>
 #include <sstream>
 
 #include <fmt/format.h>
 
+#include "admin/deploy/our_hosts.h"
 #include "admin/deployment.h"
 #include "base/parallel.h"
 #include "plan/offers.h"
@@ -41,19 +41,6 @@ std::vector<Result<HostState>> ask(const std::vector<std::string>& destinations,
 void add_host(HostState state, Survey& survey) {
   const auto same = std::ranges::find(survey.hosts, state.machine, &HostState::machine);
   same == survey.hosts.end() ? survey.hosts.push_back(std::move(state)) : same->names.merge(state.names);
-}
-
-std::vector<const FolderState*> folders_of(const HostState& host) {
-  std::vector<const FolderState*> folders{&host.folder};
-  for (const auto& [name, unit] : host.units) folders.push_back(&unit.started_with);
-  return folders;
-}
-
-// Enough of its hash to tell it from another cluster's.
-std::string secret_in(const FolderState& folder) {
-  if (!folder.config) return "";
-  const auto found = folder.hashes.find(std::filesystem::path(folder.config->secret_file).filename());
-  return found == folder.hashes.end() ? "" : found->second.substr(0, 16);
 }
 
 }  // namespace
@@ -116,31 +103,12 @@ Survey survey_hosts(const Goal& goal, const std::set<std::string>& skipped, cons
   return survey;
 }
 
-void note_former_hosts(const Goal& goal, const Survey& survey, FormerHosts& former) {
-  for (const HostState& host : survey.hosts) {
-    for (const FolderState* folder : folders_of(host)) {
-      const std::string secret = secret_in(*folder);
-      if (secret.empty()) continue;
-      for (const NodeConfig& node : folder->config->nodes) former[node.link.host].secrets.insert(secret);
-    }
-  }
-  for (const NodeConfig& node : goal.config.nodes) former.erase(node.link.host);
-  for (const std::string& gateway : goal.gateways) former.erase(host_in(gateway));
-}
-
-std::set<std::string> add_former_hosts(const Goal& goal, const FormerHosts& former,
+std::set<std::string> add_former_hosts(const Goal& goal, const FormerHosts& former, const OurHosts& ours,
                                        const std::set<std::string>& skipped, const Ssh& ssh, Survey& survey) {
   std::vector<std::string> destinations;
-  std::set<std::string> our_secrets;
   for (const auto& [name, host] : former) {
-    our_secrets.insert(host.secrets.begin(), host.secrets.end());
     if (!host.is_given_up && !skipped.contains(name)) destinations.push_back(name);
   }
-  for (const HostState& host : survey.hosts) {
-    for (const FolderState* folder : folders_of(host)) our_secrets.insert(secret_in(*folder));
-  }
-  our_secrets.erase("");
-  const auto is_ours = [&](const FolderState* folder) { return our_secrets.contains(secret_in(*folder)); };
   std::set<std::string> answered;
   for (size_t i = 0; Result<HostState> & state : ask(destinations, goal, ssh)) {
     const std::string& name = destinations[i++];
@@ -152,8 +120,7 @@ std::set<std::string> add_former_hosts(const Goal& goal, const FormerHosts& form
       continue;
     }
     answered.insert(name);
-    // With another secret, it has gone to another cluster.
-    if (std::ranges::any_of(folders_of(*state), is_ours)) add_host(std::move(*state), survey);
+    if (ours.has(*state)) add_host(std::move(*state), survey);
   }
   return answered;
 }

@@ -14,6 +14,8 @@
 
 namespace moehub::deploy {
 
+class OurHosts;
+
 constexpr const char* kGatewayUnit = "moehub-gateway";
 constexpr std::string_view kNodeUnitPrefix = "moehub@";
 
@@ -52,10 +54,8 @@ struct Survey {
 Result<HostState> parse_host_state(const std::string& said);
 
 Survey survey_hosts(const Goal& goal, const std::set<std::string>& skipped, const Ssh& ssh);
-// Adds those that a cluster file on the hosts still lists, and drops those that the goal has.
-void note_former_hosts(const Goal& goal, const Survey& survey, FormerHosts& former);
-// Asks them, and adds those that are still this cluster's to `survey`. Returns all that answered.
-std::set<std::string> add_former_hosts(const Goal& goal, const FormerHosts& former,
+// Asks the former hosts, and adds those that are still this cluster's to `survey`. Returns all that answered.
+std::set<std::string> add_former_hosts(const Goal& goal, const FormerHosts& former, const OurHosts& ours,
                                        const std::set<std::string>& skipped, const Ssh& ssh, Survey& survey);
 
 }  // namespace moehub::deploy

@@ -222,6 +222,28 @@ def test_a_deploy_goes_on_after_a_missed_host_a_kill_and_a_node_that_does_not_st
         assert machines.new_events() == ["start w0", *in_turn("w1")]
 
 
+@needs_machines
+def test_a_queued_restart_ends_the_deploy_and_its_drain_and_a_skip_hides_no_failure(package, tmp_path):
+    with installed(package, tmp_path, 4, hosts=4, place="/srv/moehub/model") as (operator, machines):
+        first, second, third, last = machines
+        second.run("cat", "/srv/moehub/model/manifest.json", user="moehub-ops")
+        operator.moehub("plan", "--write", "--set", "w2.threads=2")
+        last.path("/run/units/jobs").write_text("7 moehub-clock.service start running\n")
+        with last.stalling("w2"):
+            stalled = operator.moehub("deploy", "--yes", "--wait", 15, check=False)
+        assert stalled.returncode == 1 and last.address in stalled.stderr
+        assert "moehub-clock" in stalled.stdout and "moehub-clock" in stalled.stderr
+        wait_until(lambda: {it["state"] for it in operator.status()["nodes"]} == {"up"}, "w2 to be put back")
+
+        operator.deploy("--yes", "--skip", third.address)
+        operator.moehub("plan", "--write", "--set", "c1.data_dir=/srv/not-mounted/c1")
+        failed = operator.deploy("--yes", "--all-at-once", "--skip", last.address, check=False)
+        assert "c1 does not stay up" in failed.stderr
+        operator.moehub("plan", "--write", "--set", "c1.data_dir=/var/tmp/c1")
+        assert "would not see /var/tmp/c1" in operator.deploy("--yes", check=False).stdout
+        assert operator.ask(first) == 200
+
+
 def import_another_model(operator, folder):
     checkpoint = write_checkpoint(folder / "other-checkpoint", "granitemoe")
     moehub("import", checkpoint, "--out", folder / "other")
@@ -465,6 +487,29 @@ def test_a_removed_host_is_remembered_until_it_answers_or_is_given_up(folder):
     former.write_text("#" + former.read_text())
     for _ in range(2):
         assert "five" not in run_in(folder, "deploy", "--yes").stdout
+
+
+def test_a_machine_of_another_cluster_is_refused_and_leads_to_none_of_its_hosts(folder):
+    ours = {name: (folder / name).read_text() for name in ("cluster.toml", "secret")}
+    theirs = re.sub('"(one|two|three):', r'"their-\1:', ours["cluster.toml"])
+    (folder / "cluster.toml").write_text(theirs)
+    (folder / "secret").write_text(ours["secret"].strip()[::-1] + "\n")
+    pretend(folder, **{"2001:db8::4": "w2", "their-one": "c0"})
+    for name, text in ours.items():
+        (folder / name).write_text(text)
+    pretend(folder, one="c0")
+    refused = run_in(folder, "deploy", "--yes")
+    assert "systemctl disable --now moehub@w2" in refused.stderr and "their-" not in refused.stdout
+    files = run_in(folder, "deploy", "--files-only").stdout
+    assert "NOT UPDATED: 2001:db8::4" in files and "NOT UPDATED: one" not in files
+
+
+def test_a_login_that_a_busy_sshd_drops_is_tried_again(folder):
+    pretend(folder, two="")
+    drop = "mkdir $1.tried 2> /dev/null && echo kex_exchange_identification: closed >&2 && exit 255"
+    (folder / "ssh").write_text((folder / "ssh").read_text().replace("cat > /dev/null", drop))
+    said = run_in(folder, "deploy", "--dry-run").stdout
+    assert "NOT UPDATED: one" in said and "NOT UPDATED: two" not in said
 
 
 def test_the_advice_of_preflight_names_the_operators_file(folder):

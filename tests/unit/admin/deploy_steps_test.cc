@@ -4,9 +4,11 @@
 
 #include <gtest/gtest.h>
 
+#include "admin/deploy/our_hosts.h"
 #include "admin/deploy/steps.h"
 #include "admin/deployment.h"
 #include "model/presets.h"
+#include "node/link_setup.h"
 
 namespace moehub::deploy {
 namespace {
@@ -16,13 +18,15 @@ using Kind = Step::Kind;
 const std::string kLast = "0.14.0";
 const std::string kThis = "0.15.0";
 
-Goal goal_for(uint32_t groups) {
+Goal goal_for(uint32_t groups, const std::string& prefix = "") {
   Deployment deployment{
       .model = "/model", .machine_memory = uint64_t{4} << 30, .groups = groups, .spares = 1};
-  for (uint32_t i = 0; i < 4 * groups + 1; ++i) deployment.hosts.push_back({"host" + std::to_string(i)});
+  for (uint32_t i = 0; i < 4 * groups + 1; ++i)
+    deployment.hosts.push_back({prefix + "host" + std::to_string(i)});
   const std::string text = format_cluster_config(design_deployment(deployment, *find_preset("tiny")).value());
-  Goal goal{.config = parse_cluster_config(text, kClusterFileOnHosts).value(), .gateways = {"host0", "door"}};
-  for (const std::string& name : goal.secrets()) goal.files[name] = name;
+  Goal goal{.config = parse_cluster_config(text, kClusterFileOnHosts).value(),
+            .gateways = {prefix + "host0", prefix + "door"}};
+  for (const std::string& name : goal.secrets()) goal.files[name] = prefix + name;
   goal.files[kClusterFileName] = text;
   goal.package = {.version = kLast, .program_hash = kLast};
   goal.models["/model"].copy = goal.models["/other"].copy = {.fingerprint = 1};
@@ -40,7 +44,10 @@ class World {
   // False if it has been cut short, after so many actions on hosts.
   bool deploy(const Wishes& wishes, size_t actions = SIZE_MAX) {
     const Survey before = survey;
-    const Plan plan = plan_steps(goal_, before, wishes).value();
+    return follow(plan_steps(goal_, before, wishes).value(), actions);
+  }
+
+  bool follow(const Plan& plan, size_t actions) {
     for (const Step& step : plan.steps) {
       for (const HostUpdate& update : step.updates) {
         if (actions-- == 0) return false;
@@ -136,6 +143,155 @@ TEST(DeploySteps, HoweverItIsCutShortEachNodeRestartsOnceAndInASafeOrder) {
   }
 }
 
+// An operator edits and deploys, while machines die, return, and come over from another cluster that serves.
+class History {
+ public:
+  explicit History(uint32_t seed) : random_(seed) {
+    world_.deploy({});
+    const Goal theirs = goal_for(1, "their-");
+    their_file_ = sha256_of(theirs.files.at(kClusterFileName));
+    World other(theirs);
+    other.deploy({});
+    for (const HostState& host : other.survey.hosts) {
+      world_.survey.hosts.push_back(host);
+      theirs_.insert(host.destination);
+    }
+    for (const char* name : {"new0", "new1", "new2"}) world_.survey.hosts.push_back({name, {name}});
+    world_.before_action = std::bind_front(&History::check_action, this);
+  }
+
+  void run() {
+    for (int turn = 0; turn < 12; ++turn) {
+      let_something_happen();
+      if (random_() % 2 == 0) deploy({.all_at_once = random_() % 3 == 0}, random_() % 40);
+    }
+    dead_.clear();
+    while (!deploy({.all_at_once = true}, SIZE_MAX)) ASSERT_LT(++refusals_, 20);
+    for (const HostState& host : world_.survey.hosts) check_end(host);
+    for (const NodeConfig& node : goal_.config.nodes) EXPECT_EQ(world_.version_of(node), kLast) << node.name;
+  }
+
+ private:
+  bool is_listed(const std::string& host) const {
+    return std::ranges::count(goal_.gateways, host) > 0 ||
+           std::ranges::any_of(goal_.config.nodes, [&](const auto& node) { return node.link.host == host; });
+  }
+
+  void let_something_happen() {
+    std::vector<NodeConfig>& nodes = goal_.config.nodes;
+    const std::string host = world_.survey.hosts[random_() % world_.survey.hosts.size()].destination;
+    NodeConfig& node = nodes[random_() % nodes.size()];
+    switch (random_() % 8) {
+      case 0:
+        dead_.insert(host);
+        break;
+      case 1:
+        dead_.clear();
+        break;
+      case 2:
+        for (const std::string& name : goal_.secrets()) goal_.files[name] += "+";
+        break;
+      case 3:
+        if (node.role == Role::kCoordinator) node.name += "x";
+        break;
+      case 4:
+        if (node.link.host != "host0" && std::ranges::count(goal_.gateways, node.link.host) == 0)
+          goal_.gateways = {"host0", "door", node.link.host};
+        break;
+      default:
+        // One coordinator at most moves, as the manual asks.
+        if (is_listed(host) || (node.role == Role::kCoordinator && std::exchange(has_moved_one_, true)))
+          break;
+        if (node.link.host != "host0") std::erase(goal_.gateways, node.link.host);
+        node.link.host = host;
+    }
+    goal_.files[kClusterFileName] = format_cluster_config(goal_.config);
+  }
+
+  // As the command does, but for ssh. False unless it came to its end.
+  bool deploy(const Wishes& wishes, size_t actions) {
+    wishes_ = wishes;
+    Survey survey;
+    for (const HostState& host : world_.survey.hosts) {
+      if (!is_listed(host.destination)) continue;
+      dead_.contains(host.destination) ? void(survey.missed[host.destination]) : survey.hosts.push_back(host);
+    }
+    const OurHosts ours(goal_, survey, former_);
+    const auto strangers = ours.take_out_strangers(survey);
+    for (const auto& [name, why] : strangers) {
+      EXPECT_TRUE(theirs_.contains(name)) << name << " is taken for another cluster's";
+      world_.host(name).units.clear();
+    }
+    if (!strangers.empty()) return false;
+    ours.note_former_hosts(survey, former_);
+    for (const auto& [name, secrets] : former_) {
+      if (!dead_.contains(name) && ours.has(world_.host(name))) survey.hosts.push_back(world_.host(name));
+    }
+    const Result<Plan> plan = plan_steps(goal_, survey, wishes);
+    if (!plan) return false;
+    for (const Step& step : plan->steps) {
+      for (const HostUpdate& update : step.updates) check_update(update);
+    }
+    return world_.follow(*plan, actions);
+  }
+
+  bool serves_them(const HostState& host) const {
+    return !host.units.empty() && host.folder.hashes.at(kClusterFileName) == their_file_;
+  }
+
+  void check_update(const HostUpdate& update) const {
+    const std::string& host = update.host->destination;
+    EXPECT_FALSE(serves_them(*update.host)) << host;
+    EXPECT_TRUE(is_listed(host) || update.files.empty()) << host << " is sent " << update.files.front();
+  }
+
+  void check_action(Kind kind, const Unit& unit) {
+    EXPECT_FALSE(serves_them(*unit.host)) << unit.name();
+    const NodeConfig* node = goal_.config.find(unit.node);
+    if (node == nullptr) return;
+    const bool is_running = !dead_.contains(node->link.host) && !world_.version_of(*node).empty();
+    EXPECT_FALSE(kind == Kind::kDrain && is_running) << "the drain falls on the new " << node->name;
+    if (node->link.host != unit.host->destination || wishes_.all_at_once) return;
+    EXPECT_FALSE(is_running && (kind == Kind::kHalt || kind == Kind::kStart || kind == Kind::kDisable))
+        << node->name << " stops without a drain";
+  }
+
+  void check_end(const HostState& host) const {
+    SCOPED_TRACE(host.destination);
+    if (serves_them(host)) return;
+    const bool runs_a_node = std::ranges::any_of(
+        host.units, [](const auto& unit) { return unit.first.starts_with(kNodeUnitPrefix); });
+    EXPECT_TRUE(is_listed(host.destination) || !runs_a_node);
+    if (former_.contains(host.destination)) {
+      EXPECT_TRUE(host.units.empty());
+    }
+    for (const auto& [service, unit] : host.units) {
+      if (service == kGatewayUnit) continue;
+      EXPECT_EQ(coordinator_list(unit.started_with.config.value(), 0), coordinator_list(goal_.config, 0))
+          << service;
+      EXPECT_EQ(unit.started_with.hashes.at("secret"), sha256_of(goal_.files.at("secret"))) << service;
+    }
+  }
+
+  std::mt19937 random_;
+  Goal goal_ = goal_for(1);
+  World world_{goal_};
+  FormerHosts former_;
+  Wishes wishes_;
+  std::set<std::string> theirs_;  // at first
+  std::string their_file_;
+  std::set<std::string> dead_;
+  bool has_moved_one_ = false;
+  int refusals_ = 0;
+};
+
+TEST(DeploySteps, AfterAnyHistoryItReachesItsGoalAndHasTouchedOnlyItsOwnHosts) {
+  for (uint32_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History(seed).run();
+  }
+}
+
 // Hosts have anything at the new path: nothing, a retired model, a damaged folder, or some of the weights.
 TEST(DeploySteps, AChangeOfModelIsPlannedExactlyIfItsNodesCanOnlyRunTheWantedOne) {
   const std::set<std::string> weights{"a", "b", "c"};
@@ -216,6 +372,19 @@ TEST_F(DeployedCluster, AWorkerThatMovesIsDrainedAndStoppedBeforeItStartsAgain) 
   EXPECT_TRUE(text.starts_with("Drain w2\n")) << text;
   EXPECT_LT(text.find("Stop and disable w2 on host3"), text.find("host3: remove")) << text;
   EXPECT_TRUE(text.ends_with("Start w2\nRestart the gateway on door (secret)\n")) << text;
+}
+
+TEST_F(DeployedCluster, WithASkippedHostItStillWaitsForAllTheOthers) {
+  for (const char* skipped : {"host3", "host1"}) {
+    Survey survey = world_.survey;
+    std::erase_if(survey.hosts, [&](const HostState& host) { return host.destination == skipped; });
+    const Plan plan = plan_steps(goal_, survey, {.has_skipped_hosts = true}).value();
+    std::string text;
+    for (const Step& step : plan.steps) text += describe_step(step) + "\n";
+    for (const char* awaited : {"c0", "c2", "w1", "the gateway on door"})
+      EXPECT_NE(text.find(awaited), std::string::npos) << text;
+    EXPECT_EQ(plan.short_groups.size(), skipped == std::string("host1"));
+  }
 }
 
 TEST_F(DeployedCluster, AReleaseBeforeTheLastDoesNotRoll) {
