@@ -8,9 +8,10 @@ Rank 2, fixed.
 
 **Cause.** Nothing deleted the files of a part that had moved away.
 
-**Fix.** A worker whose disk is short deletes just enough files of parts that it does not hold, and only those that another node has.
+**Fix.** A worker whose disk is short deletes the files of parts that it does not hold, and only those that another node has.
 It first moves them out of the folder, and only then asks. Otherwise two nodes could each delete a file because the other has it, or a node that shares the folder could vouch for the very file.
 What is not deleted is put back, also by the next process after a kill. A peer vouches by size alone, so its copy may be damaged, and the model must then be copied in again.
+A first version deleted just enough, and forgot that files take whole blocks, so the fetch still failed. It would also have left each disk at the edge of its reserve.
 Deleting at each move was rejected, since those files make a move back quick and spread the sources.
 
 **Tests.** `test_files_of_other_parts_give_way_on_a_full_disk_unless_no_other_node_has_them` and `FetchingFromTwo.DeletesNothingIfThatWouldNotMakeRoom`.

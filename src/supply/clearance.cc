@@ -17,9 +17,10 @@ Clearance::Clearance(FetchContext& context, const std::vector<Neighbour>& neighb
 void Clearance::on_message(const Envelope& envelope) {
   envelope.handle<TheseFiles>([&](const TheseFiles& answer) {
     if (answer.number != question_.number || !canvass_.note_answer(envelope.from.node())) return;
+    // All of them, since just enough would leave a coordinator on this disk at the edge of its reserve.
     for (const std::string& name : answer.names) {
       const auto file = shortage_.set_aside.extract(name);
-      if (!file || shortage_.bytes == 0) continue;
+      if (!file) continue;
       shortage_.bytes -= std::min(shortage_.bytes, file.mapped());
       held_elsewhere_.push_back(name);
     }

@@ -19,6 +19,9 @@ namespace {
 namespace fs = std::filesystem;
 using ByteRanges = std::vector<ByteRange>;
 
+// The rest of its last block, and one for the file system's own notes.
+constexpr uint64_t kOverheadOfAFile = 8192;
+
 FileRecord record_of(const OfferedFile& file) { return {file.bytes, file.checksum}; }
 ByteView bytes_of(const std::string& text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
@@ -90,8 +93,10 @@ Result<> Depot::check_may_replace(const std::string& name, const FileRecord& rec
 
 uint64_t Depot::bytes_to_take(const std::vector<OfferedFile>& files) const {
   uint64_t bytes = 0;
-  for (const OfferedFile& file : files)
-    bytes += file.bytes - std::min(file.bytes, allocated_bytes(drafts_ / file.name));
+  for (const OfferedFile& file : files) {
+    const uint64_t taken = allocated_bytes(drafts_ / file.name);
+    if (taken < file.bytes) bytes += file.bytes - taken + kOverheadOfAFile;
+  }
   return bytes;
 }
 

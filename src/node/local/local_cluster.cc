@@ -148,14 +148,19 @@ Result<> check_has_every_file(const fs::path& folder) {
   });
 }
 
+Result<> check_served_models(const LocalCluster& cluster) {
+  for (const Offer& offer : offers_of(cluster.config)) {
+    if (offer.use == Offer::Use::kOnlyRead || cluster.models.at(offer.folder).weightless) continue;
+    if (Result<> whole = check_has_every_file(cluster.dir / offer.folder); !whole) return whole;
+  }
+  return {};
+}
+
 Result<> open_models(LocalCluster& cluster) {
   for (const Offer& offer : offers_of(cluster.config)) {
     if (cluster.models.contains(offer.folder)) continue;
     const Result<ModelFolder> model = open_model(cluster.dir / offer.folder);
     if (!model) return tl::unexpected(model.error());
-    if (offer.use != Offer::Use::kOnlyRead && !model->weightless) {
-      if (Result<> whole = check_has_every_file(cluster.dir / offer.folder); !whole) return whole;
-    }
     cluster.models[offer.folder] = *model;
   }
   cluster.model = cluster.models.at(cluster.config.model);
@@ -457,6 +462,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
         cluster.config = std::move(checked);
         return open_models(cluster);
       })
+      .and_then([&] { return check_served_models(cluster); })
       .and_then([&] { return write_cluster_config(cluster.config, cluster.cluster_file()); })
       .and_then([&] { return note_location(cluster.dir); })
       .map([&] { return std::move(cluster); });
