@@ -274,12 +274,19 @@ def test_files_of_other_parts_give_way_on_a_full_disk_unless_no_other_node_has_t
 
 def test_a_stream_that_waits_for_a_part_does_not_hold_its_fetch_back(start_cluster, tmp_path):
     """At the pace that spares streams, this fetch would take ten minutes."""
-    cluster = start_cluster(preset="fernhollow", coordinators=1, workers=1, layout="spans", rtt_ms=300)
+    cluster = start_cluster(
+        preset="fernhollow",
+        coordinators=1,
+        workers=1,
+        layout="spans",
+        rtt_ms=300,
+        set=["spans=2", "stall_timeout_s=900"],
+    )
     answer = cluster.coordinators[0].stream(completion(1, max_tokens=3000)).read(1)
     worker = cluster.node("w0")
     use_folder(cluster, worker, tmp_path / "model")
     worker.restart()
-    wait_until(lambda: "loaded part" in log_of(cluster, "w0"), "w0 to load")
+    wait_until(lambda: "(2 of 2)" in log_of(cluster, "w0"), "w0 to load")
     assert answer.read(5).tokens[:5] == cluster.expected(completion(1, max_tokens=5))
 
 
