@@ -125,12 +125,17 @@ void take_names(std::vector<Submission>& choices, const std::vector<Submission>&
   }
 }
 
-// Requests with equal ids join. These two kinds must also have equal digests: a list is found choice by
-// choice, and an erasure follows a reference, of which the id has only the text.
-bool id_needs_digest(const Order& order, const json& body, const Recalled& recalled) {
+// Requests with equal ids join. So an id needs more if its list is found choice by choice, or if an erasure
+// follows a reference, of which it has only the text.
+std::optional<uint64_t> digest_of_what_ids_lack(const Order& order, const json& body,
+                                                const Recalled& recalled) {
+  const std::vector<Mention> mentions = recalled.empty() ? std::vector<Mention>() : mentions_in(body).value();
   const auto is_item = [](const Mention& mention) { return mention.part != Mention::Part::kEverything; };
-  return order.choices.size() > 1 ||
-         (!recalled.empty() && std::ranges::any_of(mentions_in(body).value(), is_item));
+  if (order.choices.size() == 1 && std::ranges::none_of(mentions, is_item)) return std::nullopt;
+  std::vector<StreamId> ids;
+  std::ranges::transform(order.choices, std::back_inserter(ids), &Submission::id);
+  std::ranges::transform(mentions, std::back_inserter(ids), &Mention::stream);
+  return digest_of_ids(ids, order.choices_per_prompt);
 }
 
 // Each choice saves its own copy.
@@ -334,7 +339,8 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   if (!order) return order;
   const KeyedAttempt& attempt =
       order->attempt.emplace(KeyedAttempt{name.is_null() ? "" : name.get<std::string>(), schemas_digest});
-  const bool is_named_by_digest = order->cannot_begin || id_needs_digest(*order, *body, recalled);
+  const std::optional<uint64_t> lacked =
+      order->cannot_begin ? std::nullopt : digest_of_what_ids_lack(*order, *body, recalled);
   for (size_t i = 0; i < order->choices.size(); ++i) {
     Submission& choice = order->choices[i];
     const uint64_t without_model = digest_of_choice(digest, i);
@@ -343,9 +349,12 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
                   .key_hash = hash_of_key(owner, key, i),
                   .unsalted_digest = digest_with_model(digest_of_choice(unsalted, i), attempt.model)};
     choice.unmarked.digest_without_model = precedent.needs_model_in_digest ? 0 : without_model;
-    if (!is_named_by_digest) continue;
+    if (!order->cannot_begin && !lacked) continue;
     choice.unmarked.ids.push_back(choice.id);
-    choice.id = name_by_digest(choice.id, choice.key.unsalted_digest);
+    // 0.14.0 named all of these by the whole body.
+    const StreamId by_body = name_by_digest(choice.id, choice.key.unsalted_digest);
+    if (lacked) choice.unmarked.ids.push_back(by_body);
+    choice.id = lacked ? name_by_digest(choice.id, digest_of_choice(*lacked, i)) : by_body;
   }
   return order;
 }

@@ -102,6 +102,10 @@ StreamId name_by_digest(const StreamId& id, uint64_t digest) {
   return {words[0], words[1]};
 }
 
+uint64_t digest_of_ids(const std::vector<StreamId>& ids, uint64_t choices_per_prompt) {
+  return hash_of_values(ids, choices_per_prompt)[0];
+}
+
 uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice) {
   return hash_of_values(owner, key, choice)[0];
 }

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include <nlohmann/json_fwd.hpp>
 
@@ -28,6 +29,7 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
 std::optional<nlohmann::json> respelt_for_naming(const nlohmann::json& body, Shape shape);
 
 StreamId name_by_digest(const StreamId& id, uint64_t digest);
+uint64_t digest_of_ids(const std::vector<StreamId>& ids, uint64_t choices_per_prompt);
 
 // Names the key's one stream and chooses its group, whatever the body.
 uint64_t hash_of_key(OwnerId owner, std::string_view key, uint64_t choice);

@@ -98,6 +98,24 @@ def test_the_order_within_an_example_is_only_spelling(groups):
     assert len({id_of(groups.coordinators[0], *requests_with(one)[1], "example") for one in schemas}) == 1
 
 
+def test_a_list_or_a_reference_joins_whatever_else_would(groups):
+    node = groups.coordinators[0]
+    item = {"type": "item_reference", "id": node.post(RESPONSES, INPUT).json()["output"][0]["id"]}
+    prompts = {"prompt": ["Once", "Twice"], "max_tokens": 4}
+    requests = [
+        (CHAT, TALK | {"n": 2}),
+        (COMPLETIONS, prompts),
+        (RESPONSES, INPUT | {"input": [item, *TALK["messages"]]}),
+    ]
+    for path, body in requests:
+        retries = [{}, {"user": "u"}, {"priority": 1}, {"service_tier": "flex"}, {"cache_salt": "s"}]
+        assert len({id_of(node, path, body | more, f"alike{path}") for more in retries}) == 1
+    assert post(node, CHAT, TALK | {"n": 3}, f"alike{CHAT}").status == 409
+    assert (
+        post(node, COMPLETIONS, prompts | {"prompt": ["Once", "Thrice"]}, f"alike{COMPLETIONS}").status == 409
+    )
+
+
 def test_a_follow_up_never_joins_one_of_another_source_with_the_same_text(groups):
     node = groups.coordinators[0]
     sources = [node.post(RESPONSES, INPUT | {"seed": 3, "ignore_eos": True}).json() for _ in range(2)]
