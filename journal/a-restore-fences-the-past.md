@@ -34,7 +34,7 @@ The refusal is now the usual outcome for a fresh backup. So `--dry-run` gives it
 ## What it costs
 
 - With `--accept-undone-erasures`, a cancel that is on no disk is undone even if a log has it. The stream goes on when it is
-  read, until its deadline. Before, whole logs kept it.
+  read, until its deadline. Before, whole logs kept it. Since 0.15.0 [a logged cancel stands again](bugs/logged-cancel-misses-surviving-coordinator.md).
 - A restore no longer demands logs, so it cannot notice a missing revocation. The keys file records each one, and the manual's
   block pushes it. That alone [was an unsafe default](bugs/restore-undoes-a-revocation-unasked.md), so a cluster with keys needs
   `--accept-undone-revocations` for every restore.

@@ -82,6 +82,7 @@ again. Nothing else deletes a row.
 | 17 | The owner | The group's time until which its [rate](../docs/operating/keys.md#limits) is paid, and how far off that was when it was saved |
 | 34 | Empty, or the owner and `unsaved`, `joined` or `forgotten` | [The id under which a keyed request was to be sent](replication-without-a-leader.md#idempotency-keys) |
 | 35, a part | Empty | A keyed list, by its first choice's id, until the time in the serial. Version 0 says that it has begun, and has its model. Version 1 has a time at which every choice was saved |
+| 40, a part | Empty | [A cancel from a log](bugs/logged-cancel-misses-surviving-coordinator.md), until its stream has expired: when it was created, its length and when it ended |
 
 An owner and an era are 8 bytes each, little-endian. The counters are requests, and prompt, completion, refused and cached tokens. A new one is
 appended to `UsageCounter`, and reads as 0 in older rows.
@@ -99,10 +100,10 @@ A charge has these counts. Zeros at the end are left out.
 | 15 | The **saved tokens,** which count whatever the ending is |
 | 27 | 1 if a list without a verdict was refused |
 | 28 | 1 if it ended with no token |
-| 16 to 26, 29 to 64 | Notes of releases up to 0.13.1, which are ignored |
+| 16 to 26, 29 on | [Notes, and the rungs of a list's verdict](unsaved-tokens.md#the-row) |
 
 **Charging.** Each member writes a stream's charge in the commit that ends or drops its record. So the charge is on every
-disk that had the record. Without an ending, a member charges the length of its own copy, and the longest stands. Every
+disk that had the record. Without an ending, a member charges the length of its own copy, and since 0.15.0 [notes](unsaved-tokens.md) cut the longest to what was saved. Every
 delivered token was on a majority, so any majority's rows include it. An ending's row replaces those, but keeps their saved tokens.
 The row of an ending that was voted on is saved on a majority before any client is told of that ending.
 
@@ -125,7 +126,7 @@ that the member can have let that seat make has expired. While a seat is not rea
 version when it is made, and its serial is no lower, so that clocks which were all ahead lose no later usage.
 
 **Lists.** A choice that may yet be refused is left out of readings until a part with its id has a verdict, or its time is up.
-The node that took the request sends the verdict, and its client nothing until that is saved.
+The node that took the request sends the verdict, and its client nothing until that is saved. Since 0.15.0 [a majority decides it](bugs/list-is-refused-and-then-charged.md).
 
 **Eras.** A record notes the group's era when it is made, and the vote between attempts chooses one attempt's. The first is taken from the members' boot ids, and each restore begins another,
 named by its time. So what a group counts after a restore, or after losing every disk, shares no total with any backup, and backups

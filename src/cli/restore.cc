@@ -191,9 +191,9 @@ CommandAction declare(CLI::App& app) {
                    "Restore usage, keys and erasures, but no stream of the backup");
   // Off, since erased text can come back. Turn it on if the streams matter more than that. See
   // journal/a-restore-fences-the-past.md.
-  app.add_flag("--accept-undone-erasures", arguments->accept_undone_erasures,
-               "Restore the backup's streams, though that undoes later cancels, and erasures that no disk or "
-               "log has")
+  app.add_flag(
+         "--accept-undone-erasures", arguments->accept_undone_erasures,
+         "Restore the backup's streams, though that undoes cancels and erasures that no disk or log has")
       ->excludes(without_streams);
   // Off, since nothing shows whether a keys file is the latest. Turn it on once you know that it is. See
   // journal/a-restore-fences-the-past.md.

@@ -27,6 +27,7 @@ enum class RowKind : uint8_t {
   kKeyPlacement = 33,  // where Idempotency-Keys have been sent
   kAttempt = 34,       // under which id a request with such a key was to be sent
   kKeyedList = 35,     // whether a list with such a key has begun all its choices
+  kLoggedCancel = 40,  // that only a log knew of, until a restore
   kDeletion = 48,      // a DELETE's bar on follow-ups, and its verdict
   kCopied = 49,        // that another group may hold a follow-up of a stream
 };

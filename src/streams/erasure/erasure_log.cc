@@ -21,7 +21,7 @@ std::atomic<ClusterMark> own_mark = 0;
 
 // A restore needs these lines. So only the level `off` leaves them out, and no other line pushes them out of
 // a log that is held up. The mark comes last, and so also shows that a line is not torn.
-void log_for_a_restore(const std::string& message) {
+void log_for_a_restore(const std::string& message, size_t room = kQueuedLines) {
   spdlog::logger& usual = *spdlog::default_logger_raw();
   if (usual.level() == spdlog::level::off) return;
   const std::string line = fmt::format("{} cluster={:08x}", message, own_mark.load());
@@ -29,7 +29,7 @@ void log_for_a_restore(const std::string& message) {
   if (dynamic_cast<spdlog::async_logger*>(&usual) == nullptr)
     return spdlog::logger(usual.name(), sinks.begin(), sinks.end()).info(line);
   static const auto queue = std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1);
-  if (queue->queue_size() >= kQueuedLines) return;
+  if (queue->queue_size() >= room) return;
   std::make_shared<spdlog::async_logger>(usual.name(), sinks.begin(), sinks.end(), queue,
                                          spdlog::async_overflow_policy::overrun_oldest)
       ->info(line);
@@ -64,7 +64,10 @@ void log_erasure(const Erasure& erasure) {
 }
 
 void log_ledger_row(const LedgerRow& row) {
-  log_for_a_restore(fmt::format("ledger row={:02x}", fmt::join(tagged::encode(row), "")));
+  // Cancels come in crowds, and must leave room for erasures.
+  const bool is_of_a_stream = row.key.kind == RowKind::kLoggedCancel && row.key.serial != 0;
+  log_for_a_restore(fmt::format("ledger row={:02x}", fmt::join(tagged::encode(row), "")),
+                    is_of_a_stream ? kQueuedLines / 2 : kQueuedLines);
 }
 
 }  // namespace moehub

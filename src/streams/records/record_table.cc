@@ -74,6 +74,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   take(std::move(recovered.rows), std::move(recovered.ended));
   notes_.load(recovered.header && is_proved_by(store_.host_page(), recovered.header->standing));
   bars_.load();
+  logged_cancels_.load();
   copy_marks_.load();
   attempt_marks_.load();
   for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
@@ -95,6 +96,7 @@ Micros RecordTable::poll() {
   }
   let_released_go();
   old_retention_.poll();
+  apply_logged_cancels();
   const bool knew_time = time_.wall() != 0;
   time_.update();
   if (!knew_time && time_.wall() != 0) pledges_.on_time_known();
@@ -103,6 +105,17 @@ Micros RecordTable::poll() {
   attempt_marks_.poll(time_.wall());
   const Micros notes_at = notes_.poll();
   return std::min({expire_at_, notes_at, committer_.poll()});
+}
+
+void RecordTable::apply_logged_cancels() {
+  for (const StreamId& id : logged_cancels_.take_news()) {
+    Record* record = find(id);
+    if (record == nullptr || record->ended() || record->dropped ||
+        !logged_cancels_.apply_to(id, record->origin))
+      continue;
+    touch(*record, Rewrite::kAll);
+    observer_.on_record_changed(*record);
+  }
 }
 
 std::optional<uint64_t> RecordTable::lasting_digest_of(const StreamId& id) {
@@ -116,6 +129,7 @@ void RecordTable::absorb(RecordCopy copy) {
   if (!is_well_formed(copy.progress) || copy.origin.retention < 0) return;
   if (!make_way_for(copy)) return tally().charge(copy.id, copy.origin, copy.progress);
   pledges_.seal_if_pledged(copy);
+  if (copy.progress.ending == Finish::kNone) logged_cancels_.apply_to(copy.id, copy.origin);
   // What cannot be written would pile up in memory.
   merge(std::move(copy), /*takes_new=*/error().empty());
 }
@@ -274,6 +288,7 @@ bool RecordTable::expire() {
   if (time_.wall() == 0) return more;
   if (!more) expire_unfinished();
   pledges_.forget_lapsed();
+  logged_cancels_.forget_before(time_.wall());
   bars_.forget_lapsed(group_.time().witnessed_wall());
   copy_marks_.forget_before(group_.time().witnessed_wall() - (group_.last_expiry_wall() - group_.wall()));
   while (const auto misdated = next_misdated())

@@ -10,6 +10,7 @@
 #include "streams/ledger/note_keeper.h"
 #include "streams/records/attempt_marks.h"
 #include "streams/records/held_records.h"
+#include "streams/records/logged_cancels.h"
 #include "streams/store/recovery.h"
 #include "streams/upgrade/old_retention.h"
 
@@ -70,6 +71,7 @@ class RecordTable final : public HeldRecords {
   void read_disk();
   void on_recovered(Recovered recovered);
 
+  void apply_logged_cancels();
   std::optional<uint64_t> lasting_digest_of(const StreamId& id);
   bool make_way_for(const RecordCopy& copy);
   std::optional<Erasure> erasure_over(const StreamId& id, const EndedEntry& copy) const;
@@ -91,6 +93,7 @@ class RecordTable final : public HeldRecords {
   Bars bars_{ledger(), clock_};
   CopyMarks copy_marks_{ledger(), options_.max_clock_skew, options_.retention / 2};
   AttemptMarks attempt_marks_;
+  LoggedCancels logged_cancels_{ledger()};
   NoteKeeper notes_{group_, *this, clock_};
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then

@@ -160,6 +160,7 @@ void ReportExchange::review(Record& record) {
   const uint32_t saved_in_doubt = record.saved_in_doubt;
   if (const auto ending = tally(record, group_); ending && charger_.may_end(record, *ending)) {
     table_.end(record, *ending);
+    if (ending->reason == Finish::kCancelled) log_cancel(record, group_.wall());
     return announce(record);
   }
   if (record.saved_in_doubt > std::max(saved_in_doubt, record.progress.saved)) {

@@ -378,7 +378,10 @@ void Repair::advance_standing() {
   const bool has_waited = (awaited() & ~group_.absent()) == 0;
   if (unmerged == 0 || may_do_without_the_lost(read) || (has_waited && may_rest_on_proof(read))) {
     spdlog::info("stream records are current");
-    if (!group_.is_majority(read & group_.intact())) table_.copy_marks().doubt();
+    if (!group_.is_majority(read & group_.intact())) {
+      table_.copy_marks().doubt();
+      log_loss_of_most_disks(group_.wall());
+    }
     group_.become_current(read);
   } else if (!group_.settled() && has_waited) {
     MOEHUB_PROBE("records.settled_without_a_peer");

@@ -212,7 +212,7 @@ Result<> check_tenure(const fs::path& backup, const Logged& logged, StoppedMembe
 }
 
 Result<> merge_ledger(StoppedMember& source, const Logged& logged, StoppedMember& target) {
-  for (const LedgerRow& row : logged.rows) target.table().ledger().merge(row);
+  for (const LedgerRow& row : without_undone_cancels(logged.rows)) target.table().ledger().merge(row);
   // A backup that names no tenure counts as of the first.
   target.table().ledger().merge(row_of_tenure(1));
   restore_ledger(source.table(), target.table());

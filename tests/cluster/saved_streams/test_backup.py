@@ -279,22 +279,35 @@ def test_a_restore_keeps_a_delete_of_an_expired_stream(start_cluster, tmp_path):
     assert first.resume(stream.stream_id).status == 404
 
 
-@pytest.mark.parametrize("survivor", [False, True])
-def test_a_cancel_that_no_disk_has_cuts_no_token(group, survivor):
+def cancel_after_a_backup(group, survivor):
+    """Returns the stream's id and tokens."""
     first, _, last = group.cluster.coordinators
-    request = LONG | {"max_tokens": 3000}
-    stream = first.stream(request).read(3)
+    stream = first.stream(LONG | {"max_tokens": 3000}).read(3)
     stream.close()
     group.back_up()
     if survivor:
         last.kill()
     first.resume(stream.stream_id).read(100).close()
     assert first.cancel(stream.stream_id).status == 200
-    delivered = first.resume(stream.stream_id).read().tokens
-    for _ in range(2):
+    return stream.stream_id, first.resume(stream.stream_id).read().tokens
+
+
+@pytest.mark.parametrize("survivor", [False, True])
+def test_a_cancel_that_only_a_log_has_stands(group, survivor):
+    stream_id, delivered = cancel_after_a_backup(group, survivor)
+    group.lose_disks("c0", "c1", *([] if survivor else ["c2"]))
+    group.restore(logs=True)
+    again = group.cluster.coordinators[2].resume(stream_id).read()
+    assert again.error["code"] == "cancelled" and again.tokens == delivered
+
+
+@pytest.mark.parametrize("survivor", [False, True])
+def test_a_cancel_that_an_earlier_restore_undid_cuts_no_token(group, survivor):
+    stream_id, delivered = cancel_after_a_backup(group, survivor)
+    for logs in (False, True):
         group.lose_disks("c0", "c1", *([] if survivor else ["c2"]))
-        group.restore(logs=True)
-        again = last.resume(stream.stream_id).read(len(delivered) + 50)
+        group.restore(logs=logs)
+        again = group.cluster.coordinators[2].resume(stream_id).read(len(delivered) + 50)
         again.close()
         assert len(again.tokens) > len(delivered) and again.tokens[: len(delivered)] == delivered
         delivered = again.tokens

@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "streams/ledger/ledger_exchange.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restore_log.h"
 #include "unit/streams/restored_disk.h"
@@ -5,8 +8,8 @@
 namespace moehub {
 namespace {
 
-// A record can name the length at which it was cancelled and lack the tokens up to there. A restore by 0.13.1
-// left it so, from a log line.
+// A record can name the length at which it was cancelled and lack the tokens up to there. A restore leaves it
+// so, from a log line.
 class RestoredCancel : public GroupFixture {
  protected:
   static constexpr uint32_t kInBackup = 8;
@@ -158,6 +161,97 @@ TEST_F(CancelInALog, CutsNoTokenThatOnlyASurvivorHas) {
   network_.heal();
   restore_group({&a_, &b_});
   expect_to_go_on_from(kCancelledAt + 2);
+}
+
+// The last member is away while the others go on to a cancel, and then those two lose their disks.
+class CancelThatASurvivorMissed : public RestoredCancel {
+ protected:
+  CancelThatASurvivorMissed() { stored_cancel_.reset(); }
+
+  void cancel_without_the_last() {
+    c_.crash();
+    c_.start();
+    network_.isolate(c_.node);
+    drive(a_, kCancelledAt);
+    cancel(a_);
+    ASSERT_EQ(ending(a_), Finish::kCancelled);
+    logged_ = log_.read();
+  }
+
+  void heal_and_restore(std::initializer_list<SimMember*> lost) {
+    for (const auto& member : members_) member->crash();
+    network_.heal();
+    restore_group(lost);
+  }
+
+  CapturedLog log_;
+};
+
+TEST_F(CancelThatASurvivorMissed, StandsAtItsLength) {
+  cancel_without_the_last();
+  heal_and_restore({&a_, &b_});
+  expect_cancelled_at(kCancelledAt, c_);
+}
+
+TEST_F(CancelThatASurvivorMissed, StandsThoughTheRestoredFolderLacksTheStream) {
+  cancel_without_the_last();
+  std::erase_if(backup_, [](const auto& entry) { return id_in(entry.first) == kId; });
+  for (const auto& member : members_) member->crash();
+  network_.heal();
+  for (SimMember* member : {&a_, &b_}) member->disk.contents.clear();
+  restore(a_, backup_, logged_);
+  for (const auto& member : members_) member->start();
+  wait();
+  expect_cancelled_at(kCancelledAt, c_);
+}
+
+TEST_F(CancelThatASurvivorMissed, CutsNoTokenThatOnlyTheSurvivorHas) {
+  ASSERT_EQ(open(c_), std::nullopt);
+  network_.isolate(c_.node);
+  drive(c_, kCancelledAt + 2);
+  cancel_without_the_last();
+  heal_and_restore({&a_, &b_});
+  expect_cancelled_at(kCancelledAt + 2, b_);
+}
+
+TEST_F(CancelThatASurvivorMissed, CutsNoTokenThatWasDeliveredAfterARestoreWithoutIt) {
+  cancel_without_the_last();
+  logged_ = {};
+  heal_and_restore({&a_, &b_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kCancelledAt + 20);
+  ASSERT_EQ(saved(b_), kCancelledAt + 20);
+  logged_ = log_.read();
+  restore_group({&a_, &b_, &c_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kMaxTokens);
+  EXPECT_EQ(ending(b_), Finish::kLength);
+}
+
+// Expected to fail: no disk knows of the cancel, and only a restore reads the logs.
+TEST_F(CancelThatASurvivorMissed, ShouldStandWithoutARestore) {
+  cancel_without_the_last();
+  for (SimMember* member : {&a_, &b_}) member->crash();
+  network_.heal();
+  for (SimMember* member : {&a_, &b_}) wipe(*member);
+  wait();
+  ASSERT_EQ(open(c_), std::nullopt);
+  drive(c_, kMaxTokens);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved(c_), kCancelledAt), "saved");
+}
+
+TEST_F(CancelThatASurvivorMissed, LeavesTheLedgerOnceItsStreamHasExpired) {
+  cancel_without_the_last();
+  heal_and_restore({&a_, &b_});
+  const auto parts = [this] {
+    return std::ranges::distance(b_->ledger().rows().rows_from({RowKind::kLoggedCancel, "", 1}));
+  };
+  ASSERT_EQ(parts(), 1);
+  for (const auto& member : members_) member->crash();
+  wait(24 * 3600 * kSecond);
+  for (const auto& member : members_) member->start();
+  wait(10 * kSecond);
+  EXPECT_EQ(parts(), 0);
 }
 
 }  // namespace
