@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "plan/cluster_config.h"
+
 namespace moehub {
 
 // One group's word is enough, since gossip takes it to those that are away.
@@ -27,6 +29,17 @@ Result<> forget_groups(const std::vector<GroupId>& groups, const ClusterClient& 
     if (!saved) return saved;
   }
   return {};
+}
+
+Result<> check_next_numbers_are_free(const ClusterConfig& config, const ClusterClient& cluster) {
+  const Result<nlohmann::json> status = cluster.status();
+  if (!status) return {};
+  const GroupId last = status->at("groups").back().at("group");
+  if (last <= config.groups().back()) return {};
+  return fail(
+      fmt::format("the cluster has a group {0}, which this file lacks; give the file to every host, and if "
+                  "that group is lost for good, run `moehub group forget {0}`",
+                  last));
 }
 
 }  // namespace moehub

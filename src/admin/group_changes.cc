@@ -284,7 +284,8 @@ Result<> prepare_removal(const Groups& groups, Removal removal, const EditAttemp
         return check_each(groups, std::bind_front(bring_to_rest, removal, std::cref(attempt.cluster)));
       })
       .and_then([&] { return hand_over_usage(groups, attempt.edited.groups(), attempt.cluster); })
-      .and_then([&] { return forget_groups(groups, attempt.cluster); });
+      // They have no stream left to show.
+      .and_then([&] { return forget_groups(groups, attempt.cluster, /*accepts_undone_erasures=*/true); });
 }
 
 // The nodes that an earlier run with this design has added, if they are all still on standby.

@@ -27,13 +27,16 @@ void print_nodes(const std::vector<NodeConfig>& nodes) {
   for (const NodeConfig& node : nodes) fmt::print("{} {}\n", node.link.host, node.name);
 }
 
-Result<> add(GroupArguments& arguments) {
+Result<> add(GroupArguments& arguments, const ClusterClient& cluster) {
   const auto design = [&](const Settings& settings) {
     arguments.hosts.deployment.settings = settings;
     arguments.hosts.deployment.settings.hub_lanes = 0;
     return arguments.hosts.design();
   };
-  return add_groups(arguments.file, design).map(print_nodes);
+  return read_cluster_config(arguments.file)
+      .and_then([&](const ClusterConfig& config) { return check_next_numbers_are_free(config, cluster); })
+      .and_then([&] { return add_groups(arguments.file, design); })
+      .map(print_nodes);
 }
 
 Result<> switch_or_remove(const GroupArguments& arguments, const ClusterClient& cluster) {
@@ -65,7 +68,6 @@ CommandAction declare(CLI::App& app) {
   app.require_subcommand(1);
   app.footer("All but `forget` edit the cluster file. Give it to every host afterwards.");
   CLI::App* adding = app.add_subcommand("add", "Add a standby group on new hosts, and list its nodes");
-  adding->add_option("--config", arguments->file, "The cluster file")->envname("MOEHUB_CONFIG")->required();
   arguments->hosts.add_to(*adding);
   CLI::App* switching =
       app.add_subcommand("switch", "Wait until groups can serve, and give them the new streams");
@@ -82,12 +84,8 @@ CommandAction declare(CLI::App& app) {
       ->add_flag("--lose-streams", arguments->loses_streams,
                  "Do not wait for that: those streams are lost, and their requests' retries run again")
       ->needs(whole);
-  std::map<const CLI::App*, std::shared_ptr<ClusterAddress>> addresses;
-  for (CLI::App* verb : {switching, removing}) {
-    addresses[verb] = add_cluster_options(*verb);
-    verb->get_option("--config")->required();
+  for (CLI::App* verb : {switching, removing})
     verb->add_option("--wait", arguments->wait_s, "Seconds until it gives up")->capture_default_str();
-  }
   CLI::App* forgetting =
       app.add_subcommand("forget",
                          "Stop asking groups that were deleted from the file by hand. A retry with an "
@@ -96,16 +94,18 @@ CommandAction declare(CLI::App& app) {
   forgetting->add_flag("--accept-undone-erasures", arguments->accepts_undone_erasures,
                        "Do not wait until their streams have expired. If their hosts return, they can show "
                        "streams that were erased meanwhile");
-  addresses[forgetting] = add_cluster_options(*forgetting);
-  forgetting->get_option("--config")->required();
-  return [=]() -> Result<> {
-    if (adding->parsed()) return add(*arguments);
-    const ClusterAddress& address = *addresses.at(switching->parsed()  ? switching
-                                                  : removing->parsed() ? removing
-                                                                       : forgetting);
+  std::map<const CLI::App*, std::shared_ptr<ClusterAddress>> addresses;
+  for (CLI::App* verb : {adding, switching, removing, forgetting}) {
+    addresses[verb] = add_cluster_options(*verb);
+    verb->get_option("--config")->required();
+  }
+  return [=, &app]() -> Result<> {
+    const ClusterAddress& address = *addresses.at(app.get_subcommands().front());
     arguments->file = address.config;
-    return ClusterClient::connect(address).and_then(
-        std::bind_front(forgetting->parsed() ? forget : switch_or_remove, *arguments));
+    return ClusterClient::connect(address).and_then([&](const ClusterClient& cluster) {
+      if (adding->parsed()) return add(*arguments, cluster);
+      return forgetting->parsed() ? forget(*arguments, cluster) : switch_or_remove(*arguments, cluster);
+    });
   };
 }
 

@@ -126,6 +126,8 @@ void Coordinator::assess() {
   if (condition.health.serving && !closure.is_open() &&
       !std::ranges::find(table.groups, table.home, &GroupNews::group)->standby)
     condition.health = {false, closure.is_forgotten() ? kHoldsForgottenStreams : kClosedInService};
+  if (const std::string& replaced = membership_.gossiper().why_replaced(); !replaced.empty())
+    condition = {.health = {false, replaced}, .broken = true, .hindrance = replaced};
   condition.may_lack_models = streams_.hosts().groups().lacks_a_group();
   streams_.set_condition(condition);
   membership_.gossiper().set_group_time(streams_.replica().wall());

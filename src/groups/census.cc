@@ -72,4 +72,15 @@ void Census::complete(GroupTable& table) const {
   }
 }
 
+void Census::list_unaware_groups(GroupTable& table) const {
+  table.unaware_groups.clear();
+  for (const GroupNews& row : table.groups) {
+    const GroupFact fact = of(row.group);
+    const bool was_closed_first = !fact.exists() && fact.birth != 0;
+    if (fact.generation <= 1 || was_closed_first) continue;
+    const bool is_aware = row.age != kNever && (row.tenure % 2 == 0 || row.tenure >= fact.generation);
+    if (!is_aware) table.unaware_groups.push_back(row.group);
+  }
+}
+
 }  // namespace moehub

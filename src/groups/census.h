@@ -24,6 +24,8 @@ class Census {
   std::vector<GroupFact> facts() const;
   // Gives a row without coordinators to each group that exists and has none, and sets the common format.
   void complete(GroupTable& table) const;
+  // `table` has its news.
+  void list_unaware_groups(GroupTable& table) const;
 
  private:
   std::map<GroupId, GroupFact> facts_;

@@ -207,7 +207,7 @@ std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& trie
 NodeId Chooser::coordinator_in(GroupId group, const std::vector<NodeId>& tried,
                                const std::function<bool(NodeId)>& doubted) const {
   const GroupNews* row = find(group);
-  if (!row || row->coordinators.empty()) return 0;
+  if (!row || row->coordinators.empty() || std::ranges::count(table_.unaware_groups, group) > 0) return 0;
   const CoordinatorLoad& usual = row->coordinators[scramble(self_.bits + group) % row->coordinators.size()];
   const Micros nearest = round_trip_to(*row);
   const auto rank = [&](const CoordinatorLoad& one) {

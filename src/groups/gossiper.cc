@@ -73,6 +73,7 @@ void Gossiper::reconfigure(const ClusterConfig& config) {
     (node.group == home_ ? peers_ : strangers_).push_back(node.id());
   }
   for (Partner& partner : partners_) partner.until = 0;
+  if (strangers_.empty()) replacement_ = {};
   if (had_strangers) tell_api_lanes();
   next_round_ = 0;
 }
@@ -86,8 +87,9 @@ void Gossiper::add_own_knowledge_to_census() {
   }
 }
 
-void Gossiper::on_ledger_read(Micros complete_as_of, uint64_t birth, uint32_t store_format) {
+void Gossiper::on_ledger_read(Micros complete_as_of, uint64_t birth, uint64_t tenure, uint32_t store_format) {
   birth_ = birth;
+  tenure_ = tenure;
   const bool has_new_format = std::exchange(store_format_, store_format) != store_format;
   ledger_read_at_ = complete_as_of;
   whole_at_ = std::max(whole_at_, complete_as_of);
@@ -99,6 +101,9 @@ void Gossiper::on_ledger_read(Micros complete_as_of, uint64_t birth, uint32_t st
 Gossiper::OwnNews Gossiper::observe() const {
   OwnNews own = observe_();
   own.news.birth = birth_;
+  own.news.tenure = tenure_;
+  // Its number may be another group's by now.
+  own.speaks_for_group &= !is_forgotten() || is_listed_elsewhere();
   own.news.store_format = std::max(own.news.store_format, store_format_);
   return own;
 }
@@ -130,6 +135,7 @@ GroupTable Gossiper::table() const {
     row.keys = row.keys && row.fresh() ? unless_outdated(row.group, {*row.keys, clock_.now() - row.age})
                                        : keys_of_silent(row.group);
   }
+  census_.list_unaware_groups(table);
   return table;
 }
 
@@ -152,12 +158,8 @@ std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
   return std::nullopt;
 }
 
-Micros Gossiper::silence_of(GroupId group) const {
-  const auto heard = last_heard_at_.find(group);
-  return clock_.now() - (heard != last_heard_at_.end() ? heard->second : started_at_);
-}
-
 void Gossiper::on_message(const Envelope& envelope) {
+  replacement_.on_message(envelope);
   envelope.handle<AreYouThere>([&](const AreYouThere& question) {
     const Health health = observe_().health;
     transport_.send(envelope.from, StillHere{question.asked_at, health.serving, health.lags});
@@ -191,6 +193,7 @@ void Gossiper::answer(Address asker, Micros asked_at) {
   Gossip answer = gossip(false);
   answer.asked_at = asked_at;
   answer.census_age = age_of(ledger_read_at_);
+  answer.lacks_asker = is_forgotten() || std::ranges::count(strangers_, asker.node()) == 0;
   if (own_.health.serving) answer.wall = group_time();
   transport_.send(asker, answer);
 }
@@ -201,6 +204,9 @@ void Gossiper::on_answer(const Gossip& answer) {
   // It may have been meant for an earlier process, on a machine that has since rebooted.
   if (answer.asked_at < started_at_ || answer.asked_at > now || answer.census_age < 0) return;
   whole_at_ = std::max(whole_at_, answer.asked_at - answer.census_age);
+  const auto own = std::ranges::find(answer.census, home_, &GroupFact::group);
+  if (!answer.lacks_asker && own != answer.census.end())
+    listed_in_generation_ = std::max(listed_in_generation_, own->generation);
   const Micros wall = clock_.wall();
   if (now - answer.asked_at < kPartnerSilence && answer.wall >= wall - max_clock_skew_ &&
       answer.wall <= wall + max_clock_skew_)
@@ -223,7 +229,6 @@ void Gossiper::merge(Gossip& gossip) {
     }
     any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
     if (news.keys) last_keys_[news.group] = {*news.keys, seen_at};
-    last_heard_at_[news.group] = now;
     known->second = {std::move(news), seen_at};
   }
   for (const auto& [group, keys, age] : gossip.last_keys) {
@@ -271,6 +276,7 @@ Micros Gossiper::poll() {
   own_ = observe();
   if (own_.news.keys) last_keys_[home_] = {*own_.news.keys, now};
   std::erase_if(heard_, [&](const auto& entry) { return now - entry.second.seen_at > kForgetAfter; });
+  replacement_.update(table());
   renew_partners(now);
   distances_.survey(listed_, now);
   const Gossip asking = gossip(true);

@@ -10,6 +10,7 @@
 
 #include "groups/census.h"
 #include "groups/distances.h"
+#include "groups/replacement.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
@@ -55,14 +56,15 @@ class Gossiper final : public Actor {
 
   Census& census() { return census_; }
   // The census has all that the group had saved at that time, unless that is 0. Call several times a second.
-  void on_ledger_read(Micros complete_as_of, uint64_t birth, uint32_t store_format);
+  void on_ledger_read(Micros complete_as_of, uint64_t birth, uint64_t tenure, uint32_t store_format);
   Micros longest_life_in(GroupId group) const {
     return std::max(longest_life_, census_.of(group).longest_life);
   }
-  // For how long this node has had no news of it. Nothing from before this node's start counts.
-  Micros silence_of(GroupId group) const;
-  // It has run for long enough to have heard every group within reach.
-  bool has_listened() const { return clock_.now() >= started_at_ + kNewsLife; }
+  // By the file of another group that knows of this one's latest generation, if there is any other.
+  bool is_listed_elsewhere() const {
+    return strangers_.empty() || listed_in_generation_ >= census_.of(home_).generation;
+  }
+  const std::string& why_replaced() const { return replacement_.reason(); }
   // As in Gossip.
   uint32_t key_placement() const { return key_placement_; }
   // A request that was placed otherwise may yet be saved.
@@ -97,6 +99,7 @@ class Gossiper final : public Actor {
   bool was_given_keys(GroupId group) const;
   void add_own_knowledge_to_census();
   OwnNews observe() const;
+  bool is_forgotten() const { return tenure_ != 0 && tenure_ % 2 == 0; }
   Micros age_of(Micros time) const { return time == 0 ? kNever : clock_.now() - time; }
   Micros group_time() const { return clock_.now() + group_time_offset_; }
   void merge(Gossip& gossip);
@@ -121,6 +124,9 @@ class Gossiper final : public Actor {
   Micros ledger_read_at_ = 0;
   Micros whole_at_ = 0;  // as in GroupTable; another group's word counts too
   uint64_t birth_ = 0;
+  uint64_t tenure_ = 1;  // the earliest, until the ledger has been read
+  uint64_t listed_in_generation_ = 0;
+  Replacement replacement_;
   uint32_t store_format_ = 0;  // sooner than the roll call tells it
   Micros max_clock_skew_ = 0;
   Micros group_time_offset_ = clock_.wall() - clock_.now();
@@ -129,7 +135,6 @@ class Gossiper final : public Actor {
   std::vector<NodeId> strangers_;  // every other group's
   std::vector<Partner> partners_;
   std::map<GroupId, Heard> heard_;
-  std::map<GroupId, Micros> last_heard_at_;  // which outlasts the news
   std::map<GroupId, LastKeys> last_keys_;
   std::set<GroupId> past_key_holders_;
   Micros knows_past_key_holders_at_ = kNever;  // from its own disk, or else from gossip

@@ -155,6 +155,7 @@ void Lookout::publish_table() {
     row.age = age;
     if (row.keys != keys) row.keys.reset();
   }
+  census_.list_unaware_groups(table_);
   distances_.fill_in(table_);
   tell_api_lanes(table_);
 }

@@ -20,6 +20,7 @@
 
 #include "net/acceptors.h"
 #include "protocol/ballast.h"
+#include "protocol/name_is_taken.h"
 #include "protocol/supply.h"
 
 namespace moehub {
@@ -285,9 +286,12 @@ class AsioDoor final : public Door {
       if (answering->second == peer.address) return hand_over(attempt);
       has_answered = true;
     }
+    const std::string address = listed.front().address().to_string();
     if (!has_answered) look_up(attempt.lane, attempt.peer);
+    if (has_answered && attempt.lane == kControlLane && attempt.link->unsent_bytes() == 0)
+      queue(attempt, NameIsTaken::kKind, encoded_message(NameIsTaken{address}));
     give_up(attempt, fmt::format("{:?} runs on {:?}, but this node's cluster file has it on {}", peer.name,
-                                 peer.address, listed.front().address().to_string()));
+                                 peer.address, address));
   }
 
   void hand_over(Attempt& attempt) {
@@ -298,10 +302,14 @@ class AsioDoor final : public Door {
   void greet(Attempt& attempt) {
     const Hello hello{options_.identity, boot_, Address::of(node_, attempt.lane), attempt.peer,
                       Bytes(kJumboFrameBytes)};
-    Bytes frame;
-    append_frame(frame, kHelloFrame, encode_hello(hello));
-    attempt.link->take(frame);
+    queue(attempt, kHelloFrame, encode_hello(hello));
     attempt.greeted = true;
+  }
+
+  static void queue(Attempt& attempt, MessageKind kind, ByteView body) {
+    Bytes frame;
+    append_frame(frame, kind, body);
+    attempt.link->take(frame);
   }
 
   void finish(Attempt& attempt, const std::string& refusal) {

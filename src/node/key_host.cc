@@ -35,7 +35,7 @@ class LedgerKeyHost final : public KeyHost {
 
   State state() const override {
     const ReplicaHealth health = coordinator_.replica().health();
-    return {.ready = !health.catching_up,
+    return {.ready = !health.catching_up && membership_.gossiper().why_replaced().empty(),
             .suspect = health.disk_suspect,
             .is_new = health.disk_new,
             .was_suspect = health.disk_suspect || health.recovered};

@@ -15,8 +15,8 @@ namespace moehub {
 constexpr const char* kClosedInService =
     "`moehub group remove` has closed this group; `moehub group switch --to` opens it";
 constexpr const char* kHoldsForgottenStreams =
-    "this group was forgotten or removed, so its streams may have missed erasures; it serves again once they "
-    "and their keys have expired, or with empty folders";
+    "this group was forgotten or removed, so its streams may have missed erasures; it serves again with "
+    "empty folders, or once they and their keys have expired and the other groups' files list it again";
 
 // Stored. Of two with one version, the later in this list stands.
 enum class ClosureState : uint8_t {

@@ -48,7 +48,8 @@ struct GroupNews {
   uint64_t model_fingerprint = 0;
   bool standby = false;  // it is given a new stream only if no other group computes its model
   uint32_t store_format = 0;
-  uint64_t birth = 0;  // tells it from other groups that have had its number; 0 if unknown
+  uint64_t birth = 0;   // tells it from other groups that have had its number; 0 if unknown
+  uint64_t tenure = 0;  // as in its ledger; 0 from 0.14.0
 
   // Takes all but the list of coordinators, of which it takes the loads.
   void fill_from(const GroupNews& news) {
@@ -102,6 +103,7 @@ struct Gossip {
   Micros asked_at = 0;         // by the clock of the one who wants the answer
   Micros census_age = kNever;  // in an answer: since the sender's group vouched for its census
   Micros wall = 0;             // its group's, in an answer from one that serves
+  bool lacks_asker = false;    // in an answer: the sender's file does, or no longer counts
 };
 
 // From a coordinator's main thread to its control lane: every group that has been given keys, now included.
@@ -135,6 +137,8 @@ struct GroupTable {
   Micros whole_at = kNever;
   std::vector<NodeId> unlisted_coordinators;  // of groups that run, and that this node's cluster file lacks
   uint32_t common_format = 0;                 // the census's highest
+  // They have been out of the census, and may not know it. So they could show streams that were erased.
+  std::vector<GroupId> unaware_groups;
 
   // Then none runs a release that lacks it, though one may be new or silent, and so tell of no such format.
   bool all_have_reached(uint32_t format) const { return std::max(common_format, lowest_format()) >= format; }

@@ -125,8 +125,9 @@ class SwitchingBack final : private RelayListener {
     network_.run_for(kSecond);
     for (const SimNode* node : cluster_.neighbours) {
       network_.lane(Address::of(kOperator))
-          .send(Address::of(node->id),
-                AdminCommand{.action = AdminAction::kForgetGroup, .node = std::to_string(kLost)});
+          .send(Address::of(node->id), AdminCommand{.action = AdminAction::kForgetGroup,
+                                                    .node = std::to_string(kLost),
+                                                    .accepts_undone_erasures = true});
     }
     network_.run_for(kSecond);
     std::erase_if(file.nodes, [](const NodeConfig& node) { return node.group == kLost; });

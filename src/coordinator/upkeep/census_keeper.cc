@@ -61,8 +61,11 @@ void CensusKeeper::update(const GroupTable& table) {
     note_moving_keys(table.home);
   }
   note_own_removal(table);
+  if (ledger.heard_as_of() != 0 && !is_saving_) saved_tenure_ = tenure_in(ledger.rows());
   census.note_formats(table);
-  gossiper_.on_ledger_read(ledger.complete_as_of(), birth(), replica_.health().format);
+  const ReplicaHealth health = replica_.health();
+  silences_.update(table, health.has_majority, clock_.now());
+  gossiper_.on_ledger_read(ledger.complete_as_of(), birth(), saved_tenure_, health.format);
   for (const GroupFact& fact : census.facts()) keep(fact);
   if (!unsaved_.empty() && !std::exchange(is_saving_, true))
     ledger.save(unsaved_, [this](bool) { is_saving_ = false; });
@@ -111,7 +114,10 @@ void CensusKeeper::note_own_removal(const GroupTable& table) {
   const std::optional<KeysHeld> keys = replica_.keys_held();
   const bool holds_none =
       health.has_majority && !health.catching_up && !has_streams && keys && !keys->any_digest;
-  if (tenure != 0 && (tenure % 2 == 0 || own.generation > tenure) && !holds_none)
+  // The others could neither do without a group that counts, nor ask one that their files lack.
+  const bool was_taken_for_lost = !own.exists() && own.birth == 0;
+  const bool is_wanted = !was_taken_for_lost && gossiper_.is_listed_elsewhere();
+  if (tenure != 0 && (tenure % 2 == 0 || own.generation > tenure) && !(holds_none && is_wanted))
     return want_saved(row_of_tenure(tenure + tenure % 2));
   // A new group's number may have been used before, which only the others can tell it.
   const bool has_met_another = std::ranges::any_of(
@@ -168,19 +174,25 @@ void CensusKeeper::forget(Address asker, const AdminCommand& command) {
   const bool runs = row != nullptr && row->fresh();
   if (runs && !row->standby)
     return reply(AdminOutcome::kRefused, fmt::format("group {} is in service", group));
-  if (!runs && !gossiper_.has_listened())
-    return reply(AdminOutcome::kUnavailable, "this coordinator has only just started");
-  // Should its hosts return, it shows its streams until it hears from another group.
-  const Micros streams_last_for = gossiper_.longest_life_in(group) - gossiper_.silence_of(group);
-  if (!runs && streams_last_for > 0 && gossiper_.census().of(group).exists() &&
-      !command.accepts_undone_erasures) {
-    return reply(
-        AdminOutcome::kRefused,
-        fmt::format("if group {} returned, it could show streams that were erased meanwhile; wait {} s "
-                    "until they have expired, or give --accept-undone-erasures",
-                    group, streams_last_for / kSecond + 1));
+  // Gossip would spread the removal, even if no majority saved it now.
+  if (!(runs ? replica_.health().has_majority : silences_.has_listened(clock_.now())))
+    return reply(AdminOutcome::kUnavailable, "this coordinator has just started, or has lacked a majority");
+  if (gossiper_.census().of(group).exists() && !command.accepts_undone_erasures) {
+    if (runs) {
+      return reply(AdminOutcome::kRefused,
+                   fmt::format("group {} still runs; list it again, and use `moehub group remove`", group));
+    }
+    // Should its hosts return, it shows its streams until it hears from another group.
+    const Micros streams_last_for =
+        gossiper_.longest_life_in(group) - silences_.of(group, table, clock_.now());
+    if (streams_last_for > 0) {
+      return reply(
+          AdminOutcome::kRefused,
+          fmt::format("if group {} returned, it could show streams that were erased meanwhile; wait {} "
+                      "s with all other groups running, or give --accept-undone-erasures",
+                      group, streams_last_for / kSecond + 1));
+    }
   }
-  // One that was taken for lost counts again if it returns.
   gossiper_.census().remove(group, runs ? row->birth : 0, replica_.wall());
   gossiper_.tell_api_lanes();
   replica_.ledger().save({row_of(gossiper_.census().of(group))}, [reply, group](bool saved) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "groups/gossiper.h"
+#include "groups/silences.h"
 #include "protocol/ledger.h"
 #include "streams/ledger/ledger.h"
 #include "streams/replica.h"
@@ -39,9 +40,11 @@ class CensusKeeper {
   const Clock& clock_;
   Transport& transport_;
   const uint64_t drawn_birth_;
+  Silences silences_;
   std::map<GroupId, Micros> in_service_since_;  // of removed groups
   std::map<GroupId, LedgerRow> logged_;
   uint64_t logged_tenure_ = 1;
+  uint64_t saved_tenure_ = 1;  // as far as is known, by a majority
   std::vector<LedgerRow> unsaved_;
   std::optional<bool> began_with_streams_;  // once the disk has been read
   bool is_saving_ = false;

@@ -1,12 +1,14 @@
 """A group that was taken for lost too soon shows nothing that may have been erased meanwhile."""
 
 import os
+import re
 import shutil
 import signal
 import time
+import tomllib
 
 import pytest
-from harness import completion, moehub, wait_until
+from harness import MOEHUB, completion, moehub, wait_until
 from one_ending.test_keyed_retries import with_key_groups
 
 from availability.test_missed_pushes import (
@@ -15,6 +17,7 @@ from availability.test_missed_pushes import (
     lose_second_group,
     respond_in,
     send_keyed,
+    states_of_others,
 )
 
 
@@ -52,13 +55,133 @@ def test_its_streams_stay_hidden_and_the_others_need_nothing_from_it(start_clust
     wait_until(lambda: has_stopped(returning), "it to remember")
 
 
-def test_it_counts_again_once_its_streams_have_expired(start_cluster):
-    _, staying, returning, saved = forget_second_group(start_cluster, "retention_s=15", "max_clock_skew_s=1")
+def test_it_counts_again_once_its_streams_have_expired_and_it_is_listed(start_cluster):
+    settings = ("retention_s=15", "max_clock_skew_s=1")
+    files, staying, returning, saved = forget_second_group(start_cluster, *settings)
     returning.restart()
-    wait_until(lambda: staying.get(f"/v1/responses/{saved}").status == 503, "its return to be noticed")
+    wait_until(lambda: has_stopped(returning), "the forgotten group to stop")
+    files.give(staying, files.whole)
     wait_until(returning.healthy, "it to serve again")
     assert returning.get(f"/v1/responses/{saved}").status == 404
-    assert respond_in(1, returning)
+    later = respond_in(1, returning)
+    wait_until(lambda: staying.get(f"/v1/responses/{later}").status == 200, "the others to ask it again")
+
+
+def test_one_without_streams_stays_out_until_it_is_listed(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
+    (staying,), (returning,) = files.first_group, files.others
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", lose_second_group(files))
+    returning.restart()
+    log = files.cluster.folder / f"{returning.name}-restarted.log"
+    wait_until(lambda: has_stopped(returning) or "counts again" in log.read_text(), "it to hear the census")
+    for key in range(20):
+        answer = send_keyed(staying, key)
+        assert answer.status == 200
+        assert staying.request("DELETE", f"/v1/streams/{answer.stream_id}").status == 200
+    assert has_stopped(returning)
+    files.give(staying, files.whole)
+    wait_until(returning.healthy, "it to serve again")
+
+
+def test_the_others_ask_it_for_no_stream_before_it_has_heard_that_it_was_forgotten(start_cluster):
+    files, staying, returning, saved = forget_second_group(start_cluster)
+    files.give(staying, files.whole)
+    wait_until(lambda: len(staying.status()["groups"]) == 2, "it to be listed again")
+    statuses = set()
+
+    def has_heard():
+        statuses.add(staying.get(f"/v1/responses/{saved}").status)
+        return has_stopped(returning)
+
+    for _ in range(3):
+        folder = shutil.copytree(returning.data_dir, files.cluster.folder / "unaware")
+        returning.restart()
+        wait_until(has_heard, interval=0)
+        returning.kill()
+        shutil.rmtree(returning.data_dir)
+        folder.rename(returning.data_dir)
+        staying.restart()
+        wait_until(staying.healthy)
+    assert statuses <= {429, 503}
+
+
+@pytest.mark.parametrize("has_just_died", [False, True])
+def test_a_standby_group_is_not_forgotten_unasked(start_cluster, has_just_died):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
+    (staying,), (standby,) = files.first_group, files.others
+    saved = respond_in(1, standby)
+    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared)
+    wait_until(lambda: staying.status()["groups"][1]["standby"], "the switch")
+    if has_just_died:
+        standby.kill()
+    assert staying.post("/admin/groups/1/forget").status == 409
+    assert staying.get(f"/v1/responses/{saved}").status == (503 if has_just_died else 200)
+
+
+def test_a_coordinator_that_was_cut_off_does_not_take_that_for_the_groups_silence(start_cluster):
+    settings = ["key_groups=1", "deadline_s=5", "retention_s=15", "max_clock_skew_s=1"]
+    files = Files(start_cluster(groups=3, workers=6, coordinators=1, set=settings))
+    cut_off, lost, staying = files.cluster.coordinators
+    for node in (lost, staying):
+        files.give(node, files.with_wrong_ports([cut_off]))
+    files.give(cut_off, files.with_wrong_ports([lost, staying]))
+    life_ends_at = time.monotonic() + 20
+    wait_until(lambda: time.monotonic() > life_ends_at and respond_in(1, lost), "a late stream", timeout=60)
+    lost.kill()
+    wait_until(lambda: staying.status()["groups"][1]["state"] == "silent", "its news to grow old")
+    for node in (cut_off, staying):
+        files.give(node, files.whole)
+    wait_until(lambda: cut_off.status()["groups"][2]["state"] != "silent", "the cut to heal")
+    assert "--accept-undone-erasures" in cut_off.post("/admin/groups/1/forget").text()
+
+
+def test_a_coordinator_without_a_majority_forgets_no_group(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, set="key_groups=1"))
+    alone, *peers = files.first_group
+    files.give(alone, files.old)
+    for node in peers + files.others:
+        node.kill()
+    wait_until(lambda: states_of_others(alone) == {"silent"}, "their news to grow old")
+    wait_until(lambda: not alone.healthy(), "it to miss its peers")
+    forget = "/admin/groups/1/forget?accept_undone_erasures=true"
+    assert alone.post(forget).status == 503
+    for node in peers:
+        node.restart()
+    wait_until(alone.healthy)
+    assert len(alone.status()["groups"]) == 2
+    wait_until(lambda: alone.post(forget).status == 200, "its majority to count")
+
+
+@pytest.mark.parametrize("keeps_the_name", [True, False])
+def test_it_serves_nothing_once_other_hosts_have_its_number(start_cluster, keeps_the_name):
+    cluster = start_cluster("--keys", groups=2, workers=4, coordinators=1, set="key_groups=1")
+    files = Files(cluster)
+    (staying,), (old,) = files.first_group, files.others
+    key = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ana").stdout.strip()
+    old_keys = shutil.copy(cluster.dir / "keys.toml", cluster.dir / "old-keys.toml")
+    admin = ("--api-key", cluster.api_key, "--config", lose_second_group(files))
+    moehub("group", "forget", 1, "--accept-undone-erasures", *admin)
+
+    name = old.name if keeps_the_name else "successor"
+    host = f"127.{os.getpid() // 256 % 255 + 1}.{os.getpid() % 256}.2"
+    before, _, table = files.whole.partition(f'name = "{old.name}"')
+    for field, value in {"link": f"{host}:17000", "api": f"{host}:17002", "data_dir": "successor"}.items():
+        table = re.sub(f"{field} = .*", f'{field} = "{value}"', table, count=1)
+    replaced = files.give(staying, f'{before}name = "{name}"{table}')
+    successor = cluster.spawn([MOEHUB, "node", "--name", name, "--config", replaced], "successor")
+    try:
+        wait_until(lambda: "counts again" in (cluster.folder / "successor.log").read_text(), "its successor")
+        moehub("key", "revoke", "--file", cluster.dir / "keys.toml", "ana", *admin)
+        files.shared.write_text(files.whole.replace(str(cluster.dir / "keys.toml"), str(old_keys)))
+        old.restart()
+        log = cluster.folder / f"{old.name}-restarted.log"
+        wait_until(lambda: re.search("been replaced|was forgotten", log.read_text()), "the old host to stop")
+        wait_until(lambda: old.get("/v1/models", key=key).status in (401, 503), "the key to be refused")
+        assert not old.healthy()
+        assert "counts again" not in log.read_text()
+    finally:
+        successor.kill()
+        successor.wait()
 
 
 def test_it_does_not_count_again_merely_because_it_runs(start_cluster):
@@ -268,3 +391,15 @@ def test_a_switch_back_after_lose_streams_leaves_their_keys_free(start_cluster):
     files, _ = lose_streams_of("k", start_cluster, coordinators=1)
     switch_back(files)
     assert id_once_served(files.first_group[0], "k")
+
+
+def test_its_number_is_not_given_out_before_it_is_forgotten(start_cluster, tmp_path):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
+    edited = lose_second_group(files)
+    (tmp_path / "hosts").write_text("127.0.0.2\n127.0.0.3\n")
+    model = tomllib.loads(files.whole)["model"]
+    design = ("--hosts", tmp_path / "hosts", "--model", model, "--memory", "1GiB", "--coordinators", 1)
+    add = ("group", "add", "--config", edited, *design, "--plain-http")
+    assert "moehub group forget 1" in moehub(*add, check=False).stderr
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", edited)
+    assert "c1" in moehub(*add).stdout

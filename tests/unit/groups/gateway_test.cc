@@ -87,7 +87,7 @@ class Control final : public Actor {
     for (const auto& [from, refused] : std::exchange(queued_, {}))
       lane_.send(from, TooLate{refused.reader, lane_.wall()});
   }
-  void read_ledger() { gossiper_.on_ledger_read(lane_.now(), 0, 0); }
+  void read_ledger() { gossiper_.on_ledger_read(lane_.now(), 0, 0, 0); }
   Census& census() { return gossiper_.census(); }
 
   Health health{true};
