@@ -147,6 +147,12 @@ While nobody has decided, both are left out of the roster. The accuser reports t
 a sample is of a user's text, so it is kept for only two minutes, and only new work can give that machine something to judge.
 If the sound one of the two goes down, the other serves again as an only holder. The status still names both.
 
+## A check in one replay
+
+The first design decoded each stream again, so [it paused for as long as it had run](bugs/check-takes-as-long-as-the-stream.md). We had guessed that a replay needed its own handling of penalties and split heads.
+It needed none: a scored prompt already has all its rows come back, and draws an entry for each. A stream now counts as scoring while it has any token whose entry is still to be made.
+Only a grammar keeps the old way, since each token's mask must be found before its draw. Pieces before the first doubted row return one row, so crews and kept blocks still serve the prompt.
+
 ## The simulator's excuses, in 0.15.0
 
 | `--bad-core` excused | Now |

@@ -117,7 +117,9 @@ void BadCore::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<BatchDone>([&](const BatchDone& done) {
     for (size_t index = 0; index < done.steps.size(); ++index) {
       on_step(done.steps[index]);
-      note_drawn(done.steps[index], done.guesses.empty() ? 0 : done.guesses[index].tokens.size());
+      note_drawn(done.steps[index],
+                 done.hidden.size() / done.steps.size() / hidden_bytes(cluster_.workload.model()),
+                 done.guesses.empty() ? 0 : done.guesses[index].tokens.size());
     }
   });
 }
@@ -185,10 +187,12 @@ void BadCore::on_step(const Step& step) {
   furthest = std::max(furthest, end);
 }
 
-void BadCore::note_drawn(const Step& step, size_t guessed) {
+// Each row that comes back gives the token after it.
+void BadCore::note_drawn(const Step& step, size_t rows, size_t guessed) {
   const auto start = starts_.find({step.id, step.stamp.driver});
-  for (size_t more = 0; start != starts_.end() && more <= guessed; ++more)
-    drawn_.emplace(step.id, start->second.era, step.position + step.count + more);
+  const size_t end = step.position + step.count;
+  for (size_t position = end + 1 - rows; start != starts_.end() && position <= end + guessed; ++position)
+    drawn_.emplace(step.id, start->second.era, position);
 }
 
 // Of any of its parts, among the running nodes of its group. It counts itself.

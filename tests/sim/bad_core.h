@@ -51,7 +51,7 @@ class BadCore {
   void on_start(NodeId host, const StartStream& order);
   void on_token(const TokenMade& made);
   void on_step(const Step& step);
-  void note_drawn(const Step& step, size_t guessed);
+  void note_drawn(const Step& step, size_t rows, size_t guessed);
   size_t fewest_holders(const SimNode& node) const;
   bool is_known_to_all() const;
   void await_finding(Core& core, const std::function<void()>& run_burst);

@@ -77,9 +77,12 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
   });
   envelope.handle<BatchDone>([this](const BatchDone& done) {
     for (size_t index = 0; const Step& step : done.steps) {
-      const size_t size = done.hidden.size() / done.steps.size();
-      check_hidden(step.id, step.stamp.driver, step.position + step.count,
-                   done.hidden.subspan(index++ * size, size));
+      const size_t size = hidden_bytes(cluster_.workload.model());
+      // Only the last row comes back, unless the stream is being checked.
+      for (size_t rows = done.hidden.size() / done.steps.size() / size; rows-- > 0;) {
+        check_hidden(step.id, step.stamp.driver, step.position + step.count - rows,
+                     done.hidden.subspan(index++ * size, size));
+      }
     }
   });
   note_causes_to_wait(to, envelope);

@@ -181,7 +181,10 @@ class Hub final : public Actor {
       stream.words = *doubts_from * layout.entry_words();
       stream.doubted = start.tokens;
     }
-    for (const Token token : layout.answer_in(std::span(start.tokens).first(stream.words))) {
+    std::span<const uint32_t> replayed = start.tokens;
+    // A check is one replay, unless each token's mask must be found first.
+    if (stream.matcher) replayed = replayed.first(stream.words);
+    for (const Token token : layout.answer_in(replayed)) {
       stream.answer.push_for_finish(token);
       if (stream.matcher) stream.matcher->push(token);
       stream.tokens.push_back(token);

@@ -95,9 +95,11 @@ struct HubStream {
   uint32_t made() const { return tokens.size() - prompt_length; }
   uint32_t saved() const { return layout.answer_tokens_in(saved_words); }
   bool is_being_checked() const { return words < doubted.size(); }
-  // The first row whose hidden state is still wanted: the last, unless the prompt is being scored.
+  // The first row whose hidden state is still wanted: the last, unless it is scoring.
   uint32_t wanted_row() const { return layout.position_after(words) - 1; }
-  bool is_scoring() const { return wanted_row() + 1 < prompt_length; }
+  // It has tokens whose entries are still to be made: of a prompt with logprobs, or of an answer that is
+  // being checked.
+  bool is_scoring() const { return wanted_row() + 1 < tokens.size(); }
   // The length to which `tokens` may grow before more of them are saved.
   uint32_t run_ahead_limit() const { return prompt_length + saved() + kRunAhead; }
   uint32_t capacity() const { return room.capacity_at(tokens.size()); }

@@ -119,7 +119,7 @@ void Recovery::ask_everyone(HubStream& stream, Micros now) {
   stream.search.unanswered = routes_.runners();
   if (stream.search.unanswered.empty()) return wait(stream, now);
   stream.block_names.extend(stream.tokens);
-  if ((!stream.decoding || stream.search.has_waited) && !stream.is_scoring())
+  if ((!stream.decoding || stream.search.has_waited) && stream.wanted_row() + 1 >= stream.prompt_length)
     prompts_.begin({stream.id, stream.precedence.flex || !stream.has_reader, stream.block_names.all(),
                     stream.precedence.priority, stream.owner});
   ask_unanswered(stream, now);
@@ -311,7 +311,7 @@ void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
     report_.prompt_tokens += std::clamp(start.position, stream.confirmed, stream.sent) - stream.confirmed;
   stream.start = stream.confirmed = stream.sent = start.position;
   stream.decoding = stream.made() > 0 && stream.tokens.size() - start.position <= kMostRepeatedRows &&
-                    !start.takes_kept_blocks;
+                    !start.takes_kept_blocks && !stream.is_scoring();
   if (start.position > 0) prompts_.note_progress(stream.id, start.position, now);
   if (stream.decoding) prompts_.end(stream.id);
   callbacks_.on_ready(stream);

@@ -127,7 +127,8 @@ void StepSender::add_step(Flight& flight, HubStream& stream, uint32_t count) {
   for (uint32_t row = 0; row < count; ++row)
     head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
   sample_embedding(context_, stream.tokens[stream.sent - 1], ByteView(batch_.hidden).last(row_bytes_));
-  batch_.returns_all_rows = stream.is_scoring();  // then it is the batch's only step
+  // Then it is the batch's only step.
+  batch_.returns_all_rows = stream.is_scoring() && stream.sent > stream.wanted_row();
   batch_.is_inside_prompt = stream.sent < stream.layout.first_position();
   stream.sent_at = now_;
   flight.streams.push_back(Ticket::of(stream));

@@ -52,7 +52,7 @@ bool TokenMaker::score_prompt(const HubStream& stream, ByteView rows, uint32_t e
   // The confirmed rows' scores may still be on their way.
   const uint32_t first = std::max(stream.wanted_row(), stream.confirmed);
   if (end - rows.size() / row_bytes_ > first) return false;
-  for (uint32_t row = first; row < std::min(end, stream.prompt_length - 1); ++row)
+  for (uint32_t row = first; row < std::min<uint32_t>(end, stream.tokens.size() - 1); ++row)
     queue(stream, row + 1, rows.last((end - row) * row_bytes_).first(row_bytes_));
   return true;
 }
@@ -179,7 +179,7 @@ bool TokenMaker::hand_over(const Row& row, ByteView hidden, const Guess* guess,
     to_draw_.emplace_back(row).is_redraw = true;
     return false;
   }
-  if (row.position < stream->prompt_length) {
+  if (row.position < stream->tokens.size()) {
     scored_at_ = now;
     if (const Finish finish = take_entry(*stream, entry, hidden, now); finish != Finish::kNone)
       callbacks_.on_token(*stream, finish, now);
@@ -209,7 +209,7 @@ bool TokenMaker::hand_over(const Row& row, ByteView hidden, const Guess* guess,
 Finish TokenMaker::take_entry(HubStream& stream, std::span<const uint32_t> entry, ByteView hidden,
                               Micros now) {
   const uint32_t index = stream.words / entry.size();
-  const bool is_a_token = stream.layout.position_after(stream.words) >= stream.prompt_length;
+  const bool is_next_token = !stream.is_scoring();
   // An earlier driver may have saved the start of it.
   std::span<const uint32_t> unsaved = entry.subspan(stream.words % entry.size());
   if (stream.is_being_checked()) {
@@ -225,7 +225,7 @@ Finish TokenMaker::take_entry(HubStream& stream, std::span<const uint32_t> entry
   }
   for (const uint32_t word : unsaved)
     made_.tokens.push_back({stream.id, stream.words++, word, Finish::kNone, stream.stamp.driver});
-  if (!is_a_token) return Finish::kNone;
+  if (!is_next_token) return Finish::kNone;
   const Finish finish = stream.answer.push_for_finish(entry.back());
   if (unsaved.empty()) return Finish::kNone;
   ++report_.tokens;

@@ -9,6 +9,7 @@ import re
 from pathlib import Path
 
 import pytest
+from availability.test_weights_from_peers import use_folder, weights_in
 from harness import MOEHUB, completion, moehub, wait_until
 
 BAD_CORE = Path(MOEHUB).with_name("moehub_bad_core")
@@ -211,6 +212,20 @@ def test_a_steady_fault_in_only_one_kind_of_work_is_found(start_cluster, tmp_pat
     wait_until(has_stopped_after_some_answers, "the bad node to stop", timeout=60)
     wait_until(lambda: f"{name} miscomputed" in risks(observer), "the status to name it")
     assert blamed(observer) == [name]
+
+
+def test_a_third_opinion_fetches_the_files_that_it_needs(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=2, set=["spans=1", WHOLE_MODEL])
+    observer, node = cluster.node("c0"), cluster.node("w1")
+    observer.kill()
+    use_folder(cluster, observer, tmp_path / "model")
+    observer.restart()
+    give_a_bad_core(cluster, node, LAYER, ALWAYS_ALIKE)
+    before = weights_in(tmp_path / "model")
+    node.expected_alive = False
+    work_until(observer, lambda: not node.alive(), "the bad node to stop")
+    assert len(before) < len(weights_in(tmp_path / "model"))
+    assert_right_answers(cluster, observer)
 
 
 def test_a_parts_only_holder_is_found_if_its_fault_comes_and_goes(start_cluster):

@@ -93,6 +93,8 @@ class EngineCluster {
 
   void publish_roster(NodeId leaving = 0);
 
+  // Before a stream is started again with other tokens.
+  void forget_hidden_states() { checksums_.clear(); }
   Generation random_generation(uint32_t prompt_length, uint32_t max_tokens);
 
   StreamId start(const Generation& generation, OwnerId owner = 0, NodeId hub = kHub);

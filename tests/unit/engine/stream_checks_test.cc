@@ -85,6 +85,7 @@ class CheckedStreamTest : public testing::Test {
     order_ = {.id = cluster_.start(generation), .driver = 100, .generation = generation};
     EXPECT_TRUE(cluster_.network.run_until([&] { return made().size() >= words; }, 60 * kSecond));
     for (uint32_t index = 0; index < words; ++index) order_.tokens.push_back(made()[index].token);
+    last_tokens_ = order_.tokens;
     order_.created_wall = SimNetwork::kWallAtStart;
     tell(kHub, StopStream{order_.id});
     cluster_.network.run_for(kSecond);
@@ -102,6 +103,7 @@ class CheckedStreamTest : public testing::Test {
   }
   void start_again(NodeId hub = kHub) {
     ++order_.driver;
+    if (std::exchange(last_tokens_, order_.tokens) != order_.tokens) cluster_.forget_hidden_states();
     made(hub).clear();
     tell(hub, order_);
   }
@@ -126,6 +128,7 @@ class CheckedStreamTest : public testing::Test {
   uint32_t earliest_ = UINT32_MAX;
   EngineCluster cluster_{EngineCluster::spans_layout(), 4, 2};
   StartStream order_;
+  std::vector<Token> last_tokens_;
 };
 
 TEST_F(CheckedStreamTest, AWrongOneKeepsItsReadersWaitingAndThenEnds) {
@@ -139,6 +142,29 @@ TEST_F(CheckedStreamTest, AWrongOneKeepsItsReadersWaitingAndThenEnds) {
   start_again();
   EXPECT_EQ(await_token().finish, Finish::kDiverged);
   EXPECT_LT(cluster_.network.now() - heard_at, 5 * kSecond);
+}
+
+TEST_F(CheckedStreamTest, ItIsOneReplayAndMissesNoToken) {
+  constexpr uint32_t kLong = 280;
+  Generation generation = cluster_.random_generation(kPrompt, 300);
+  generation.extras = Extras{.frequency_penalty = 1 << 12};
+  begin(generation, kLong);
+  uint32_t batches = 0;
+  cluster_.network.on_send = [&](Address, const Envelope& envelope) {
+    batches += envelope.kind == BatchDone::kKind;
+  };
+  convict(1);
+  start_again();
+  EXPECT_EQ(await_token().index, kLong);
+  EXPECT_LT(batches, kLong / 10);
+  for (const uint32_t wrong : {0U, 1U, 97U, 98U, 99U, kLong - 1}) {
+    convict(2 + wrong);
+    cluster_.network.run_for(kSecond);
+    order_.tokens[wrong] ^= 1;
+    start_again();
+    EXPECT_EQ(await_token().finish, Finish::kDiverged) << wrong;
+    order_.tokens[wrong] ^= 1;
+  }
 }
 
 TEST_F(CheckedStreamTest, AnyWrongWordOfItsLogprobsEndsIt) {
@@ -223,12 +249,14 @@ TEST_F(CheckedStreamTest, ARightOneIsCheckedOnlyOnce) {
 }
 
 TEST_F(CheckedStreamTest, ARightOneGoesOnThoughItIsRestartedMoreOftenThanItsCheckTakes) {
+  constexpr uint32_t kLong = 4000;
+  begin(cluster_.random_generation(kPrompt, 2 * kLong), kLong);
   relay_reports();
-  cluster_.network.set_delay({.least = 20 * kMillisecond});
+  cluster_.network.set_delay({.least = 100 * kMillisecond});
   convict(1);
   const Micros began = cluster_.network.now();
   start_again();
-  ASSERT_EQ(await_token().index, kSaved);
+  ASSERT_EQ(await_token().index, kLong);
   const Micros whole_check = cluster_.network.now() - began;
   made().clear();
   tell(kHub, StopStream{order_.id});
@@ -243,7 +271,7 @@ TEST_F(CheckedStreamTest, ARightOneGoesOnThoughItIsRestartedMoreOftenThanItsChec
   }
   made().insert(made().end(), made(kOtherHub).begin(), made(kOtherHub).end());
   ASSERT_FALSE(made().empty());
-  EXPECT_EQ(made().front().index, kSaved);
+  EXPECT_EQ(made().front().index, kLong);
 }
 
 TEST_F(CheckedStreamTest, ACheckVouchesForNoOtherTokensAndNoLaterEra) {
