@@ -147,6 +147,7 @@ A record from before the last restore may have taken another course in another b
 | 3, for each member | A hash of where its file sends keys |
 | 4 | As the version, the generation in which this group took its streams, or 1 more once that is over. A store without one counts as of the generation at its upgrade, and a backup as of the first |
 | 5 | Since 0.15.0. As the version, the generation in which every other group [had saved this one](bugs/old-cluster-file-says-404-for-an-added-groups-stream.md) |
+| 6, for each member | Since 0.15.0. [Its last restore with streams](what-groups-keep-for-each-other.md) |
 
 An attempt [claims its key](replication-without-a-leader.md#idempotency-keys) at a majority of each group that it asks. A claim lapses after `queue_timeout_s` plus 18 s, and a coordinator that starts takes its peers' claims.
 For that long it also takes each saved attempt for one.

@@ -13,6 +13,7 @@
 #include "node/link_setup.h"
 #include "node/old_usage_files.h"
 #include "node/process.h"
+#include "streams/ledger/restored_streams.h"
 #include "streams/store/backup.h"
 
 namespace moehub {
@@ -130,8 +131,8 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
                                                     const fs::path& backup, const ClusterLogs& logs,
                                                     RestoreChoices choices) {
   WorkingCopy copy(backup);
-  const Result<> checked =
-      copy.make_and_check(config, node).and_then(std::bind_front(check_choice, choices.streams));
+  const Result<BackupContents> contents = copy.make_and_check(config, node);
+  const Result<> checked = contents.and_then(std::bind_front(check_choice, choices.streams));
   if (!checked) return tl::unexpected(checked.error());
   const fs::path folder = node.data_dir;
   const Result<Descriptor> lock = lock_folder(folder);
@@ -141,11 +142,11 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
       .accept_loss = choices.accept_loss,
       .with_streams = choices.streams == BackupStreams::kRestored,
       .on_beginning = [&] { return write_file_atomically(folder / kUnfinishedRestore, "", 0600); }};
-  Logged logged = static_cast<const Logged&>(logs);
-  for (const auto& [name, row] : logs.openings) {
-    const NodeConfig* author = config.find(name);
-    if (author != nullptr && author->group == node.group) logged.rows.push_back(row);
-  }
+  std::set<std::string> coordinators;
+  for (const NodeConfig* member : config.coordinators(node.group)) coordinators.insert(member->name);
+  Logged logged = logs.of_group(node.group, coordinators);
+  if (terms.with_streams && config.groups().size() > 1)
+    logged.rows.push_back(row_of(node.id(), RestoredStreams{terms.wall, contents->last_expiry_wall}));
   return merge_backup(copy.records(), folder / kRecords, aside, logged, options_of(config, node), node.id(),
                       terms)
       .and_then([&] { return restore_old_usage(backup, folder, node.name); })

@@ -30,6 +30,38 @@ TableRow row_of(const std::string& name, const json& counts) {
   return row;
 }
 
+bool are_zero(const json& counts) {
+  return std::all_of(counts.begin(), counts.end(), [](const json& count) { return count == 0; });
+}
+
+// A group may hold only some of what was handed over at a removal, so each removal begins a count of its own.
+std::vector<json> counts_between_removals(const json& answer) {
+  std::vector<json> parts;
+  json rest{{"group", answer.at("group")}, {"since", answer.at("since")}, {"keys", answer.at("keys")}};
+  json taken = json::object();
+  const auto count_in = [](const json& keys, const std::string& name, const std::string& counter) {
+    return keys.contains(name) ? keys[name].value(counter, uint64_t{0}) : 0;
+  };
+  for (const json& removal : answer.value("before_removals", json::array())) {
+    json part = rest;
+    for (const auto& [name, counts] : part["keys"].items()) {
+      for (const auto& [counter, count] : counts.items()) {
+        const uint64_t left = count;
+        const uint64_t earlier = count_in(taken, name, counter);
+        const uint64_t own = std::clamp(count_in(removal.at("keys"), name, counter), earlier, earlier + left);
+        taken[name][counter] = own;
+        count = own - earlier;
+        rest["keys"][name][counter] = left - (own - earlier);
+      }
+    }
+    parts.push_back(std::move(part));
+    rest["since"] = removal.at("removed");
+  }
+  parts.push_back(std::move(rest));
+  std::erase_if(parts, [](const json& part) { return std::ranges::all_of(part["keys"], are_zero); });
+  return parts.empty() ? std::vector{answer} : parts;
+}
+
 // By each group's number and start. While a group still answers, what it has handed over is only a copy.
 std::map<json, json> counts_among(const std::vector<json>& answers) {
   std::map<json, json> counts;
@@ -42,15 +74,19 @@ std::map<json, json> counts_among(const std::vector<json>& answers) {
         keys[name][counter] = std::max(keys[name][counter], count);
     }
   };
-  // One answer for each group, since its coordinators' first readings can differ in their start.
+  // One answer for each group, since its coordinators' first readings can differ in their starts.
+  const auto order_of = [](const json& answer) {
+    return std::pair(-std::ssize(answer.value("before_removals", json::array())), answer.at("since"));
+  };
   std::map<int, const json*> earliest;
   for (const json& answer : answers) {
     if (!answer.contains("group")) continue;
     const json*& kept = earliest[answer["group"]];
-    if (kept == nullptr || answer.at("since") < kept->at("since")) kept = &answer;
+    if (kept == nullptr || order_of(answer) < order_of(*kept)) kept = &answer;
     std::ranges::for_each(answer.value("removed_groups", json::array()), take_higher);
   }
-  for (const auto& [group, answer] : earliest) take_higher(*answer);
+  for (const auto& [group, answer] : earliest)
+    std::ranges::for_each(counts_between_removals(*answer), take_higher);
   return counts;
 }
 
@@ -126,9 +162,7 @@ std::vector<json> pieces_to_hand_over(const std::map<json, json>& counts) {
     json* keys = nullptr;
     for (const auto& [name, of_key] : group.at("keys").items()) {
       // One row stays, to show that the group was removed.
-      if (keys != nullptr &&
-          std::all_of(of_key.begin(), of_key.end(), [](const json& count) { return count == 0; }))
-        continue;
+      if (keys != nullptr && are_zero(of_key)) continue;
       if (bytes >= kPieceBytes) {
         pieces.emplace_back();
         bytes = 0;

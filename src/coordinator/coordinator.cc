@@ -46,7 +46,9 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
           stream_options(config, model, transport.self().node(), model_fingerprint, takeover, newest_format),
           clock, transport, store, seed),
       census_(membership.gossiper(), streams_.replica(), clock, transport, seed),
-      introductions_(membership.gossiper(), streams_.replica(), clock, transport) {
+      introductions_(membership.gossiper(), streams_.replica(), clock, transport),
+      usage_heir_(membership.gossiper().census(), streams_.replica(), clock, transport),
+      erasure_recall_(streams_.replica(), clock, transport) {
   membership.keep_links_to(std::bind_front(&StreamService::has_session_with, &streams_));
   streams_.set_workers(membership.groups(), coverage_);
 }
@@ -54,6 +56,8 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);
   introductions_.on_message(envelope);
+  usage_heir_.on_message(envelope);
+  erasure_recall_.on_message(envelope);
   answer_about_erasures(envelope, streams_.options().members, streams_.replica(), transport_);
   vouch_for_kept_streams(envelope, streams_.replica(), streams_.hosts().groups(), transport_);
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
@@ -113,6 +117,8 @@ void Coordinator::assess() {
   GroupTable groups = membership_.groups();
   census_.update(groups);
   const std::string why_unwelcome = introductions_.update(groups);
+  usage_heir_.update(groups.home);
+  erasure_recall_.update(groups);
   const bool peer_has_workers = groups.find(groups.home)->computes();
   streams_.set_workers(std::move(groups), coverage_);
   const bool has_workers = relies_on_other_groups(peer_has_workers) || covered_;

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 
+#include "coordinator/erasing/erasure_recall.h"
 #include "coordinator/serving/stream_service.h"
 #include "coordinator/upkeep/census_keeper.h"
 #include "coordinator/upkeep/introductions.h"
+#include "coordinator/upkeep/usage_heir.h"
 #include "membership/membership.h"
 #include "model/config.h"
 #include "plan/cluster_config.h"
@@ -47,6 +49,8 @@ class Coordinator final : public Actor {
   StreamService streams_;
   CensusKeeper census_;
   Introductions introductions_;
+  UsageHeir usage_heir_;
+  ErasureRecall erasure_recall_;
   Micros next_assessment_ = 0;
   Micros outdone_since_ = kNever;  // by a peer that reaches the workers
   bool covered_ = false;

@@ -38,11 +38,18 @@ struct RemovedGroup {
   std::vector<OwnersUsage> owners;
 };
 
+// The part of a group's counts that is from before its number was removed from the cluster.
+struct CountsBeforeRemoval {
+  Micros removed_wall = 0;
+  std::vector<OwnersUsage> owners;  // without names
+};
+
 // Of one group. No later reading, at any member, has a lower count.
 struct UsageReading {
   Micros since_wall = 0;
   std::vector<OwnersUsage> owners;
-  std::vector<RemovedGroup> removed;  // which the counts above leave out
+  std::vector<RemovedGroup> removed;                 // which the counts above leave out
+  std::vector<CountsBeforeRemoval> before_removals;  // earliest first
 };
 
 struct GroupsRemoved {

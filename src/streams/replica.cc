@@ -23,6 +23,9 @@ namespace moehub {
 namespace {
 
 constexpr Micros kClockJitter = 100 * kMillisecond;
+constexpr const char* kAwaitsOtherGroups =
+    "it has been restored, and needs the erasures of every other group in its cluster file; start their "
+    "coordinators, even with empty folders";
 constexpr const char* kOutlived =
     "its data folder is from before its group was removed or forgotten, and may have missed erasures; "
     "stop it and empty that folder";
@@ -325,6 +328,12 @@ Result<std::optional<DeleteTicket>> Replica::ticket_for(OwnerId owner, const Str
 
 Bars* Replica::bars() { return parts_->table.ready() ? &parts_->table.bars() : nullptr; }
 
+const ErasureIndex* Replica::erasures() const {
+  return parts_->table.ready() ? &parts_->table.erasures().stored() : nullptr;
+}
+
+void Replica::adopt(const Erasure& erasure) { parts_->table.erase(erasure); }
+
 CopyMarks* Replica::copy_marks() { return parts_->table.ready() ? &parts_->table.copy_marks() : nullptr; }
 
 bool Replica::was_cut_off(OwnerId owner, Micros copies_from_wall, Micros age) const {
@@ -455,6 +464,8 @@ ReplicaHealth Replica::health() const {
                        .format = group.format()};
   if (health.store_error.empty()) health.store_error = group.why_program_is_too_old();
   if (health.store_error.empty()) health.store_error = parts_->repair.why_restore_waits();
+  if (health.store_error.empty() && awaits_other_groups(group, parts_->table))
+    health.store_error = kAwaitsOtherGroups;
   if (parts_->is_outlived) health.store_error = kOutlived;
   if (!health.current) health.damage = damage_;
   for (Seat member = 0; member < group.size(); ++member) {

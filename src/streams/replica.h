@@ -22,8 +22,10 @@ namespace moehub {
 class Bars;
 class CopyMarks;
 class DamageWatch;
+class ErasureIndex;
 class LedgerExchange;
 class Usage;
+struct Erasure;
 
 struct ReplicaOptions {
   // The group's 1, 3 or 5 coordinators, this one included, in any order.
@@ -236,6 +238,9 @@ class Replica : public Actor {
   // Valid until on_restarted(). Null until the disk has been read.
   Bars* bars();
   CopyMarks* copy_marks();
+  const ErasureIndex* erasures() const;
+  // Stores one that another group has saved, once the disk has been read. The peers pull it.
+  void adopt(const Erasure& erasure);
   // Whether `moehub erase` has come between a request of this age and the stream that it copies.
   bool was_cut_off(OwnerId owner, Micros copies_from_wall, Micros age) const;
   // Whether an erasure or a 404 that came after a request of this age may have lapsed before it is saved.

@@ -29,13 +29,17 @@ auto shown_to(const Caller& caller, const UsageReading& reading) {
                                 const OwnersUsage& usage) { return sees_all || usage.owner == own; });
 }
 
-nlohmann::json counts_json(Micros since_wall, auto&& owners) {
+nlohmann::json keys_json(auto&& owners) {
   nlohmann::json keys = nlohmann::json::object();
   for (const OwnersUsage& usage : owners) {
     for (size_t counter = 0; counter < kUsageCounters; ++counter)
       keys[usage.name][kCounterNames[counter].field] = usage.counts[counter];
   }
-  return {{"since", since_wall / kSecond}, {"keys", keys}};
+  return keys;
+}
+
+nlohmann::json counts_json(Micros since_wall, auto&& owners) {
+  return {{"since", since_wall / kSecond}, {"keys", keys_json(owners)}};
 }
 
 // Empty if a number is too large.
@@ -122,6 +126,14 @@ nlohmann::json usage_json(const UsageReading& reading, const Caller& caller) {
   nlohmann::json& removed = shown["removed_groups"] = nlohmann::json::array();
   for (const auto& [group, since_wall, owners] : reading.removed)
     removed.emplace_back(counts_json(since_wall, owners | std::views::filter(is_shown)))["group"] = group;
+  std::map<OwnerId, std::string> names;
+  for (const OwnersUsage& usage : shown_to(caller, reading)) names[usage.owner] = usage.name;
+  nlohmann::json& parts = shown["before_removals"] = nlohmann::json::array();
+  for (auto [removed_wall, owners] : reading.before_removals) {
+    std::erase_if(owners, [&](const OwnersUsage& usage) { return !names.contains(usage.owner); });
+    for (OwnersUsage& usage : owners) usage.name = names[usage.owner];
+    parts.push_back({{"removed", removed_wall / kSecond}, {"keys", keys_json(owners)}});
+  }
   return shown;
 }
 

@@ -103,7 +103,7 @@ void CensusKeeper::note_own_removal(const GroupTable& table) {
   uint64_t tenure = tenure_in(replica_.ledger().rows());
   // It tells a restore onto an empty folder that the group has begun anew since its backup.
   if (tenure % 2 == 1 && std::exchange(logged_tenure_, tenure) != tenure) {
-    log_ledger_row(row_of_tenure(tenure));
+    log_ledger_row({.key = row_of_tenure(tenure).key, .version = tenure, .counts = {table.home}});
     spdlog::info("this group counts again, in generation {}", tenure);
   }
   // 0.12.0 saved no such row, and others may have put the group back since it was forgotten.

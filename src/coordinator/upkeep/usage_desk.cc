@@ -72,6 +72,7 @@ void UsageDesk::read() {
     busy_ = false;
     if (reading) {
       reading->removed = removed_groups_in(replica_.ledger().rows());
+      reading->before_removals = counts_before_removals(replica_.ledger().rows());
       last_ = reading;
     }
     for (const uint64_t number : numbers) answer(number, reading);

@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/tagged.h"
+#include "streams/ledger/census_rows.h"
 
 namespace moehub {
 namespace {
@@ -76,7 +77,7 @@ class LogReader {
       }
       std::ranges::move(part.erasures, std::back_inserter(logs.erasures));
       std::ranges::move(part.rows, std::back_inserter(logs.rows));
-      logs.openings.merge(part.openings);
+      logs.own_rows.merge(part.own_rows);
     }
     for (Erasure& erasure : logs.erasures) {
       if (const auto made = made_walls_.find({erasure.id, erasure.lapses_wall}); made != made_walls_.end())
@@ -177,8 +178,8 @@ class LogReader {
     boost::algorithm::unhex(digits, first, std::back_inserter(bytes));
     LedgerRow row;
     if (!tagged::decode(bytes, row)) return false;
-    if (row.key.kind == RowKind::kClosure) {
-      its_cluster().openings.emplace(coordinator, std::move(row));
+    if (row.key.kind == RowKind::kClosure || row.key == row_of_tenure(0).key) {
+      its_cluster().own_rows.emplace(coordinator, std::move(row));
     } else {
       its_cluster().rows.push_back(std::move(row));
     }
@@ -209,6 +210,26 @@ class LogReader {
 };
 
 }  // namespace
+
+Logged ClusterLogs::of_group(GroupId group, const std::set<std::string>& coordinators) const {
+  Logged logged{erasures, rows};
+  LedgerRow fact{key_of({CensusRowName::kFact, group})};
+  for (const LedgerRow& row : rows) {
+    if (row.key == fact.key) merge_into(fact, row);
+  }
+  for (const auto& [author, row] : own_rows) {
+    if (row.key.kind == RowKind::kClosure) {
+      if (coordinators.contains(author)) logged.rows.push_back(row);
+      continue;
+    }
+    // 0.14.0 named no group, and the author's name may have been in another. But it logged the census too.
+    const bool is_its_tenure = row.counts.empty()
+                                   ? coordinators.contains(author) && row.version <= (fact.version | 1)
+                                   : row.counts.front() == group;
+    if (is_its_tenure) logged.rows.push_back(row_of_tenure(row.version));
+  }
+  return logged;
+}
 
 Result<ClusterLogs> read_logs(std::istream& log, std::set<ClusterMark> marks) {
   LogReader reader;

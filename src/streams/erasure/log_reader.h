@@ -15,8 +15,11 @@ struct ClusterLogs : Logged {
   std::map<ClusterMark, size_t> other_clusters_lines;
   std::set<ClusterMark> later_marks;  // of those, the ones that came after one of `marks`
   size_t unmarked_lines = 0;          // of 0.12.0 or earlier, which may be any cluster's
-  // For each coordinator, the orders that opened its group. These rows name no group.
-  std::multimap<std::string, LedgerRow> openings;
+  // For each coordinator, the rows about its own group. `rows` has those about the whole cluster.
+  std::multimap<std::string, LedgerRow> own_rows;
+
+  // All that holds for the group with these coordinators.
+  Logged of_group(GroupId group, const std::set<std::string>& coordinators) const;
 };
 
 // From coordinators' logs, with or without what a collector adds. Lines on other things are skipped. A line

@@ -10,7 +10,7 @@ namespace moehub {
 
 // Stored in the flat encoding. journal/ledger.md says what each row holds.
 struct CensusRowName {
-  enum Topic : uint8_t { kFact, kBirth, kUnlisted, kPlacement, kTenure, kWelcome };
+  enum Topic : uint8_t { kFact, kBirth, kUnlisted, kPlacement, kTenure, kWelcome, kRestoredStreams };
 
   Topic topic = kFact;
   GroupId group = 0;

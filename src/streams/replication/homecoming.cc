@@ -1,8 +1,15 @@
 #include "streams/replication/homecoming.h"
 
+#include "streams/ledger/restored_streams.h"
+#include "streams/replication/group.h"
 #include "streams/store/two_histories.h"
 
 namespace moehub {
+
+bool awaits_other_groups(const ReplicaGroup& group, RecordTable& table) {
+  return group.is_restored() &&
+         restored_streams_in(table.ledger(), group.node(group.self())).await_other_groups(group.wall());
+}
 
 bool Homecoming::must_see(const RecordSummary& summary) const {
   if (table_.erasures().stored().has_any_of(summary.id)) return true;
@@ -44,7 +51,7 @@ bool Homecoming::merge_fitted() {
       table_.absorb(std::move(copy));
     }
   }
-  return fitted_.empty();
+  return fitted_.empty() && !awaits_other_groups(group_, table_);
 }
 
 }  // namespace moehub

@@ -6,6 +6,9 @@
 
 namespace moehub {
 
+// Whether this member is restored, with streams that another group's erasures may cover.
+bool awaits_other_groups(const ReplicaGroup& group, RecordTable& table);
+
 // A restore fits a backup only to its own folder, but the peers may have computed one of its streams again.
 // So a restored member fits what it holds to their copies, before it merges from them or lets them merge.
 // Until then it only looks, so restored members can show each other their copies.
@@ -17,7 +20,7 @@ class Homecoming {
   bool must_see(const RecordSummary& summary) const;
   // Call before `theirs` is merged. `own` is null unless an unexpired copy is held.
   void give_way_to(const RecordCopy& theirs, const RecordCopy* own);
-  // False while some copy waits for the one that gave way to leave memory.
+  // False while some copy waits for the one that gave way to leave memory, or it awaits other groups.
   bool merge_fitted();
 
  private:

@@ -26,6 +26,23 @@ TEST(UsageReport, ARemovedGroupCountsBesideALaterOneWithItsNumber) {
   EXPECT_EQ(sum_usage({heir, counts_of(1, 500, 300)})["total"]["requests"], 321);
 }
 
+TEST(UsageReport, WhateverAGroupKeepsFromBeforeItsRemovalsItsLaterRequestsCount) {
+  json heir = counts_of(0, 100, 0);
+  heir["removed_groups"] = {counts_of(1, 100, 20), counts_of(1, 200, 7)};
+  const auto before = [](int removed, int requests) {
+    return json{{"removed", removed}, {"keys", counts_of(1, 0, requests)["keys"]}};
+  };
+  for (int of_first = 0; of_first <= 20; ++of_first) {
+    for (int of_second = 0; of_second <= 7; ++of_second) {
+      json group = counts_of(1, 100, of_first + of_second + 3);
+      const json unaware = group;
+      group["before_removals"] = {before(200, of_first), before(300, of_first + of_second)};
+      EXPECT_EQ(sum_usage({heir, unaware, group})["total"]["requests"], 30);
+      EXPECT_EQ(sum_usage({group})["total"]["requests"], of_first + of_second + 3);
+    }
+  }
+}
+
 TEST(UsageReport, AHandOverHasEveryCountInSmallPiecesAndOneRowOfAnUnusedGroup) {
   json used = counts_of(0, 1, 0);
   json unused = counts_of(1, 1, 0);

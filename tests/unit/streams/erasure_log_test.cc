@@ -11,6 +11,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
+#include "streams/ledger/census_rows.h"
 #include "unit/streams/restore_log.h"
 
 namespace moehub {
@@ -151,6 +152,25 @@ TEST(ErasureLog, HasRowsOfTheLedgerToo) {
   log_ledger_row(row);
   spdlog::info("admin request {:?}", log.text());
   EXPECT_EQ(log.read().rows, std::vector{row});
+}
+
+TEST(ErasureLog, GivesAGroupOnlyItsOwnTenure) {
+  ClusterLogs logs;
+  const auto tenure_of = [&](GroupId group, const std::string& coordinator) {
+    LedgerRow tenure = row_of_tenure(0);
+    for (const LedgerRow& row : logs.of_group(group, {coordinator}).rows) {
+      if (row.key == tenure.key) merge_into(tenure, row);
+    }
+    return tenure.version;
+  };
+  logs.rows = {{key_of({CensusRowName::kFact, 1}), 3}, {key_of({CensusRowName::kFact, 2}), 2}};
+  logs.own_rows = {{"c3", row_of_tenure(3)}};
+  EXPECT_EQ(tenure_of(1, "c3"), 3);
+  EXPECT_EQ(tenure_of(2, "c6"), 0);
+  EXPECT_EQ(tenure_of(0, "c3"), 0);
+  logs.own_rows.begin()->second.counts = {1};
+  EXPECT_EQ(tenure_of(1, "renamed"), 3);
+  EXPECT_EQ(tenure_of(2, "c3"), 0);
 }
 
 TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
