@@ -10,7 +10,8 @@ Rank 2, fixed.
 
 **Fix.** A worker whose disk is short deletes the files of parts that it does not hold, and only those that another node has.
 It first moves them out of the folder, and only then asks. Otherwise two nodes could each delete a file because the other has it, or a node that shares the folder could vouch for the very file.
-What is not deleted is put back, also by the next process after a kill. A peer vouches by size alone, so its copy may be damaged, and the model must then be copied in again.
+What is not deleted is put back, also by the next process after a kill.
+The first version let a peer vouch by size alone, which could delete the last intact copy. A holder now reads the file and checks each tensor, one file at a time, so making room costs one read of what is deleted. A node of 0.14.0 cannot vouch, and is given up on after a minute.
 A first version deleted just enough, and forgot that files take whole blocks, so the fetch still failed. It would also have left each disk at the edge of its reserve.
 Deleting at each move was rejected, since those files make a move back quick and spread the sources.
 

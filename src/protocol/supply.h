@@ -73,4 +73,18 @@ struct Chunk {
   Bytes contents;  // empty if it cannot read them
 };
 
+// Answered by FileChecked, once the whole file has been read.
+struct CheckFile {
+  static constexpr MessageKind kKind = 0x0707;
+  uint64_t number = 0;
+  uint64_t fingerprint = 0;
+  std::string name;
+};
+
+struct FileChecked {
+  static constexpr MessageKind kKind = 0x0708;
+  uint64_t number = 0;
+  bool is_intact = false;
+};
+
 }  // namespace moehub

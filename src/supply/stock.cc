@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/safetensors.h"
 #include "plan/offers.h"
 #include "supply/packed_description.h"
 
@@ -124,6 +125,13 @@ Chunk Stock::answer(const SendChunk& request) {
     chunk.contents.assign(part.begin(), part.end());
   }
   return chunk;
+}
+
+FileChecked Stock::answer(const CheckFile& request) {
+  const auto model = model_with(request.fingerprint, request.name);
+  if (!model || !model->weight_files.contains(request.name)) return {request.number};
+  return {request.number,
+          find_damage(model->folder / request.name, model->weight_files.at(request.name)).empty()};
 }
 
 void Stock::forget_unused() {

@@ -30,6 +30,7 @@ class Stock {
   ThisModel answer(const WhichModel& question);
   TheseFiles answer(const WhichFiles& question);
   Chunk answer(const SendChunk& request);
+  FileChecked answer(const CheckFile& request);
   // Frees what has not been used since the last call.
   void forget_unused();
 

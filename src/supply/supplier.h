@@ -18,6 +18,7 @@ class Supplier final : public Actor {
     answer<WhichModel>(envelope);
     answer<WhichFiles>(envelope);
     answer<SendChunk>(envelope);
+    answer<CheckFile>(envelope);
   }
   Micros poll() override { return kNever; }
   void drop_buffers() override { stock_.forget_unused(); }

@@ -257,8 +257,12 @@ def test_files_of_other_parts_give_way_on_a_full_disk_unless_no_other_node_has_t
         if first <= int(file.name[6:9]) <= last:
             file.unlink()
     last_copies = [file.name for file in sorted(old.glob("layer-*"))[::20]]
-    for name in last_copies:
+    for name in last_copies[::2]:
         Path(cluster.model, name).unlink()
+    for name in last_copies[1::2]:
+        contents = Path(cluster.model, name).read_bytes()
+        Path(cluster.model, name).unlink()
+        Path(cluster.model, name).write_bytes(contents[:-1] + bytes([contents[-1] ^ 1]))
     disk, worker = tmp_path / "disk", cluster.node("w0")
     disk.mkdir()
     size = sum(map(len, contents_of(old).values())) * 3 // 2
