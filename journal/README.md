@@ -72,6 +72,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Damaged disks](damaged-disks.md) | Keep what can be read, and refill the rest from the peers |
 | [Erasing](erasing.md) | Erase by a mark that only spreads, with no vote |
 | [Erasing follow-ups](erasing-follow-ups.md) | Save what each turn copied, and let an erasure cover its copies |
+| [The dates of a `DELETE`](dates-of-a-delete.md) | Let the stream's group give two dates, which no later step renews |
+| [Sleeping nodes](sleeping-nodes.md) | Count a suspension in every lease, age and date |
 | [Lost caches](lost-caches.md) | Keep a third copy in memory and checkpoints on disk |
 | [Cuts between workers](cuts-between-workers.md) | Send steps round a suspect link through the hub |
 | [Checking the promises](checking-promises.md) | Judge every tool's history with one checker |
@@ -123,7 +125,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Scaling](scaling.md) | Compare each size with separate groups on the same machines |
 | [Usage and status](usage-and-status.md) | Call only outliers slow. Its counting of usage is superseded |
 | [Exact usage](exact-usage.md) | Count records instead of events. Its notes on streams with no ending are superseded |
-| [The longest copy](longest-copy.md) | Charge a stream without an ending for its longest copy |
+| [The longest copy](longest-copy.md) | Charge a stream without an ending for its longest copy. It is superseded |
+| [Unsaved tokens](unsaved-tokens.md) | Have members note what they held, and charge a stream without an ending for its saved tokens |
 | [One key, one request](one-key-one-request.md) | Let an `Idempotency-Key` name one request, and refuse any other body |
 | [Keys](keys-as-cluster-state.md) | Replicate only what is taken away, and serve users on a majority's lease |
 | [A key's limits](limits-of-a-key.md) | Let one coordinator decide for each key, and two more keep the counts |
@@ -131,6 +134,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Schemas](schemas.md) | Compile a schema to a deterministic automaton, and save that with the stream |
 | [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
 | [Deciding calls](deciding-calls.md) | Decide a call only when it is known |
+| [One idea of a call](one-idea-of-a-call.md) | Let the grammar and every reader agree on where a call begins and when it is whole |
 | [XML calls](xml-calls.md) | Read Qwen3-Coder's calls, and offer the model no hosted tool |
 | [Codex's tools](codex-tools.md) | Show namespaces and custom tools to the model as functions |
 | [Deploying](deploying.md) | Install, change and upgrade with one command that can be run again |

@@ -15,27 +15,44 @@ Models found them, and the ranks are model-labelled.
 | Rank | State | Bug |
 |---|---|---|
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
+| 2 | Open | [Mirrors in step stay empty for hundreds of rounds](mirrors-stay-empty-for-hundreds-of-rounds.md) |
+| 2 | Open | [Questions about long contexts choke a coordinator's link](questions-about-long-contexts-choke-a-link.md) |
+| 2 | Open | [After an outage, replays leave most workers idle](replays-leave-most-workers-idle.md) |
+| 2 | Open | [Streams leave a whole cache on a slow worker, and replay](streams-leave-a-whole-cache-on-a-slow-worker.md) |
 | 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
+| 3 | Open | [A burst of short prompts gets about 48 rows a round from each worker](burst-of-short-prompts-gets-thin-slices.md) |
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
+| 3 | Open | [A worker that is cut off keeps erased streams' rows in memory](cut-off-worker-keeps-erased-rows.md) |
+| 3 | Open | [The eleventh batch with one output path has its lines refused](eleventh-batch-with-one-output-path-gets-409.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
+| 3 | Open | [Going back by `deploy` cannot go on after a kill](going-back-by-deploy-stops-after-a-kill.md) |
 | 3 | Open | [A brief hand-over between coordinators paused some streams for 3 s](hand-over-pauses-some-streams.md) |
 | 3 | Open | [Short stops of all workers in step add up](hiccups-of-all-workers-add-up.md) |
+| 3 | Open | [A keyed retry that changes no answer can get 409](keyed-retry-with-other-options-gets-409.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [On a busy host, a node's links can break a few seconds after its start](links-break-soon-after-a-start-on-a-busy-host.md) |
+| 3 | Open | [More threads than cores cost most of the rate](more-threads-than-cores.md) |
 | 3 | Open | [An empty node that is first to hear of a new `model` path puts the old model there](new-model-path-gets-the-present-model.md) |
 | 3 | Open | [A key from before the upgrade gets 503 for another body, just after a retry](old-key-with-another-body-gets-503-after-a-retry.md) |
+| 3 | Open | [OpenAI's JavaScript SDK 7.5.0 repeats a streamed chat's first logprob](older-javascript-sdk-repeats-the-first-logprob.md) |
 | 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
+| 3 | Open | [The only source of the weights is called safe to stop](only-source-of-the-weights-is-called-safe-to-stop.md) |
+| 3 | Open | [`moehub streams` shows no tokens for a parked stream after a restart](parked-stream-is-listed-without-its-tokens.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
 | 3 | Open | [A port that begins to drop large packets is found only after up to 11 s](port-that-drops-large-packets-is-found-late.md) |
+| 3 | Open | [A refusal overstates the missing memory](refusal-overstates-the-missing-memory.md) |
 | 3 | Open | [Many short prompts take a long one's crew](short-prompts-take-a-long-ones-crew.md) |
 | 3 | Open | [The simulator did not catch the planted bug `overlook-a-rollback`](simulator-misses-an-overlooked-rollback.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
+| 3 | Open | [The status hides the file that keeps the cluster down](status-hides-the-file-that-keeps-the-cluster-down.md) |
 | 3 | Open | [The simulator misjudges two rare seeds with long faults](two-long-fault-seeds-misjudged.md) |
-| 1 | Partly fixed | [A `moehub erase` that a wiped disk forgot takes a later request](forgotten-cut-off-erases-a-later-request.md) |
+| 1 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
+| 1 | Partly fixed | [A stream from before a restore cost more than its length](restored-stream-costs-more-than-its-length.md) |
+| 1 | Partly fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
+| 2 | Partly fixed | [Over a slow uplink a batch got no request through](batch-over-a-slow-uplink-sends-nothing.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
-| 2 | Partly fixed | [A 404 or an erasure that was dated by a jumped clock held requests back for hours](jumped-memory-dates-a-denial.md) |
 | 2 | Partly fixed | [A keyed request got 503 because a new group had not started](keyed-request-waits-for-a-group-that-has-not-started.md) |
 | 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
 | 2 | Partly fixed | [A request can wait until `deadline_s` with no error](overtaken-request-waits-until-its-deadline.md) |
@@ -51,34 +68,34 @@ Models found them, and the ranks are model-labelled.
 | 1 | Limit | [A `DELETE` misses some follow-ups that 0.9.0 or earlier saved](delete-misses-follow-ups-of-0-9-0.md) |
 | 1 | Limit | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Limit | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
-| 1 | Limit | [A member that never had a stream lost its note at a restart](member-without-the-record-loses-its-note-at-a-restart.md) |
-| 1 | Limit | [After a restart, a disk that was new charges up to 64 unsaved tokens](new-disk-charges-unsaved-tokens-after-a-restart.md) |
-| 1 | Limit | [A node whose file lacked a group said "gone" and "erased" for it](old-cluster-file-says-404-for-an-added-groups-stream.md) |
 | 1 | Limit | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
 | 1 | Limit | [A stale page let an old disk end streams and give 404](stale-page-lets-an-old-disk-end-streams.md) |
 | 1 | Limit | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
-| 1 | Limit | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
 | 2 | Limit | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
-| 2 | Limit | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Limit | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
 | 3 | Limit | [A key's limits do not hold across a split or a restart of all its counters](limits-are-counted-in-memory.md) |
 | 3 | Limit | [A power cut just after `[DONE]` begins the stream's retention again](outage-just-after-an-ending-restarts-retention.md) |
-| 3 | Limit | [A sound draft is left out at a restart long after a peer's return](sound-draft-is-left-out-long-after-a-peer-returns.md) |
 | 3 | Limit | [On a starved host a key gets more streams than its limit](starved-host-exceeds-max-streams.md) |
 | 3 | Limit | [A machine that was suspended sends its open readers text that was erased meanwhile](suspended-machine-delivers-erased-text.md) |
+| 3 | Not a fault | [A test of a frozen worker passed only by its blocks' names](frozen-usher-holds-up-a-first-request.md) |
 | 3 | Not a fault | [A number beyond its bounds gains an exponent](number-beyond-its-bounds-gains-an-exponent.md) |
 | 3 | Not a fault | [A schema and a seed can give another answer after an upgrade](schema-and-seed-give-another-answer-after-an-upgrade.md) |
+| 3 | Not a fault | [The simulator took a true `: computing` for silence](simulator-overlooks-a-pieces-layers.md) |
 | 1 | Fixed | [A refused import deleted the model that it had refused to write over](a-refused-import-deletes-a-model.md) |
+| 1 | Fixed | [A `DELETE` whose client had left went on hours later, and erased its key's second stream](abandoned-delete-erases-a-keys-second-stream.md) |
 | 1 | Fixed | [A group that was new or down counted as not upgraded, and changed the others' answers](absent-group-counts-as-not-upgraded.md) |
 | 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](accept-loss-is-not-wired-up.md) |
+| 1 | Fixed | [A stock agent ran a custom call that was not whole](agents-sdk-runs-a-custom-call-that-is-not-whole.md) |
 | 1 | Fixed | [An aide whose copy lacked its windows aborted](aide-without-its-windows-aborts.md) |
 | 1 | Fixed | [Two attempts with one key and two salts got two streams while `key_groups` changed](attempts-with-two-salts-get-two-streams.md) |
 | 1 | Fixed | [Attention crashed if the linker did not align a table](attention-crashes-on-an-unaligned-table.md) |
+| 1 | Fixed | [Audits never sampled a crew's rows, nor several other kinds of work](audits-never-sample-a-crews-rows.md) |
 | 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](backup-of-linked-records-holds-no-streams.md) |
 | 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](backup-taken-from-coordinator-that-lacks-streams.md) |
 | 1 | Fixed | [`moehub batch` deleted a whole last answer that had no line feed](batch-deletes-whole-last-answer-without-line-feed.md) |
 | 1 | Fixed | [A batch went back to a spent key, and got another answer and another charge](batch-goes-back-to-a-spent-key-and-is-charged-again.md) |
 | 1 | Fixed | [`moehub batch` lost every later answer once its output had been edited](batch-loses-answers-after-its-output-is-edited.md) |
+| 1 | Fixed | [A batch of lists waited behind itself, and was charged again](batch-of-lists-outwaits-itself.md) |
 | 1 | Fixed | [`moehub batch` passed off old answers for new requests](batch-passes-off-old-answers-for-new-requests.md) |
 | 1 | Fixed | [`moehub batch` rounded long integers in a body](batch-rounds-long-integers-in-a-body.md) |
 | 1 | Fixed | [`moehub batch` took a failed or cancelled response for an answer](batch-takes-a-failed-response-for-an-answer.md) |
@@ -86,6 +103,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A computed prompt was free if its stream was cancelled at no tokens](begun-prompt-is-free-after-a-cancel-at-no-tokens.md) |
 | 1 | Fixed | [A body that joined another's stream by its id alone started a second stream after a switch](body-that-joined-by-its-id-is-lost-at-a-switch.md) |
 | 1 | Fixed | [A call was delivered whole with `{}`, and the arguments that the model wrote vanished](call-gets-empty-arguments-that-the-model-never-meant.md) |
+| 1 | Fixed | [A call that was cut short could still be run](call-that-is-cut-after-a-brace-counts-as-whole.md) |
 | 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](certify-overwrites-operators-own-key.md) |
 | 1 | Fixed | [The last step of a change deleted streams that were still within their life](change-of-cut-drops-streams-that-can-be-resumed.md) |
 | 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](checkpoint-with-damaged-size-aborts-worker.md) |
@@ -96,6 +114,8 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A continued message that mentioned `<think>` went on as reasoning](continued-message-that-quotes-think-becomes-reasoning.md) |
 | 1 | Fixed | [A conviction reached only the worker's present group](conviction-misses-former-groups.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](copied-up-folder-joins-the-running-original.md) |
+| 1 | Fixed | [A custom tool's input had pieces of JSON in it](custom-tool-input-has-pieces-of-json.md) |
+| 1 | Fixed | [A bad worker that was cut from the other workers was never audited](cut-off-bad-worker-is-never-audited.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](damaged-model-config-is-served-silently.md) |
 | 1 | Fixed | [After a restore, a `DELETE` did without the group that held a follow-up](delete-after-a-restore-skips-the-group-with-the-follow-up.md) |
 | 1 | Fixed | [During a group's removal, a `DELETE` succeeded while other nodes served the text](delete-during-group-removal-confirms-nothing.md) |
@@ -106,6 +126,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A DELETE of a key's second stream left a follow-up in a silent group](delete-skips-silent-group-after-a-key-is-used-again.md) |
 | 1 | Fixed | [A `DELETE` of a stream whose readers waited for room aborted the coordinator](delete-with-readers-waiting-for-room-crashes-coordinator.md) |
 | 1 | Fixed | [A 404 while a coordinator was away read freed memory](denial-reads-a-freed-reader.md) |
+| 1 | Fixed | [`deploy` put a retired model in service if its path was used again](deploy-puts-a-retired-model-in-service.md) |
 | 1 | Fixed | [A disk stall expired an answer before it was ever readable](disk-stall-expires-an-answer-before-it-is-saved.md) |
 | 1 | Fixed | [A draining node aborted on a background request that it had not yet sent](drain-aborts-on-a-held-request.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](dropped-attempt-keeps-out-acknowledged-stream.md) |
@@ -121,22 +142,31 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [An unstreamed list that got a 503 was charged, and could be neither read nor erased](failed-unstreamed-list-is-charged-and-cannot-be-read.md) |
 | 1 | Fixed | [With a gateway's clock ahead, a stream appeared after its 404](fast-gateway-clock-makes-404-not-final.md) |
 | 1 | Fixed | [Files that were copied back over a data folder went unnoticed, and undid a `DELETE`](files-copied-over-folder-go-unnoticed.md) |
+| 1 | Fixed | [A stream expired as it finished, at a coordinator that had been suspended](finished-stream-expires-at-once-after-a-suspension.md) |
 | 1 | Fixed | [A keyed request's first attempt could delete its running retry in two more ways](first-attempt-of-a-key-deletes-its-retry-in-two-more-ways.md) |
 | 1 | Fixed | [In a group of five, clocks that were wrong one after another made a running stream expire](five-clocks-agree-one-after-another.md) |
 | 1 | Fixed | [One flipped bit in a key's name let it read and delete another user's streams](flipped-bit-in-a-name-gives-anothers-streams.md) |
+| 1 | Fixed | [One flipped bit in `convictions` let a spoiled stream finish unchecked](flipped-bit-in-convictions.md) |
 | 1 | Fixed | [A flipped bit in a table of lanes changed tokens unnoticed](flipped-lane-table-changes-tokens.md) |
+| 1 | Fixed | [A follow-up that waited at a suspended node saved erased text again](follow-up-at-a-suspended-node-outlives-an-erasure.md) |
 | 1 | Fixed | [A follow-up at a gateway with a longer deadline outwaited a DELETE](follow-up-at-gateway-with-longer-deadline-outwaits-a-delete.md) |
 | 1 | Fixed | [A follow-up cached a salted conversation without its salt](follow-up-is-cached-without-its-salt.md) |
 | 1 | Fixed | [A follow-up lost all of an answer before a quoted `</think>`](follow-up-loses-answer-before-a-quoted-think-tag.md) |
 | 1 | Fixed | [A follow-up split a continued message into two turns](follow-up-splits-a-continued-message.md) |
+| 1 | Fixed | [`group forget` believed the one coordinator that had been cut off](forget-believes-one-coordinator-that-was-cut-off.md) |
+| 1 | Fixed | [`group forget` skipped its wait for a standby group](forget-skips-its-wait-for-a-standby-group.md) |
+| 1 | Fixed | [A `moehub erase` that a wiped disk forgot took a later request](forgotten-cut-off-erases-a-later-request.md) |
+| 1 | Fixed | [A forgotten group whose number was used again served for ever, revoked keys too](forgotten-group-whose-number-is-reused-serves-revoked-keys.md) |
 | 1 | Fixed | [A `format` beside `anyOf`, `allOf`, `$ref` or `enum` was silently dropped](format-beside-anyof-or-ref-is-silently-dropped.md) |
 | 1 | Fixed | [`uri`, `hostname` and `email` forbade everyday values](formats-forbid-everyday-urls-and-host-names.md) |
 | 1 | Fixed | [A coordinator that woke from a long freeze saved a queued follow-up of erased text](frozen-nodes-queued-follow-up-saves-erased-text.md) |
 | 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](gateway-request-replayed-after-expiry.md) |
+| 1 | Fixed | [GLM's latents were normed with 1e-6, where its makers use 1e-5](glm-latents-ignore-their-epsilon.md) |
 | 1 | Fixed | [GLM's string argument `3.10` reached the client as a number](glm-string-argument-arrives-as-a-number.md) |
 | 1 | Fixed | [With gpt-oss, a stop string matched the hidden headers](gpt-oss-stop-string-matches-hidden-header.md) |
 | 1 | Fixed | [`group remove` took a model's last workers while requests for it waited in line](group-remove-strands-requests-that-wait-in-line.md) |
+| 1 | Fixed | [A stream whose last token was held back skipped its check](held-last-token-skips-the-check.md) |
 | 1 | Fixed | [A `DELETE` that a snapshot hid takes a later follow-up](hidden-delete-takes-a-later-follow-up.md) |
 | 1 | Fixed | [An import accepted safetensors files that the format's library refuses](import-accepts-damaged-safetensors.md) |
 | 1 | Fixed | [`moehub import` dropped a checkpoint's template for tools](import-drops-the-template-for-tools.md) |
@@ -167,13 +197,22 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [An unconfirmed `moehub erase` that took effect late erased streams begun after it](late-erase-covers-later-streams.md) |
 | 1 | Fixed | [A coordinator that was upgraded late gave old streams other lifetimes](late-upgraded-coordinator-redates-streams.md) |
 | 1 | Fixed | [With `n` and logprobs, later choices streamed their first reasoning token twice](later-choices-stream-first-reasoning-token-twice.md) |
+| 1 | Fixed | [A line break after a strict call forced another call](line-break-after-a-strict-call-forces-another-call.md) |
+| 1 | Fixed | [A list that usage had shown as refused was charged in full as well](list-is-refused-and-then-charged.md) |
+| 1 | Fixed | [A long list in a batch was begun ten times, charged, and never answered](long-list-in-a-batch-is-never-answered.md) |
 | 1 | Fixed | [One long prompt took a worker to nearly twice its `memory`](long-prompt-doubles-worker-memory.md) |
+| 1 | Fixed | [Spoiled blocks came back when the coordinators lost their convictions](lost-convictions-bring-spoiled-blocks-back.md) |
 | 1 | Fixed | [Six megabytes of requests took four gigabytes, and stopped other users](many-choices-exhaust-memory.md) |
+| 1 | Fixed | [A member that never had a stream lost its note at a restart](member-without-the-record-loses-its-note-at-a-restart.md) |
 | 1 | Fixed | [After a miscomputation and a split, two readers got different tokens for one index](minority-delivers-its-own-version-of-a-token.md) |
 | 1 | Fixed | [A new cluster drew a format beside tools as the release before](new-cluster-draws-as-the-release-before.md) |
+| 1 | Fixed | [After a restart, a disk that was new charges up to 64 unsaved tokens](new-disk-charges-unsaved-tokens-after-a-restart.md) |
 | 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](new-end-token-changes-finished-streams.md) |
 | 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](new-folders-parents-not-synced.md) |
+| 1 | Fixed | [A null setting was imported as its default](null-setting-is-imported-as-its-default.md) |
 | 1 | Fixed | [Gateways of two releases started two streams for one key](old-and-new-gateway-start-two-streams-for-one-key.md) |
+| 1 | Fixed | [Old charges rose by up to 64 tokens at an upgrade](old-charges-rise-at-an-upgrade.md) |
+| 1 | Fixed | [A node whose file lacked a group said "gone" and "erased" for it](old-cluster-file-says-404-for-an-added-groups-stream.md) |
 | 1 | Fixed | [A finished `moehub erase` later erased the key's new streams](old-erase-command-erases-later-streams.md) |
 | 1 | Fixed | [A folder from 0.7.0 took users' text for a token that only `special_tokens_map.json` made special](old-folder-takes-text-for-a-token-of-the-special-tokens-map.md) |
 | 1 | Fixed | [A host's clock that jumped vouched for itself, and misdated requests](one-hosts-clock-jump-vouches-for-itself.md) |
@@ -181,10 +220,12 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [One coordinator's clock jump ended every running stream](one-jumping-clock-ends-every-running-stream.md) |
 | 1 | Fixed | [One Idempotency-Key with two prompts could crash a worker](one-key-with-two-prompts-crashes-a-worker.md) |
 | 1 | Fixed | [A `DELETE` that no majority saved gave open readers `stream_not_found`, and the stream lived on](open-reader-told-404-by-unconfirmed-delete.md) |
+| 1 | Fixed | [An order that waited in a suspended gateway acted after its stream's life](order-at-a-suspended-gateway-acts-after-its-streams-life.md) |
 | 1 | Fixed | [Passing read errors made every coordinator delete its intact tables](passing-read-errors-make-every-coordinator-delete-its-tables.md) |
 | 1 | Fixed | [A `pattern` that forbade a character by its surrogate pair did not forbid it](pattern-with-surrogate-pair-lets-forbidden-text-through.md) |
 | 1 | Fixed | [A paused coordinator brought an expired stream back](paused-coordinator-revives-expired-stream.md) |
 | 1 | Fixed | [A reasoning item with only its id was silently dropped](reasoning-item-sent-by-id-is-silently-dropped.md) |
+| 1 | Fixed | [A refilled member missed the charge of a stream that had just expired](refill-misses-a-stream-that-has-just-expired.md) |
 | 1 | Fixed | [After a change of cut, `group remove` handed the name and the default to another model](remove-hands-name-to-another-model.md) |
 | 1 | Fixed | [The last step of a change unlisted a model whose streams another group kept](remove-unlists-a-model-whose-streams-another-group-keeps.md) |
 | 1 | Fixed | [A removed group's coordinator joined the new group that had its number](removed-coordinator-joins-the-new-group-with-its-number.md) |
@@ -236,7 +277,9 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](skew-within-the-limit-undoes-404-and-erase.md) |
 | 1 | Fixed | [A coordinator with a slow clock let a spoiled stream go on unchecked](slow-clock-lets-a-spoiled-stream-go-on.md) |
 | 1 | Fixed | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
+| 1 | Fixed | [A spare brace hid that a member was in the wrong object](spare-brace-hides-a-member-in-the-wrong-object.md) |
 | 1 | Fixed | [A keyed retry started a second stream while the group that had the first was up](stale-news-of-keys-starts-second-stream.md) |
+| 1 | Fixed | [A `<` that the model drew for another purpose became a call](start-of-a-tag-becomes-a-call.md) |
 | 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](stopped-coordinators-wrong-clock-expires-every-stream.md) |
 | 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](store-false-expiry-moves-with-retention.md) |
 | 1 | Fixed | [A coordinator that returned with a stray first attempt deleted the running retry everywhere](stray-attempt-deletes-running-retry.md) |
@@ -245,16 +288,22 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A stream that was cancelled while its prompt waited was charged the whole prompt](stream-cancelled-while-it-waits-is-charged.md) |
 | 1 | Fixed | [A stream was read after its reader had been told that it had expired](stream-is-read-after-404-for-its-expiry.md) |
 | 1 | Fixed | [A strict tool forbade text that starts with `<`](strict-tool-forbids-text-that-starts-with-a-tag.md) |
+| 1 | Fixed | [A suspended gateway joined the start of one answer to the rest of another](suspended-gateway-joins-two-streams-of-a-key.md) |
 | 1 | Fixed | [After a switch was taken back, the model's aliases stayed with the stand-in](switch-back-leaves-alias-with-stand-in.md) |
 | 1 | Fixed | [`group switch` handed the old model's name, and the default, to a third model](switch-hands-name-to-third-model.md) |
 | 1 | Fixed | [`text_offset` was wrong after a byte that is no character](text-offset-drifts-after-stray-byte.md) |
+| 1 | Fixed | [The token log gave a key's second stream the first one's tokens](token-log-gives-a-second-stream-the-first-ones-tokens.md) |
 | 1 | Fixed | [Tools' results that came in another order went to the wrong calls](tool-results-go-to-the-wrong-calls.md) |
 | 1 | Fixed | [A restore skipped an erasure that followed a torn line](torn-log-line-hides-an-erasure.md) |
 | 1 | Fixed | [`truncation: auto` left no room for the answer](truncation-auto-leaves-no-room-for-answer.md) |
+| 1 | Fixed | [Two holders that always disagreed both went on serving](two-holders-that-always-disagree-both-serve.md) |
+| 1 | Fixed | [Two settings of RoPE were blended](two-rope-settings-are-blended.md) |
 | 1 | Fixed | [Two streams with one id and different prompts could share cache rows](two-streams-of-one-id-share-rows.md) |
 | 1 | Fixed | [A salvage never read what lay between two bad blocks](two-wrong-bits-cost-every-stream-between.md) |
 | 1 | Fixed | [Two wrong clocks of five dropped unexpired streams](two-wrong-clocks-of-five-drop-saved-streams.md) |
+| 1 | Fixed | [A block that no parity had covered stayed in the cache](unchecked-blocks-outlive-an-upgrade.md) |
 | 1 | Fixed | [After a `DELETE` that failed, its coordinator said 404 while the others served the stream](unconfirmed-delete-gives-404-while-stream-lives.md) |
+| 1 | Fixed | [A jump of one coordinator's clocks dated a follow-up past its source's erasure](unconfirmed-jump-dates-a-follow-up-past-its-erasure.md) |
 | 1 | Fixed | [A refused list was charged in full if no coordinator heard of the refusal](unheard-refusal-of-a-list-is-charged.md) |
 | 1 | Fixed | [One limited key could use up a node's memory with answers that it never read](unread-answers-exhaust-memory.md) |
 | 1 | Fixed | [A `store: false` batch that 0.12.0 began was charged twice after the upgrade](unstored-batch-is-charged-twice-across-the-upgrade.md) |
@@ -269,10 +318,14 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A user's text became the end token when only `tokenizer_config.json` made it special](users-text-becomes-end-token-named-in-tokenizer-config.md) |
 | 1 | Fixed | [A follow-up that was waiting its turn escaped a `DELETE` of its expired parent](waiting-follow-up-escapes-delete-of-expired-turn.md) |
 | 1 | Fixed | [A waiting follow-up saved erased text in a group that was added afterwards](waiting-follow-up-saves-erased-text-in-an-added-group.md) |
+| 1 | Fixed | [A coordinator that woke from a freeze acted on an old verdict, and erased a key's second stream](woken-coordinator-finishes-an-old-delete.md) |
 | 1 | Fixed | [Finished streams vanished when a woken coordinator's clock was set](woken-coordinators-clock-is-set-and-finished-streams-vanish.md) |
 | 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](worker-deletes-operators-files-in-checkpoints.md) |
 | 1 | Fixed | [A coordinator that started with a wrong clock dated the requests that it passed on](wrong-clock-dates-requests-that-it-passes-on.md) |
+| 1 | Fixed | [Wrong logprobs passed the check after a conviction](wrong-logprobs-pass-the-check.md) |
 | 1 | Fixed | [A wrong time that hopped between three clocks lost a request](wrong-time-that-hops-loses-a-request.md) |
+| 1 | Fixed | [A well-formed XML call was ended inside its value](xml-call-ends-inside-its-value-and-counts-as-whole.md) |
+| 1 | Fixed | [An XML call that lost an argument counted as whole](xml-call-that-lost-an-argument-counts-as-whole.md) |
 | 2 | Fixed | [An acknowledged follow-up that had not begun waited for an absent peer](acknowledged-follow-up-waits-for-a-peer.md) |
 | 2 | Fixed | [Two added coordinators served a revoked key until the old one started](added-coordinators-serve-a-revoked-key.md) |
 | 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](attention-drops-the-tail-of-a-long-context.md) |
@@ -284,9 +337,11 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A call with a brace too many was whole without its arguments](call-closed-early-is-whole-without-its-arguments.md) |
 | 2 | Fixed | [A cancelled answer never showed the text held back for a stop string](cancelled-answer-hides-held-text.md) |
 | 2 | Fixed | [A cancelled response's stream never got the text that was held for a marker](cancelled-response-stream-never-gets-its-held-text.md) |
+| 2 | Fixed | [A change of model stopped every node, though none had the weights](change-of-model-stops-a-cluster-that-lacks-its-weights.md) |
 | 2 | Fixed | [Changing the cluster's secret locked every gateway out](changing-the-secret-locks-out-gateways.md) |
 | 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](chat-fields-silently-dropped.md) |
 | 2 | Fixed | [Each change of driver began a stream's check again, so some never ended](check-begins-again-at-each-failover.md) |
+| 2 | Fixed | [After a conviction each stream paused for as long as it had run](check-takes-as-long-as-the-stream.md) |
 | 2 | Fixed | [Choices held room for answers while their siblings waited for some, until all got 429](choices-deadlock-on-answer-room.md) |
 | 2 | Fixed | [A chown or chmod made an intact store count as copied](chown-makes-intact-store-count-as-copied.md) |
 | 2 | Fixed | [A scored message that a call followed escaped `max_readers_mib`](closing-an-item-escapes-the-readers-memory-limit.md) |
@@ -306,6 +361,10 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [DELETE by a completion's `id` said "deleted", but erased only its first choice](delete-by-completion-id-leaves-other-choices.md) |
 | 2 | Fixed | [DELETE missed the copy that a moved request had left in its first group](delete-misses-copy-left-in-first-group.md) |
 | 2 | Fixed | [An erasure missed text that truncation had saved](delete-misses-text-that-truncation-saved.md) |
+| 2 | Fixed | [`deploy` hung on a host that waited for its clock, whatever `--wait` said](deploy-ignored-wait-for-a-queued-start.md) |
+| 2 | Fixed | [`deploy` left nodes drained when a step failed](deploy-left-drains-behind.md) |
+| 2 | Fixed | [`deploy` left spares useless after the coordinators were renamed](deploy-left-spares-with-old-coordinators.md) |
+| 2 | Fixed | [`deploy` stopped another cluster, to which a new host had belonged](deploy-stopped-another-cluster.md) |
 | 2 | Fixed | [Documents without a `text` reached the model empty](documents-without-text-are-silently-empty.md) |
 | 2 | Fixed | [A drain cut off a streamed list that had choices saved for later](drain-cuts-streamed-list.md) |
 | 2 | Fixed | [`moehub drain` hung for an hour on a worker that could not load a part](drain-hangs-on-failed-worker.md) |
@@ -331,8 +390,12 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A follow-up included a cancelled answer's held text](follow-up-includes-held-text-of-a-reasoning-model.md) |
 | 2 | Fixed | [A follow-up lacks the turns that an earlier request truncated](follow-up-lacks-turns-that-an-earlier-request-truncated.md) |
 | 2 | Fixed | [A follow-up put the answer inside the user's message](follow-up-puts-the-answer-in-the-users-message.md) |
+| 2 | Fixed | [A forced call had arguments that were not JSON](forced-call-has-arguments-that-are-not-json.md) |
 | 2 | Fixed | [A forgotten group rejoined after 5 s, and blocked the others](forgotten-group-rejoins-after-5-s-and-blocks-the-others.md) |
+| 2 | Fixed | [A forgotten group whose hosts booted stopped keyed requests and erasures everywhere](forgotten-group-that-boots-stops-keyed-requests-and-erasures.md) |
 | 2 | Fixed | [A format beside tools turns the answer into endless calls](format-beside-tools-turns-the-answer-into-endless-calls.md) |
+| 2 | Fixed | [One key's refused requests froze other keys' streams](format-beside-tools-with-many-choices-stops-other-keys.md) |
+| 2 | Fixed | [Two frameworks took a cancelled response for a whole answer](frameworks-take-a-cancelled-response-for-a-whole-answer.md) |
 | 2 | Fixed | [A gateway that woke from a freeze gave its readers the rest of an erased stream](frozen-gateway-delivers-erased-stream.md) |
 | 2 | Fixed | [With full caches, a healthy cluster acknowledged requests and then reported a stall](full-cache-acknowledges-then-stalls.md) |
 | 2 | Fixed | [A healthy cluster whose caches were full failed requests as `stalled` instead of giving 429](full-cache-gives-stalled-not-429.md) |
@@ -358,12 +421,12 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A keys file that was being written in place gave valid keys a 401](half-written-keys-file-gives-401.md) |
 | 2 | Fixed | [An edit by hand at one coordinator raised a confirmed limit at the others](hand-edit-at-one-node-undoes-confirmed-limit-at-another.md) |
 | 2 | Fixed | [A choice that waited for its turn was sent after its erasure](held-choice-is-sent-after-its-erasure.md) |
-| 2 | Fixed | [A stream whose last token was held back skipped its check](held-last-token-skips-the-check.md) |
 | 2 | Fixed | [Checkpoints that waited for a worker's hung disk kept an erased stream's rows in memory](hung-disk-keeps-erased-rows-in-memory.md) |
 | 2 | Fixed | [One worker's hung disk stalled recovering streams for as long as it hung](hung-worker-disk-stalls-recovering-streams.md) |
 | 2 | Fixed | [`import` left out a file whose link was broken](import-drops-a-file-that-it-cannot-look-at.md) |
 | 2 | Fixed | [`import` silently dropped generation settings that change the answer](import-drops-generation-settings-silently.md) |
 | 2 | Fixed | [The in-place change of model overwrote every other group's model](in-place-change-replaces-every-groups-model.md) |
+| 2 | Fixed | [A 404 or an erasure that was dated by a jumped clock held requests back for hours](jumped-memory-dates-a-denial.md) |
 | 2 | Fixed | [Editing a keys file that root owned and everyone could read locked every user out](key-add-on-world-readable-file-locks-everyone-out.md) |
 | 2 | Fixed | [A coordinator forgot a former key holder that it had only heard of](key-holders-heard-by-gossip-are-forgotten.md) |
 | 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](key-revoke-hangs-beside-running-node.md) |
@@ -402,6 +465,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [In `mixed`, a cut between workers stalled every stream](mixed-layout-stalls-on-cut-between-workers.md) |
 | 2 | Fixed | [A sound worker that moves to another model's group is convicted](moved-worker-is-convicted.md) |
 | 2 | Fixed | [A name that 0.7.0 revoked could be given to another user, who then read the former one's streams](name-revoked-by-an-older-version-is-reused.md) |
+| 2 | Fixed | [A new cluster refused some tools until all its coordinators had met](new-cluster-refuses-tools-until-all-coordinators-have-met.md) |
 | 2 | Fixed | [A new group that had served users stopped serving them when another group died](new-group-serves-and-then-stops-when-another-dies.md) |
 | 2 | Fixed | [With `n`, a new prompt was often reported as cached](new-prompt-with-n-is-reported-as-cached.md) |
 | 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](nfc-differs-from-transformers-for-newer-marks.md) |
@@ -410,11 +474,13 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A stream was offered a younger one's room, and refused it, for ever](offered-room-is-refused-for-ever.md) |
 | 2 | Fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Fixed | [The check for forged control tokens in old folders missed some templates, and refused the model's own words](old-folder-check-misses-and-overreaches.md) |
+| 2 | Fixed | [A replaced worker's layers got no second copy, since old parts filled the disks](old-parts-filled-the-disks.md) |
 | 2 | Fixed | [A salvage beside an old usage file made a coordinator use freed memory](old-usage-file-and-damaged-store-use-freed-memory.md) |
 | 2 | Fixed | [One cut link let a key have twice its limits](one-cut-link-doubles-a-keys-limits.md) |
 | 2 | Fixed | [One fast clock of three kept streams from expiring or meeting their deadline](one-fast-clock-stops-expiry-and-deadlines.md) |
 | 2 | Fixed | [One host name whose look-up hung kept a node from dialling any peer by name](one-hanging-name-blocks-all-links.md) |
 | 2 | Fixed | [One key's priorities starved other keys' prompts](one-keys-priorities-starve-other-keys-prompts.md) |
+| 2 | Fixed | [A plain prompt aborted every worker in step](one-prompt-aborts-every-worker-in-step.md) |
 | 2 | Fixed | [One user's answer with logprobs stopped other users' streams](one-scored-answer-freezes-other-streams.md) |
 | 2 | Fixed | [One slow peer kept restarted coordinators down](one-slow-peer-keeps-restarted-coordinators-down.md) |
 | 2 | Fixed | [One turn at 0.13.0 pins a developer's message for good](one-turn-at-0-13-pins-a-developer-message-for-good.md) |
@@ -426,6 +492,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A node with an old file gave a running response a final `wrong_model`](poll-of-running-response-gets-wrong-model.md) |
 | 2 | Fixed | [Polls flooded the coordinators' links until the majority was lost](polls-flood-coordinators-links-until-majority-is-lost.md) |
 | 2 | Fixed | [A worker that had been dismissed as a spare was never given parts](promoted-spare-is-never-given-parts.md) |
+| 2 | Fixed | [A short prompt never began at a worker that read its experts alone](prompt-starves-at-a-worker-that-reads-alone.md) |
 | 2 | Fixed | [Two choices of a streamed list took the room of one that had ended, and the list stalled](queued-choice-and-turn-take-the-same-room.md) |
 | 2 | Fixed | [A streamed list that was larger than the caches held up small requests for up to 9 s, again and again](queued-choice-holds-up-small-requests.md) |
 | 2 | Fixed | [A queued follow-up outlived `moehub erase` if two groups' clocks differed](queued-follow-up-outlives-erase-with-skewed-group.md) |
@@ -493,6 +560,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](streamed-list-hangs-for-ever-after-outage.md) |
 | 2 | Fixed | [A streamed list held back a finished choice until it had expired](streamed-list-holds-back-a-finished-choice-until-it-expires.md) |
 | 2 | Fixed | [A streamed list that came at a busy moment ran one choice at a time on an idle cluster](streamed-list-stays-serial-until-its-deadline.md) |
+| 2 | Fixed | [A strict XML call gave the string "None" for null](strict-xml-call-gives-none-as-a-string.md) |
 | 2 | Fixed | [A disk that had forgotten a keyed stream helped to make a second](suspect-disk-helps-make-a-second-stream.md) |
 | 2 | Fixed | [A suspect disk saves a follow-up of an erased turn](suspect-disk-saves-follow-up-of-erased-turn.md) |
 | 2 | Fixed | [After a switch back to a group that lost its streams, their keys got 404](switch-back-makes-a-live-retry-404.md) |
@@ -511,6 +579,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [During an upgrade, a keyed retry at a node of the other release got 503](two-releases-refuse-each-others-keys.md) |
 | 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](up-keys-hides-saved-streams.md) |
 | 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](up-refuses-folder-with-damaged-coordinator.md) |
+| 2 | Fixed | [`moehub up` waited for ever if the model lacked a file](up-waited-for-a-missing-file.md) |
 | 2 | Fixed | [The upgrade brought back a group that 0.12.0 had removed, and erasures got 503](upgrade-brings-back-a-removed-group.md) |
 | 2 | Fixed | [0.7.0 refused cluster files that 0.6.0 had written and run](upgrade-refuses-cluster-file-that-0-6-0-ran.md) |
 | 2 | Fixed | [The store's upkeep could wait for ever for a write stall, and so block reopening and stopping](upkeep-waits-out-write-stalls.md) |
@@ -520,10 +589,12 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [`group add` gave 429 to flex requests that were waiting in line](waiting-flex-requests-get-429-at-group-add.md) |
 | 2 | Fixed | [A waiting follow-up saved erased text again just after `moehub erase`](waiting-follow-up-outlives-moehub-erase.md) |
 | 2 | Fixed | [A reader that waited for later tokens was not told of a cancel](waiting-reader-is-not-told-of-cancel.md) |
+| 2 | Fixed | [A waiting stream throttled the fetch that would end an outage](waiting-stream-throttled-a-fetch.md) |
 | 2 | Fixed | [One limited key froze other users' streams and `/health` for seconds](whole-answers-freeze-other-streams.md) |
 | 2 | Fixed | [One wiped disk lost that coordinator's usage for good](wiped-disk-loses-usage.md) |
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
+| 2 | Fixed | [An XML key without its `>` swallowed half of the value](xml-key-without-its-bracket-swallows-the-value.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Fixed | [A new driver made saved tokens again while its readers waited](a-new-driver-repeats-saved-tokens.md) |
 | 3 | Fixed | [Timing a bare step held people's prompts for up to a second](a-rest-holds-prompts-for-a-second.md) |
@@ -546,6 +617,9 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A test of checkpoints depended on which worker returned first](checkpoint-test-raced-its-workers.md) |
 | 3 | Fixed | [The manual said that choice `i` of a list of prompts uses `seed + i`](choices-of-a-prompt-list-share-a-seed.md) |
 | 3 | Fixed | [A client that has just hung up in its key's line still uses the rate](client-that-hung-up-uses-its-keys-rate.md) |
+| 3 | Fixed | [One call of Codex's `view_image` ended its conversation](codex-conversation-is-lost-after-view-image.md) |
+| 3 | Fixed | [Codex's turn failed after 4,096 tokens](codex-turn-fails-after-4096-tokens.md) |
+| 3 | Fixed | [With gpt-oss, Codex was refused once its sandbox had changed](codex-with-gpt-oss-is-refused-after-a-change-of-sandbox.md) |
 | 3 | Fixed | [Commands that edit the cluster file dropped its comments](commands-drop-the-cluster-files-comments.md) |
 | 3 | Fixed | [A new key whose table was commented out in one copy was refused for good](commented-out-new-key-is-dead-for-good.md) |
 | 3 | Fixed | [A complete call is broken by a trailing comma](complete-call-is-broken-by-a-trailing-comma.md) |
@@ -557,10 +631,16 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](cursor-past-cancelled-stream-ignored.md) |
 | 3 | Fixed | [A coordinator that is cut off gains time from each jump of its monotonic clock](cut-off-coordinator-gains-time-from-jumps.md) |
 | 3 | Fixed | [A coordinator that was cut off with its site kept its readers waiting](cut-off-site-keeps-its-readers.md) |
+| 3 | Fixed | [The dated names of OpenAI's web search were refused](dated-names-of-web-search-are-refused.md) |
 | 3 | Fixed | [A declaration without a ticket took effect however long it had waited](declaration-without-ticket-has-no-time-limit.md) |
 | 3 | Fixed | [A `DELETE` that had erased its stream answered `unavailable`](delete-that-erased-says-unavailable.md) |
 | 3 | Fixed | [Every `DELETE` got 503 for 7 s after a group was removed](delete-waits-for-a-removed-group.md) |
 | 3 | Fixed | [An attempt from before a 404 gave its key's later retry a 503](denied-attempt-blocks-its-keys-fresh-retry.md) |
+| 3 | Fixed | [`deploy` failed on a host that it had set up, unless it ran as root](deploy-could-not-run-from-its-own-hosts.md) |
+| 3 | Fixed | [Through a jump host, `deploy` missed sound hosts at random](deploy-missed-hosts-behind-a-jump-host.md) |
+| 3 | Fixed | [`deploy` passed a model in `/var/tmp`, which no node could see](deploy-passed-folders-that-the-unit-hides.md) |
+| 3 | Fixed | [`deploy` sent the new secrets to a host that had been taken out](deploy-sent-secrets-to-a-removed-host.md) |
+| 3 | Fixed | [`deploy --skip` said "Done" while no coordinator served](deploy-with-skip-hid-dead-coordinators.md) |
 | 3 | Fixed | [After a change of model, `drain` and `wait` denied that the spares existed](drain-and-wait-deny-spares-after-a-change-of-model.md) |
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](drain-ignores-cut-between-other-coordinators.md) |
@@ -584,9 +664,12 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [When flex streams paused for people, a gateway failed the flex requests that waited](flex-pause-fails-flex-requests-waiting-at-gateway.md) |
 | 3 | Fixed | [Flex requests waited in silence while their group could compute nothing](flex-waits-in-a-line-that-cannot-move.md) |
 | 3 | Fixed | [Flex requests waited on in a group that computed nothing](flex-waits-on-in-a-stalled-group.md) |
+| 3 | Fixed | [A worker whose folder failed at its start never erased its checkpoints](folder-that-fails-at-a-start-is-never-erased.md) |
 | 3 | Fixed | [A follow-up got 503 for a silent group that it did not read](follow-up-gets-503-for-a-silent-group-that-it-does-not-read.md) |
 | 3 | Fixed | [A short follow-up of a truncated response got 400](follow-up-of-a-truncated-response-gets-400.md) |
 | 3 | Fixed | [After `moehub erase`, a follow-up of responses in two groups got 503 if their clocks differed](follow-up-of-two-groups-gets-503-after-erase-with-skew.md) |
+| 3 | Fixed | [Forcing a function also allowed a namespace's tool of that name](forced-call-may-be-of-a-namespaces-tool.md) |
+| 3 | Fixed | [Forced custom tools were translated on the threads for short requests](forced-custom-tools-hold-up-other-keys-short-requests.md) |
 | 3 | Fixed | [Gossip that was on its way undid `group forget`](forget-is-undone-by-late-gossip.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [A `format` beside a `pattern` was dropped](format-beside-a-pattern-is-silently-dropped.md) |
@@ -631,6 +714,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A key that was renamed by hand under 0.12.0 was revoked after the upgrade](key-renamed-by-hand-dies-at-the-upgrade.md) |
 | 3 | Fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](key-that-0-7-0-erased-runs-again-under-another-model.md) |
 | 3 | Fixed | [A keyed retry with several choices kept streams computing past `--max-streams`](keyed-list-retry-escapes-max-streams.md) |
+| 3 | Fixed | [A keyed list's retry with another `priority` or `user` got 409](keyed-list-retry-gets-409.md) |
 | 3 | Fixed | [A keyed list's retry did not name its saved choices](keyed-list-retry-hides-saved-choices.md) |
 | 3 | Fixed | [A keyed list that was retried with another `cache_salt` ran twice](keyed-list-with-another-salt-runs-twice.md) |
 | 3 | Fixed | [The retries of an abandoned keyed request got 503 in a roll from 0.13.0](keyed-requests-get-503-in-a-roll.md) |
@@ -708,6 +792,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A read beside a keyed request makes both get 503](read-beside-keyed-post-gives-both-503.md) |
 | 3 | Fixed | [A reader that was behind on an expired follow-up outlasted `follow_ups=erase`](reader-of-expired-follow-up-outlasts-erasure.md) |
 | 3 | Fixed | [Reads of unknown ids used up the room that `DELETE` needs](reads-of-unknown-ids-block-deletes.md) |
+| 3 | Fixed | [`reasoning_effort: max` was refused](reasoning-effort-max-is-refused.md) |
 | 3 | Fixed | [The simulator's recovery drill took a barred follow-up for a lost one](recovery-drill-leaves-a-deletes-bar-standing.md) |
 | 3 | Fixed | [A refused call to large experts was repeated only after 5 s](refused-call-waits-five-seconds.md) |
 | 3 | Fixed | [A refused `DELETE` bars follow-ups for 6 s](refused-delete-bars-follow-ups-for-6-s.md) |
@@ -736,6 +821,8 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [After a switch, a keyed retry waits for the slot that its own stream holds](retry-after-a-switch-waits-for-its-own-streams-slot.md) |
 | 3 | Fixed | [A keyed retry got 409 as a group was removed](retry-gets-409-as-a-group-is-removed.md) |
 | 3 | Fixed | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
+| 3 | Fixed | [A forgotten group that returned showed erased streams through the other groups](returning-forgotten-group-shows-erased-streams-through-other-groups.md) |
+| 3 | Fixed | [A revoked key worked at a node that had just woken from a suspension](revoked-key-works-after-a-suspension.md) |
 | 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
 | 3 | Fixed | [A revoked key's usage was listed under a hash](revoked-keys-usage-loses-its-name.md) |
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](rolling-loop-skips-other-groups-and-spares.md) |
@@ -745,15 +832,19 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A scored prompt outran the output head](scored-prompt-outruns-the-head.md) |
 | 3 | Fixed | [Scored prompts got `stalled` while they queued for a split head](scored-prompts-stall-behind-a-split-head.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](sdk-repeats-background-chat-after-503.md) |
+| 3 | Fixed | [Nodes that shared a disk fetched past its reserve](shared-disk-fetched-past-its-reserve.md) |
 | 3 | Fixed | [Short replays stayed at the last runner after the others had come back](short-replays-stay-at-the-last-runner.md) |
 | 3 | Fixed | [The simulator blamed a key's second stream for a step of its first](simulator-blames-a-keys-second-stream.md) |
 | 3 | Fixed | [The simulator missed two planted bugs](simulator-misses-two-planted-bugs.md) |
+| 3 | Fixed | [A worker with a slow disk computed its saved rows again](slow-disk-loses-its-checkpoints-at-a-start.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
 | 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
 | 3 | Fixed | [A runner's slow links were found one after another](slow-links-of-a-runner-are-found-one-by-one.md) |
 | 3 | Fixed | [A slow peer turned 404 into 503](slow-peer-turns-404-into-503.md) |
 | 3 | Fixed | [A reader that was behind could get erased text for two seconds](slow-reader-outlasts-an-erasure.md) |
 | 3 | Fixed | [`multipleOf: 1000`, or two URLs, was too large](small-schemas-are-refused-as-too-large.md) |
+| 3 | Fixed | [A sound draft is left out at a restart long after a peer's return](sound-draft-is-left-out-long-after-a-peer-returns.md) |
+| 3 | Fixed | [A sound worker stayed blamed after its rival was convicted](sound-worker-stays-blamed-after-a-dispute.md) |
 | 3 | Fixed | [An idle group with few planned streams and no queue refused flex requests for good](spare-flex-place-rounded-away.md) |
 | 3 | Fixed | [A spare in a holder's rack was never given back](spare-in-a-holders-rack-is-never-given-back.md) |
 | 3 | Fixed | [A group with fewer machines than `min_copies` never gave a spare back](spare-never-given-back-with-fewer-racks-than-copies.md) |
@@ -763,6 +854,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [After a stall, a background stream no longer counted against `--max-streams`](stall-frees-background-streams-slot.md) |
 | 3 | Fixed | [A coordinator that had just started gave a gateway's limited key 503](starting-counter-refuses-a-gateways-key.md) |
 | 3 | Fixed | [The status did not notice cluster files that differed in their nodes](status-misses-cluster-files-with-other-nodes.md) |
+| 3 | Fixed | [The status omitted a worker that got no streams](status-omits-a-worker-that-gets-no-streams.md) |
 | 3 | Fixed | [`moehub status` says "serving" while a new cluster refuses every key](status-says-serving-while-new-cluster-refuses-every-key.md) |
 | 3 | Fixed | [A runner that began to lag a little paused its streams for seconds](step-stays-at-a-runner-that-lags-a-little.md) |
 | 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](stopping-coordinator-ignores-cluster-file.md) |
@@ -774,6 +866,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [An agent's truncated loop slowed with every turn](truncated-agent-loop-slows-with-every-turn.md) |
 | 3 | Fixed | [`truncation: auto` dropped nothing in an agent's loop](truncation-auto-fails-in-an-agent-loop.md) |
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
+| 3 | Fixed | [Two namespaced or custom tools with one name were accepted](two-tools-with-one-name-are-accepted.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](two-ups-keep-the-same-port.md) |
 | 3 | Fixed | [A gateway's 503 blamed the keys file of a coordinator that had only restarted](unconfirmed-keys-are-blamed-on-the-keys-file.md) |
 | 3 | Fixed | [A result without a name took the call of a later result that had one](unnamed-result-takes-a-named-results-call.md) |
@@ -788,6 +881,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [`moehub up --set model=OTHER` changed a folder's model, and never became ready](up-set-model-bypasses-refusal.md) |
 | 3 | Fixed | [The upgrade's first step linked to a backup that 0.7.0 cannot take](upgrade-backup-step-cannot-be-followed.md) |
 | 3 | Fixed | [An urgent prompt starved behind a less urgent one with the same start](urgent-prompt-waits-for-a-later-prioritys-shared-start.md) |
+| 3 | Fixed | [With `--url`, commands ignored the cluster file's authority](url-hides-the-cluster-files-authority.md) |
 | 3 | Fixed | [A URL with a `pattern` and a `maxLength` is too large](url-with-pattern-and-length-is-now-too-large.md) |
 | 3 | Fixed | [Usage counts could be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
 | 3 | Fixed | [A runner's wait between rounds depends on where caches were allocated](wait-between-rounds-depends-on-addresses.md) |
@@ -796,6 +890,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A request's separate waits could add up to silence](waits-add-up-to-silence.md) |
 | 3 | Fixed | [A withdrawn choice could be freed while it asked for a grace](withdrawn-choice-is-freed-while-it-asks-for-a-grace.md) |
 | 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](woken-gateway-sends-erased-answer.md) |
+| 3 | Fixed | [`moehub worker add` took HOST:PORT for an IPv6 address](worker-add-takes-a-host-with-a-port.md) |
 | 3 | Fixed | [A worker whose checkpoint disk hung did not stop](worker-with-hung-disk-never-exits.md) |
 | 3 | Fixed | [Workers on one machine pinned their threads to the same cores](workers-pin-themselves-to-the-same-cores.md) |
 | 3 | Fixed | [Workers that gave up the span never ran it again](workers-stay-out-of-their-team.md) |
