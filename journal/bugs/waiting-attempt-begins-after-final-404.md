@@ -13,9 +13,11 @@ Now, if every member lacks the record, a majority is asked for [the mark of an a
 Any other gets 404 with nothing saved: a random id is not sent again once its client has been answered, and a keyed request of which no attempt has been answered might as well be still on its way from the client.
 One denial for many ids at once was declined, since a careless poller would then fail requests that had only been waiting.
 
-**Limits.** A lane's dates are rough, so an attempt from the last 250 ms before the 404 passes for a retry from after it.
-A limited key's background request still stays in the queue when its client hangs up, as one whose outcome is unknown may.
+A lane's dates are rough, so at first an attempt from the last 250 ms before the 404 passed for a retry from after it. Now the denial of an id that has an attempt's mark is dated 350 ms ahead, and the 404 waits for that.
+Exact dates would need a lane to know how long its message was on the wire.
 
-**Cost.** A 404 for an unknown id takes two guarded commits, and needs a majority that can write.
+**Limit.** A limited key's background request still stays in the queue when its client hangs up, as one whose outcome is unknown may.
 
-**Test.** `GoneStreams.AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOneDoes` and `HoweverManyIdsAKeyHasNamedEachGetsAFinal404`.
+**Cost.** A 404 for an unknown id takes two guarded commits, and needs a majority that can write. One for an id with a mark takes a third, and 350 to 450 ms.
+
+**Test.** `GoneStreams.AnAttemptThatHasWaitedSinceBeforeA404NeverBeginsButALaterOneDoes` and `HoweverManyIdsAKeyHasNamedEachGetsAFinal404`, and `Erasing.ADenialRefusesAnAttemptFromJustBeforeItButNoRetry`.

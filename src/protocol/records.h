@@ -93,6 +93,7 @@ struct Erasure {
     // All of the owner's ids.
     kOwnerErased,
     // None yet. The last may follow at any time, so the owner's new records are dated past `before_wall`.
+    // With an id, an erasure of that may follow, so it begins no stream.
     kCutOff,
   };
 

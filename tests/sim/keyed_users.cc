@@ -13,8 +13,8 @@ namespace {
 
 // Enough for a claim to lapse, and for the coordinators to catch up.
 constexpr Micros kRetryLimit = 120 * kSecond;
-// A request that is younger at a 404 may pass for one that was sent after it.
-constexpr Micros kDatingError = 250 * kMillisecond;
+// These users also read ids that no answer has named yet. A first attempt that is younger has left no mark.
+constexpr Micros kTimeToBeMarked = 250 * kMillisecond;
 
 template <typename... Numbers>
 uint64_t hash_of(Numbers... numbers) {
@@ -239,13 +239,15 @@ void KeyedUsers::on_refused(const Call& call, const Refused& refused) {
   const bool submits = call.trip.has<Submit>();
   cluster_.note("call {} is refused: {}", call.trip.reader(), refused.message);
   if (call.take_erasure) return call.take_erasure(tl::unexpected(error_of(refused, /*is_new=*/false)));
+  if (refused.why == Refusal::kOutcomeUnknown) key.in_doubt_at = std::min(key.in_doubt_at, network_.now());
   if (refused.why == Refusal::kOutcomeUnknown && !std::exchange(key.was_in_doubt, true) && dice_.one_in(3))
     network_.after(0, [this, &key] { erase(key); });
   if (refused.why == Refusal::kKeyReused) return on_key_reused(call);
   if (refused.why != Refusal::kNotFound || key.given_up) return;
   if (key.erasures_ordered == 0 && (call.was_saved || (submits && !key.may_lack_its_parent())))
     cluster_.violation(fmt::format("saved: {} was not found", call.trip.id().to_string()));
-  if (key.submitted_at < call.began_at - kDatingError) key.denied.insert(call.trip.id());
+  const bool was_named = key.in_doubt_at < call.began_at && key.attempts.size() == 1;
+  if (key.submitted_at < call.began_at - (was_named ? 0 : kTimeToBeMarked)) key.denied.insert(call.trip.id());
   key.answered |= submits;
 }
 

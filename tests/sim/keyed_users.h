@@ -49,6 +49,7 @@ class KeyedUsers {
     std::vector<Variant> sent;
     Micros submitted_at = 0;  // for the last time
     bool was_in_doubt = false;
+    Micros in_doubt_at = kNever;     // for the first time
     std::set<StreamId> denied;       // since then
     std::optional<StreamId> stream;  // that a client has been shown
     Micros created_wall = 0;

@@ -8,6 +8,7 @@
 #include "coordinator/serving/keyed_lists.h"
 #include "plan/cost_model.h"
 #include "protocol/block_names.h"
+#include "streams/erasure/dating_errors.h"
 #include "streams/ledger/ledger_exchange.h"
 #include "streams/records/record.h"
 #include "text/request_check.h"
@@ -22,8 +23,6 @@ constexpr Micros kUsualRoomSearch = 100 * kMillisecond;
 // A request that has queued before keeps its turn and its timeout, but has this long to be given room. A flex
 // one keeps only its turn.
 constexpr Micros kShortestWait = kSecond;
-// A lane's dates can be this early, and a retry that follows a 404 must not pass for an attempt from before.
-constexpr Micros kDatingError = 250 * kMillisecond;
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "streams/erasure/dating_errors.h"
 #include "streams/erasure/erasure_log.h"
 
 namespace moehub {
@@ -20,6 +21,13 @@ void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
   for (const Erasure& erasure : erasures) {
     if (erasure.with_follow_ups || (ends_the_job && &erasure == &erasures.back())) log_erasure(erasure);
   }
+}
+
+// Whether it covers dates at which, without it, a key could begin a stream with its id.
+bool needs_notice(EraseAim aim, const Erasure& erasure) {
+  if (erasure.cause == Erasure::Cause::kErasedUnseen) return aim == EraseAim::kStream;
+  return erasure.cause == Erasure::Cause::kErased && erasure.key.digest != 0 &&
+         erasure.is_about_every_attempt();
 }
 
 }  // namespace
@@ -135,7 +143,7 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   }
   job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
   job.last_expiry_wall = std::max(job.last_expiry_wall, listed.last_expiry_wall);
-  if (listed.key.digest != 0) job.key = listed.key;
+  if (listed.key.digest != 0 && job.aim != EraseAim::kDenial) job.key = listed.key;
   job.may_lack_key |= listed.may_lack_key;
   // What an untrusted member lists later may come before its last page.
   if (!listed.trusted) return;
@@ -150,8 +158,16 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
 
 // False if it does not cover a request that some member has heard of. Then each must promise anew.
 bool Eraser::take_promise(Job& job, const Erasable& listed) {
-  if (listed.latest_date_wall > job.latest_date_wall) {
-    job.latest_date_wall = listed.latest_date_wall;
+  Micros latest_date_wall = listed.latest_date_wall;
+  // An attempt may have reached its lane just before the read, and would pass for a later one. The 404 waits
+  // for that date, so that a retry is past it.
+  if (listed.key.digest != 0 && job.held_until == 0) {
+    latest_date_wall = std::max(latest_date_wall, later_by(listed.cut_off_wall, kMostUnderAged));
+    job.held_until = clock_.now() + kMostUnderAged;
+    job.fail_at += kMostUnderAged;
+  }
+  if (latest_date_wall > job.latest_date_wall) {
+    job.latest_date_wall = latest_date_wall;
     job.before_wall = kNever;
     job.shares = {};
   }
@@ -169,7 +185,37 @@ void Eraser::add(Job& job, Erasure erasure) {
     job.erasures.push_back(erasure);
     job.outcome.streams += erasure.cause == Erasure::Cause::kErased;
   }
+  if (needs_notice(job.aim, erasure)) {
+    if (!erasure.is_of_a_record()) return;
+    erasure.lapses_wall = std::min(erasure.lapses_wall, job.before_wall);
+  }
   job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+}
+
+// An erasure that reached only this member would take its key's next stream when this one returns. So a
+// majority first saves that the key is refused for as long.
+void Eraser::put_notices_first(Job& job) {
+  std::vector<Erasure> notices;
+  for (const Erasure& erasure : job.erasures) {
+    if (needs_notice(job.aim, erasure)) notices.push_back(ErasureDrafter::notice_of(erasure));
+  }
+  if (notices.empty()) return note_all_added(job);
+  job.withheld = std::exchange(job.erasures, std::move(notices));
+  for (const Erasure& notice : job.erasures) job.own_commit = std::max(job.own_commit, table_.erase(notice));
+}
+
+void Eraser::add_withheld(Job& job) {
+  for (const Erasure& erasure : std::exchange(job.withheld, {})) {
+    job.erasures.push_back(erasure);
+    job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+  }
+  for (Share& share : job.shares) share.ask_at = 0;
+  note_all_added(job);
+}
+
+void Eraser::note_all_added(Job& job) {
+  job.held_back_until = leases_.hold_back_until();
+  log_for_a_restore(job.erasures, true);
 }
 
 // False if the job cannot go on.
@@ -200,9 +246,8 @@ bool Eraser::begin_storing(Job& job) {
 // For as long as the erasure of its follow-ups would cover the key's next stream.
 void Eraser::keep_key_refused(Job& job) {
   Erasure& erasure = job.erasures.front();
-  if (erasure.key.digest == 0 || erasure.lapses_wall >= job.outcome.covers_before_wall) return;
-  erasure.lapses_wall = job.outcome.covers_before_wall;
-  job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+  if (erasure.key.digest != 0)
+    erasure.lapses_wall = std::max(erasure.lapses_wall, job.outcome.covers_before_wall);
 }
 
 // Each is kept until every copy has expired, though it covers only what the order was meant for.
@@ -317,8 +362,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   if (job.excess == Excess::kSeeksAttempt) return job.outcome;
   if (!job.storing) {
     if (!begin_storing(job)) return EraseOutcome{.limit = job.outcome.limit};
-    job.held_back_until = leases_.hold_back_until();
-    log_for_a_restore(job.erasures, true);
+    put_notices_first(job);
   }
   // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
   // disk since then has got them back by merging.
@@ -328,6 +372,14 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
            (!denies || table_.pledges().still_keeps_out(job.erasures.back()));
   });
   if (!group_.is_majority(stored)) return std::nullopt;
+  if (!job.withheld.empty()) {
+    // Other jobs may have taken the room meanwhile.
+    if (job.withheld.back().of_unknown_id && !table_.erasures().has_room_for(job.withheld.back()))
+      return EraseOutcome{.limit = kTooManyUnseen};
+    add_withheld(job);
+    return std::nullopt;
+  }
+  if (now < job.held_until) return std::nullopt;
   if (job.aim == EraseAim::kCutOff && awaits_cut_off(job, now)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
   return job.outcome;

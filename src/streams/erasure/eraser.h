@@ -56,6 +56,7 @@ class Eraser {
     EraseDone done;
     Micros fail_at = 0;
     std::vector<Erasure> erasures;
+    std::vector<Erasure> withheld;  // until a majority has saved their notices
     std::set<StreamId> found;
     EraseOutcome outcome{.saved = true};
     Micros last_expiry_wall = 0;  // the latest that a member has listed
@@ -64,6 +65,7 @@ class Eraser {
     Excess excess = Excess::kRefused;
     uint64_t own_commit = 0;
     Micros held_back_until = 0;
+    Micros held_until = 0;  // a denial that is dated ahead
     bool storing = false;
     std::array<Share, kMaxMembers> shares;
   };
@@ -85,12 +87,15 @@ class Eraser {
   void on_asked(Seat from, const AskErasable& ask);
   void answer(Seat to, const Erasable& listed);
   void on_listed(Seat from, const Erasable& listed);
-  static bool take_promise(Job& job, const Erasable& listed);
+  bool take_promise(Job& job, const Erasable& listed);
   void add(Job& job, Erasure erasure);
   void finish(Job job, EraseOutcome outcome);
   bool begin_storing(Job& job);
   bool add_for_unseen(Job& job);
-  void keep_key_refused(Job& job);
+  static void keep_key_refused(Job& job);
+  void put_notices_first(Job& job);
+  void add_withheld(Job& job);
+  void note_all_added(Job& job);
   void add_for_follow_ups(Job& job);
   void on_erasures(Seat from, const Erasures& erasures);
   void on_stored(Seat from, const ErasuresStored& stored);

@@ -67,6 +67,7 @@ void ErasureDrafter::promise_denial(const AskErasable& ask, Erasable& listed) {
     listed.cut_off_wall =
         pledges.promise_denial(ask.id, ask.owner, ask.latest_date_wall, outlasting_every_copy(0));
   listed.latest_date_wall = pledges.latest_date_of(ask.id);
+  listed.key = table_.attempt_marks().mark_of(ask.id, ask.owner);
 }
 
 std::optional<Erasure> ErasureDrafter::for_record(const StreamId& id) const {
@@ -117,6 +118,14 @@ Erasure ErasureDrafter::for_unseen(const StreamId& id, OwnerId owner, Cause caus
 Erasure ErasureDrafter::notice_of_cut_off(OwnerId owner, Micros wall) const {
   return {
       .owner = owner, .lapses_wall = later_by(wall, margin_), .cause = Cause::kCutOff, .before_wall = wall};
+}
+
+Erasure ErasureDrafter::notice_of(const Erasure& erasure) {
+  return {.id = erasure.id,
+          .owner = erasure.owner,
+          .lapses_wall = std::min(erasure.lapses_wall, erasure.before_wall),
+          .cause = Cause::kCutOff,
+          .before_wall = 0};
 }
 
 Micros ErasureDrafter::made_now(OwnerId owner) const {

@@ -26,6 +26,8 @@ class ErasureDrafter {
   Micros date_of_misdated_follow_up(OwnerId owner, const StreamId& source) const;
   // A majority must have saved this before the cut-off is used.
   Erasure notice_of_cut_off(OwnerId owner, Micros wall) const;
+  // Likewise before this erasure of one id is.
+  static Erasure notice_of(const Erasure& erasure);
 
  private:
   void list_stream(const AskErasable& ask, Erasable& listed);

@@ -55,7 +55,8 @@ const Erasure* HeldErasures::find_over_follow_up(const StreamId& source, OwnerId
 
 Micros HeldErasures::lapsed_at(const StreamId& id, OwnerId owner) const {
   Micros wall = 0;
-  for (const Erasure& like : {Erasure{id}, Erasure{id, owner, 0, Cause::kErasedUnseen}}) {
+  for (const Erasure& like :
+       {Erasure{id}, Erasure{id, owner, 0, Cause::kErasedUnseen}, Erasure{id, owner, 0, Cause::kCutOff}}) {
     const Erasure* erasure = find_stored(like);
     if (erasure != nullptr && time_.has_passed(erasure->lapses_wall))
       wall = std::max(wall, erasure->lapses_wall);

@@ -113,7 +113,15 @@ Micros Pledges::denied_before(const StreamId& id, OwnerId owner) const {
   return std::max(denial == nullptr ? 0 : denial->before_wall, keeps_out_before(id));
 }
 
+// Once the erasure has come, it refuses the request itself.
+bool Pledges::awaits_erasure(const RecordQuestion& request) const {
+  if (request.created_wall == 0 || erasures_.find({request.id, request.owner, 0, Cause::kCutOff}) == nullptr)
+    return false;
+  return erasures_.find_over(request.id, request.owner, request.created_wall, false, {}) == nullptr;
+}
+
 bool Pledges::is_overtaken(const RecordQuestion& request) const {
+  if (awaits_erasure(request)) return true;
   if (request.sent_wall < denied_before(request.id, request.owner)) return true;
   if (request.copies_from_wall == kNever) return false;
   // One that comes much later has found its sources, so the cut-off was never used, or another group's is

@@ -41,7 +41,8 @@ class Pledges {
   // Copies from before these are kept out: by a fresh pledge, and by that or a denial.
   Micros keeps_out_before(const StreamId& id) const { return denials_.wall_of(id, clock_.now()); }
   Micros denied_before(const StreamId& id, OwnerId owner) const;
-  // Whether the request must not be saved, since a new date would take it past a denial or a cut-off.
+  // Whether the request must not be saved, since a new date would take it past a denial or a cut-off, or an
+  // erasure of its id is under way.
   bool is_overtaken(const RecordQuestion& request) const;
   // Call on a copy that is about to be taken. If a denial may have been stored somewhere, this seals the
   // copy, so that it is acknowledged only by a vote that outranks the denial.
@@ -52,6 +53,7 @@ class Pledges {
 
  private:
   Micros last_cut_off(OwnerId owner) const;
+  bool awaits_erasure(const RecordQuestion& request) const;
 
   ReplicaGroup& group_;
   Committer& committer_;

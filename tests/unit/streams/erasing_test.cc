@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "streams/erasure/dating_errors.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -465,6 +468,29 @@ TEST_F(AnUnconfirmedOrder, CanBeGivenAgainForARequestThatItDatedAhead) {
   a_.start();
   wait(60 * kSecond);
   expect_gone_everywhere();
+}
+
+TEST_F(Erasing, ADenialRefusesAnAttemptFromJustBeforeItButNoRetry) {
+  a_->find_keyed({.id = kId, .digest = 1}, [](const FindOutcome&) {});
+  wait();
+  const Micros read_wall = b_->wall();
+  ASSERT_TRUE(deny(b_));
+  for (const auto& member : members_) {
+    EXPECT_TRUE(member->replica().was_denied_since(kId, 0, read_wall + kDatingError));
+    EXPECT_FALSE(member->replica().was_denied_since(kId, 0, b_->wall()));
+  }
+}
+
+// Expected to fail: journal/bugs/denial-is-dated-by-a-fast-clock.md.
+TEST_F(Erasing, ADeniedKeyShouldBeServedOnceTheFastClockThatDatedItIsRight) {
+  a_.crash();
+  network_.set_wall_skew(c_.node, 25 * kSecond);
+  wait(5 * kSecond);
+  ASSERT_TRUE(deny(b_));
+  network_.set_wall_skew(c_.node, 0);
+  wait(7 * kSecond);
+  const bool is_refused = b_->was_denied_since(kId, 0, b_->wall());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
 }
 
 TEST_F(Erasing, ADeniedKeyCanBeSentAgain) {

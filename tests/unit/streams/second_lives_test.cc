@@ -194,6 +194,43 @@ TEST_P(LateOrders, ThatASuspensionInterruptsSpareTheSecondStreams) {
 
 INSTANTIATE_TEST_SUITE_P(SecondLives, LateOrders, testing::Values(0, kSecond, 20 * kSecond));
 
+// c is cut off at any moment of an order. The key is sent until it begins a stream, and then c returns.
+enum class Target { kKeptStream, kExpiredStream, kOwner };
+class BrokenOffOrders : public SecondLives, public testing::WithParamInterface<std::tuple<Target, Micros>> {};
+
+TEST_P(BrokenOffOrders, SpareTheSecondStream) {
+  const auto [what, cut_after] = GetParam();
+  network_.set_delay({.least = 10 * kMillisecond});
+  acknowledge(kId);
+  a_->open(kId);
+  wait();
+  a_->claim(kId, 0);
+  a_->append(kId, 0, true_token(kId, 0), Finish::kStop);
+  wait();
+  a_->close(kId);
+  wait(what == Target::kExpiredStream ? kRetention + kSecond : kRetention - 5 * kSecond);
+  const auto ignore = [](EraseOutcome) {};
+  what == Target::kOwner ? c_->erase_before(0, c_->wall(), ignore)
+                         : c_->erase(0, kId, ignore, c_->end_of_validity_for(kId));
+  wait(cut_after);
+  network_.isolate(c_.node);
+  wait(kErasuresLife - kRetention + 5 * kSecond);
+  for (int tries = 0; !a_.replica().view(kId); ++tries) {
+    ASSERT_LT(tries, 20);
+    send(a_, kId);
+    wait(4 * kSecond);
+  }
+  a_->close(kId);
+  network_.heal();
+  wait(3 * kSecond);
+  for (const auto& member : members_) EXPECT_EQ(open(*member), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(SecondLives, BrokenOffOrders,
+                         testing::Combine(testing::Values(Target::kKeptStream, Target::kExpiredStream,
+                                                          Target::kOwner),
+                                          testing::Range<Micros>(0, 100 * kMillisecond, 7 * kMillisecond)));
+
 TEST_F(SecondLives, KeepTheirFollowUpsWhenAMemberReturnsWithTheFirstOnesErasure) {
   follow_the_second_stream_without_c();
   start_c_while_nobody_knows_the_time();
