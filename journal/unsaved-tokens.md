@@ -41,12 +41,13 @@ Their bugs came from members that had forgotten, and from the dates by which the
 A member that becomes current has met every token that was saved before its start, in a record or in a charge. So at that moment it raises its notes to the longest copy that it has seen.
 If its host's page proves its disk, only the bound on its earlier boots rises. Otherwise it assumes that it reported all of that to everyone. No date is needed.
 
-That first sentence had two holes, and each has a test that fails without its cure.
+That first sentence had three holes, and each has a test that fails without its cure.
 
 | Hole | Cure |
 |---|---|
 | The member has the stream's erasure, so it does not fetch a peer's longer copy | While it catches up it fetches that too, and charges it |
 | [The peer's copy has just expired](bugs/refill-misses-a-stream-that-has-just-expired.md), and is neither listed nor charged yet | The peer charges it when it leaves it out |
+| An operator has given up the disk that has the tokens, and it returns. The first version charged 0 of 30 delivered tokens | Whoever goes on without most disks saves the time, in a row of kind 4. Nobody says that it lacked a stream from before that. Only this case uses a date |
 
 Three more rules keep any error small.
 

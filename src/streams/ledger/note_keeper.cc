@@ -8,6 +8,9 @@ namespace {
 // A charge can come a little before its stream's erasure.
 constexpr Micros kRetryPeriod = 100 * kMillisecond;
 
+// Its version is later than the date of any stream from before most disks were last given up.
+RowKey key_of_loss() { return {RowKind::kUsageMark, "given up"}; }
+
 }  // namespace
 
 void NoteKeeper::load(bool is_disk_proved) {
@@ -34,6 +37,16 @@ Micros NoteKeeper::poll() {
   if (clock_.now() < retry_at_) return retry_at_;
   std::erase_if(unfinished_, [this](const OwnedId& stream) { return write_notes_on(stream); });
   return retry_at_ = clock_.now() + kRetryPeriod;
+}
+
+void NoteKeeper::doubt_earlier_streams() {
+  table_.ledger().merge(
+      {.key = key_of_loss(), .version = static_cast<uint64_t>(later_by(group_.wall(), margin_))});
+}
+
+bool NoteKeeper::may_have_been_given_up(const Charge& charge) const {
+  const std::optional<LedgerRow> loss = table_.ledger().find(key_of_loss());
+  return loss && charge.created_wall - charge.spread < static_cast<Micros>(loss->version);
 }
 
 void NoteKeeper::bound_earlier_boots() {
@@ -70,6 +83,7 @@ bool NoteKeeper::write_notes_on(const OwnedId& stream,
       is_over = is_over && cannot_come_back(copy);
     }
     if (amend) amend(note, longest);
+    if (!note.held && may_have_been_given_up(charge)) note.forget_up_to(UINT32_MAX);
     note.merge({.state = is_over ? CopyNote::kFinal : CopyNote::kDraft});
     add_note(row, group_, note);
     table_.ledger().merge(row);

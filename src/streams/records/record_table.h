@@ -45,6 +45,7 @@ class RecordTable final : public HeldRecords {
 
   const HeldErasures& erasures() const { return erasures_; }
   Pledges& pledges() { return pledges_; }
+  NoteKeeper& notes() { return notes_; }
   Bars& bars() { return bars_; }
   CopyMarks& copy_marks() { return copy_marks_; }
   AttemptMarks& attempt_marks() { return attempt_marks_; }
@@ -94,7 +95,7 @@ class RecordTable final : public HeldRecords {
   CopyMarks copy_marks_{ledger(), options_.max_clock_skew, options_.retention / 2};
   AttemptMarks attempt_marks_;
   LoggedCancels logged_cancels_{ledger()};
-  NoteKeeper notes_{group_, *this, clock_};
+  NoteKeeper notes_{group_, *this, clock_, options_.erasure_margin()};
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   bool ready_ = false;

@@ -381,6 +381,7 @@ void Repair::advance_standing() {
     if (!group_.is_majority(read & group_.intact())) {
       table_.copy_marks().doubt();
       log_loss_of_most_disks(group_.wall());
+      if (unmerged != 0) table_.notes().doubt_earlier_streams();
     }
     group_.become_current(read);
   } else if (!group_.settled() && has_waited) {

@@ -79,6 +79,24 @@ TEST_F(UnendedUsage, TokensThatAnAbsentMemberMayHaveDeliveredCountUntilItSaysOth
   EXPECT_EQ(read(b_), counts_of(2, 10 + kMaxTokens));
 }
 
+TEST_F(UnendedUsage, MembersThatGaveUpADiskHideNoTokenOfItWhenItReturns) {
+  begin(a_, 10);
+  ASSERT_EQ(open(b_), std::nullopt);
+  mute(b_, a_);
+  mute(c_, a_);
+  drive(a_, 30);
+  ASSERT_EQ(saved(b_), 30);
+  a_.crash();
+  for (SimMember* member : {&b_, &c_}) member->crash();
+  for (SimMember* member : {&b_, &c_}) wipe(*member);
+  heal();
+  ASSERT_TRUE(b_->declare_lost(a_.node, /*accept_loss=*/true));
+  wait(kDeadline + kRetention);
+  a_.start();
+  wait();
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
 // Peers list neither a copy nor its charge between its expiry and their next round of dropping.
 class UsageOfAStreamThatExpiresDuringARefill : public UnendedUsage,
                                                public testing::WithParamInterface<int> {};
