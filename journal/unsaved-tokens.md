@@ -92,3 +92,4 @@ None of that was timed.
 
 `SavedLengths` watches what is written to the simulated disks. `AnyFate` and the simulator demand that no more is charged than a majority of them held, unless a member has run on an unproved disk since the stream began.
 Without the fix, `AnyFate` fails 5 of its 200 seeds. With it, 6,000 pass.
+The simulator found one more excess, in about 1 of 10,000 seeds with long faults: a fetched copy counted as written before its first commit. `ACopyThatIsErasedBeforeItIsWrittenSavesNothing` shows it.

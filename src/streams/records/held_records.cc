@@ -128,6 +128,7 @@ void HeldRecords::merge(RecordCopy copy, bool takes_new) {
     if (!takes_new) return;
     if (ended && progress.saved <= ended->entry.length) return;
     record = &insert(Record(std::move(copy)));
+    record->written = 0;
     if (ended) {
       MOEHUB_PROBE("records.ending_overruled");
       record->call_again_for(ended->entry.reason);

@@ -79,6 +79,24 @@ TEST_F(UnendedUsage, TokensThatAnAbsentMemberMayHaveDeliveredCountUntilItSaysOth
   EXPECT_EQ(read(b_), counts_of(2, 10 + kMaxTokens));
 }
 
+TEST_F(UnendedUsage, ACopyThatIsErasedBeforeItIsWrittenSavesNothing) {
+  for (const SimMember* peer : {&a_, &b_}) mute(c_, *peer);
+  for (SimMember* peer : {&a_, &b_}) mute(*peer, c_);
+  begin(a_, 10);
+  mute(a_, b_);
+  drive(a_, 70);
+  c_.disk.hung = true;
+  c_->usage().name(0, "a commit that holds up the next");
+  for (const MessageKind kind : {RecordChanges::kKind, RecordCopies::kKind}) a_.muted.erase({c_.node, kind});
+  for (const MessageKind kind : {PullChanges::kKind, FetchRecords::kKind}) c_.muted.erase({a_.node, kind});
+  ASSERT_TRUE(network_.run_until([&] { return c_->holds(kId); }));
+  erase(b_);
+  wait(kSecond);
+  c_.disk.hung = false;
+  heal();
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+}
+
 TEST_F(UnendedUsage, MembersThatGaveUpADiskHideNoTokenOfItWhenItReturns) {
   begin(a_, 10);
   ASSERT_EQ(open(b_), std::nullopt);
