@@ -88,6 +88,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Rounds of two releases](rounds-of-two-releases.md) | Link only one release's workers in a group in step |
 | [Proved disks](proved-disks.md) | Keep the write counter outside the disk, so that a restart needs no absent peer |
 | [A restore fences the past](a-restore-fences-the-past.md) | Restore no stream unasked, and take no proof or cancel from a log |
+| [What groups keep for each other](what-groups-keep-for-each-other.md) | Let groups give each other back erasures and removed groups' usage |
 | [The parity of weights](parity-of-weights.md) | Have each product read its weights again, and test their parity |
 | [The parity of cache rows](parity-of-rows.md) | Give each row a parity, and check it wherever the row is used |
 | [Stopping for a flipped bit](stopping-for-a-flipped-bit.md) | Exit at once, and stay down after three flips in a day |

@@ -14,6 +14,7 @@ Models found them, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Open | [A backup from before a removal lacks the removed group's usage](backup-from-before-a-removal-lacks-its-usage.md) |
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
 | 2 | Open | [Mirrors in step stay empty for hundreds of rounds](mirrors-stay-empty-for-hundreds-of-rounds.md) |
 | 2 | Open | [Questions about long contexts choke a coordinator's link](questions-about-long-contexts-choke-a-link.md) |
@@ -23,6 +24,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [A burst of short prompts gets about 48 rows a round from each worker](burst-of-short-prompts-gets-thin-slices.md) |
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
 | 3 | Open | [A worker that is cut off keeps erased streams' rows in memory](cut-off-worker-keeps-erased-rows.md) |
+| 3 | Open | [A 404 that a fast clock has dated keeps its key's retries out](denial-is-dated-by-a-fast-clock.md) |
 | 3 | Open | [The eleventh batch with one output path has its lines refused](eleventh-batch-with-one-output-path-gets-409.md) |
 | 3 | Open | [Flex work and overload slow people](flex-work-and-overload-slow-people.md) |
 | 3 | Open | [Very many refused keyed requests turn some 404s into 503](forgotten-attempts-turn-404-into-503.md) |
@@ -102,6 +104,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A batch with `store: false` that stayed stopped for a minute was charged twice](batch-with-store-false-is-charged-twice.md) |
 | 1 | Fixed | [A computed prompt was free if its stream was cancelled at no tokens](begun-prompt-is-free-after-a-cancel-at-no-tokens.md) |
 | 1 | Fixed | [A body that joined another's stream by its id alone started a second stream after a switch](body-that-joined-by-its-id-is-lost-at-a-switch.md) |
+| 1 | Fixed | [An erasure that reached one coordinator took its key's second stream when that one returned](broken-off-erasure-takes-a-keys-second-stream.md) |
 | 1 | Fixed | [A call was delivered whole with `{}`, and the arguments that the model wrote vanished](call-gets-empty-arguments-that-the-model-never-meant.md) |
 | 1 | Fixed | [A call that was cut short could still be run](call-that-is-cut-after-a-brace-counts-as-whole.md) |
 | 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](certify-overwrites-operators-own-key.md) |
@@ -153,6 +156,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A follow-up cached a salted conversation without its salt](follow-up-is-cached-without-its-salt.md) |
 | 1 | Fixed | [A follow-up lost all of an answer before a quoted `</think>`](follow-up-loses-answer-before-a-quoted-think-tag.md) |
 | 1 | Fixed | [A follow-up split a continued message into two turns](follow-up-splits-a-continued-message.md) |
+| 1 | Fixed | [A forced call took a quoted argument for its own](forced-call-took-a-quoted-argument-for-its-own.md) |
 | 1 | Fixed | [`group forget` believed the one coordinator that had been cut off](forget-believes-one-coordinator-that-was-cut-off.md) |
 | 1 | Fixed | [`group forget` skipped its wait for a standby group](forget-skips-its-wait-for-a-standby-group.md) |
 | 1 | Fixed | [A `moehub erase` that a wiped disk forgot took a later request](forgotten-cut-off-erases-a-later-request.md) |
@@ -209,6 +213,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [After a restart, a disk that was new charges up to 64 unsaved tokens](new-disk-charges-unsaved-tokens-after-a-restart.md) |
 | 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](new-end-token-changes-finished-streams.md) |
 | 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](new-folders-parents-not-synced.md) |
+| 1 | Fixed | [A new group's requests were not charged if one coordinator had an old folder](new-group-with-an-old-folder-is-not-charged.md) |
 | 1 | Fixed | [A null setting was imported as its default](null-setting-is-imported-as-its-default.md) |
 | 1 | Fixed | [Gateways of two releases started two streams for one key](old-and-new-gateway-start-two-streams-for-one-key.md) |
 | 1 | Fixed | [Old charges rose by up to 64 tokens at an upgrade](old-charges-rise-at-an-upgrade.md) |
@@ -231,6 +236,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A removed group's coordinator joined the new group that had its number](removed-coordinator-joins-the-new-group-with-its-number.md) |
 | 1 | Fixed | [A removed group answered for the next group with its number](removed-group-answers-for-its-successor.md) |
 | 1 | Fixed | [A removed group took its usage with it](removed-group-takes-its-usage-along.md) |
+| 1 | Fixed | [A removed group's usage was lost with its first heir](removed-groups-usage-is-lost-with-its-first-heir.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](renaming-coordinators-loses-saved-streams.md) |
 | 1 | Fixed | [A replaced coordinator's old machine made a second majority](replaced-coordinators-old-host-makes-a-second-majority.md) |
 | 1 | Fixed | [A keyed retry whose `text.format` was spelt otherwise started a second response](respelt-text-format-starts-second-response.md) |
@@ -256,7 +262,9 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A restore spared a deleted stream after a margin was raised](restore-spares-a-deleted-stream-after-a-margin-is-raised.md) |
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
 | 1 | Fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
+| 1 | Fixed | [A restore took another group's tenure from collected logs](restore-takes-another-groups-tenure.md) |
 | 1 | Fixed | [A restore with no option brought a revoked key back](restore-undoes-a-revocation-unasked.md) |
+| 1 | Fixed | [A restore undid erasures that another group had on disk](restore-undoes-erasures-that-another-group-has.md) |
 | 1 | Fixed | [A backup's short copy outvoted delivered tokens](restored-copy-outvotes-delivered-tokens.md) |
 | 1 | Fixed | [A keyed erasure that a restore took from the logs lapsed when ids changed](restored-erasure-of-a-key-lapses-at-an-upgrade-or-switch.md) |
 | 1 | Fixed | [A restored group vouches for keys by one node's cluster file](restored-group-vouches-for-keys-by-its-file.md) |

@@ -190,6 +190,8 @@ class BatchRun {
     count(output_.status_of(request));
     recorded_at_ = run_time();
     problem_.clear();
+    // Slowly, since each step too far costs a whole timeout.
+    if (done_ % 4 == 0) most_choices_ = std::min<size_t>(options_.streams, most_choices_ + request.choices);
   }
 
   // No later run goes back to its key, which the cluster will forget and would then take for a new request's.

@@ -35,7 +35,7 @@ std::vector<ValuePlace> explore(CallSyntax syntax, bool may_have_keys) {
       const BareValue::Found found = value.take(static_cast<char>(byte));
       if (found == kClosingTag) place.closing_byte = byte;
       const bool goes_on = found == kNothing || (found == kInnerKey && may_have_keys) ||
-                           (found == kClosingTag && value.has_open_element());
+                           (found == kClosingTag && value.open_elements() > 0);
       if (!goes_on) continue;
       const auto [entry, is_new] = numbers.try_emplace(value, values.size());
       if (is_new) values.push_back(value);

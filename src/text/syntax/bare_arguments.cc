@@ -67,8 +67,9 @@ void BareArguments::begin_value(std::string_view key) {
   kind_ = text == nullptr ? Kind::kJsonOrText : text->may_be_null ? Kind::kTextOrNull : Kind::kText;
   const auto* typed = format_.find_typed_parameter(tool_, key);
   allowed_types_ = typed != nullptr ? typed->types : uint8_t{json_schema::kAny};
-  list_.add_arguments((keys_++ > 0 ? ", " : "") + json_string_of(key) +
+  list_.add_arguments((keys_.empty() ? "" : ", ") + json_string_of(key) +
                       (kind_ == Kind::kText ? ": \"" : ": "));
+  keys_.emplace(key);
 }
 
 BareArguments::Next BareArguments::take(char byte, std::string_view line_break) {
@@ -81,8 +82,9 @@ BareArguments::Next BareArguments::take(char byte, std::string_view line_break) 
     return found == kNextKey ? Next::kKey : Next::kEndOfCall;
   }
   holds_inner_key_ |= found == kInnerKey && format_.has_grammar && !is_strict();
-  if (holds_inner_key_ && end_at_inner_key()) return Next::kValue;
-  if (holds_inner_key_) return Next::kSameValue;
+  while (!open_keys_.empty() && open_keys_.back().depth > follower_.open_elements()) open_keys_.pop_back();
+  if (holds_inner_key_) note_inner_key();
+  if (holds_inner_key_ || !open_keys_.empty()) return Next::kSameValue;
   const size_t undecided =
       follower_.follows_closing_tag() ? closing_bytes_ : follower_.bytes_of_unfinished_tag();
   // With a grammar, the line break before a key is that key's in either syntax.
@@ -92,7 +94,20 @@ BareArguments::Next BareArguments::take(char byte, std::string_view line_break) 
   return Next::kSameValue;
 }
 
+// A call that a grammar has written must be whole. So there a key of the tool's own that was never closed
+// began another argument, after a value whose closing tag was left out.
 void BareArguments::end_closed_value(std::string_view line_break) {
+  const std::string all = held_;
+  size_t from = 0;
+  for (const OpenKey& key : std::exchange(open_keys_, {})) {
+    if (keys_.contains(key.name)) continue;
+    held_ = all.substr(from, key.start - from);
+    pass_on_all_but(0, line_break.empty() ? "\n" : line_break);
+    end_value();
+    begin_value(key.name);
+    from = key.end + (all.compare(key.end, line_break.size(), line_break) == 0 ? line_break.size() : 0);
+  }
+  held_ = all.substr(from);
   pass_on_all_but(closing_bytes_, line_break);
   end_value();
 }
@@ -106,25 +121,19 @@ void BareArguments::pass_on_all_but(size_t last_bytes, std::string_view line_bre
   held_.erase(0, passed.size());
 }
 
-// A call that a grammar has written must be whole. So there a key of the tool's own ends a value whose
-// closing tag was left out, and any other is text.
-bool BareArguments::end_at_inner_key() {
+void BareArguments::note_inner_key() {
   const bool is_xml = format_.calls == CallSyntax::kXml;
   const std::string_view opening = is_xml ? "<parameter=" : "<arg_key>";
-  if (!held_.ends_with(is_xml ? ">" : "<arg_value>")) return false;
+  if (!held_.ends_with(is_xml ? ">" : "<arg_value>")) return;
   holds_inner_key_ = false;
   const size_t start = held_.rfind(opening);
-  if (start == held_.npos) return false;
+  if (start == held_.npos) return;
   const std::string rest = held_.substr(start + opening.size());
   const std::string key = rest.substr(0, rest.find_first_of(is_xml ? "<>\n" : "<\n"));
   const std::string_view after = std::string_view(rest).substr(key.size());
   const bool is_tag =
       is_xml ? after == ">" : after == "</arg_key><arg_value>" || after == "</arg_key>\n<arg_value>";
-  if (!is_tag || !may_be_key(key)) return false;
-  pass_on_all_but(held_.size() - start, "\n");
-  end_value();
-  begin_value(key);
-  return true;
+  if (is_tag && may_be_key(key)) open_keys_.push_back({key, start, held_.size(), follower_.open_elements()});
 }
 
 // Any, if the tool names none.

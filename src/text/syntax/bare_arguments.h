@@ -1,7 +1,9 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "text/syntax/bare_value.h"
 #include "text/syntax/syntax_reader.h"
@@ -17,7 +19,7 @@ class BareArguments {
   void begin_call(std::string tool);
   void begin_value(std::string_view key);
   // What a byte of a value has led to.
-  enum class Next : uint8_t { kSameValue, kKey, kValue, kEndOfCall };
+  enum class Next : uint8_t { kSameValue, kKey, kEndOfCall };
   // A `line_break` before the tag that ends the value is that tag's.
   Next take(char byte, std::string_view line_break);
   bool follows_end_of_function() const { return follower_.follows_end_of_function(); }
@@ -42,8 +44,16 @@ class BareArguments {
   // What the schema allows the open value to be.
   enum class Kind : uint8_t { kText, kTextOrNull, kJsonOrText };
 
+  // A key of the tool's own within a value, whose tag lies from `start` to `end` of what is held.
+  struct OpenKey {
+    std::string name;
+    size_t start = 0;
+    size_t end = 0;
+    uint32_t depth = 0;
+  };
+
   void pass_on_all_but(size_t last_bytes, std::string_view line_break);
-  bool end_at_inner_key();
+  void note_inner_key();
   bool may_be_key(std::string_view text) const;
 
   const AnswerFormat& format_;
@@ -54,8 +64,9 @@ class BareArguments {
   std::string held_;          // what may yet be the value's end
   size_t closing_bytes_ = 0;  // of that, from a closing tag on
   bool holds_inner_key_ = false;
+  std::vector<OpenKey> open_keys_;
   std::string strays_;  // they come last, where they add no event
-  size_t keys_ = 0;
+  std::set<std::string, std::less<>> keys_;
   Kind kind_ = Kind::kJsonOrText;
   uint8_t allowed_types_ = 0;
 };

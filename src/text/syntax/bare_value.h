@@ -29,7 +29,7 @@ class BareValue {
   bool follows_closing_tag() const { return phase_ != Phase::kInside; }
   bool follows_end_of_function() const { return phase_ == Phase::kFunctionClosed; }
   size_t bytes_of_unfinished_tag() const { return seen_.size(); }
-  bool has_open_element() const { return depth_ > 0; }
+  uint32_t open_elements() const { return depth_; }
   // A tag too few or too many would have made the same text, out of more than one argument.
   bool may_have_run_on() const { return has_stray_closing_tag_ || depth_of_open_key_ > 0; }
 

@@ -135,7 +135,6 @@ class XmlCallReader final : public CallReader {
     if (!is_sealed_) return take_as_earlier_releases(byte);
     using Next = BareArguments::Next;
     const Next next = arguments_.take(byte, line_break_);
-    if (next == Next::kValue) place_ = Place::kBeforeValue;
     if (next == Next::kKey) return after_tag(kStartOfParameter);
     return next == Next::kEndOfCall ? after_tag(kEndOfCall) : Step::kMore;
   }

@@ -53,8 +53,11 @@ def test_2000_requests_are_each_answered_and_charged_once_through_restarts(start
     assert (total["requests"], total["completion_tokens"]) == (2000, 2000 * 30)
 
 
-def run_against_a_counter(tmp_path, bodies, streams, most_uploads=1000):
-    """Returns the most choices that were under way in several requests. With more uploads, all get 408."""
+def run_against_a_counter(tmp_path, bodies, streams, most_uploads=1000, stalls=()):
+    """Returns the choices that were under way in several requests, as each attempt came.
+
+    With more uploads, all get 408. So do the attempts whose numbers are in `stalls`.
+    """
     under_way, most, timed_out, lock = {}, [0], set(), threading.Lock()
 
     class Counter(http.server.BaseHTTPRequestHandler):
@@ -64,6 +67,7 @@ def run_against_a_counter(tmp_path, bodies, streams, most_uploads=1000):
                 under_way[self] = body["n"] * len(body["prompt"])
                 most.append(sum(under_way.values()) * (len(under_way) > 1))
                 timed_out.update(under_way if len(under_way) > most_uploads else ())
+                timed_out.update([self] if len(most) in stalls else ())
             time.sleep(0.1)
             with lock:
                 del under_way[self]
@@ -83,7 +87,7 @@ def run_against_a_counter(tmp_path, bodies, streams, most_uploads=1000):
         moehub("batch", given, "--out", out, "--url", url, "--streams", streams, "--patience", 30)
         server.shutdown()
     assert len(responses_in(out)) == len(bodies)
-    return max(most)
+    return most
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -91,11 +95,17 @@ def test_no_more_choices_are_under_way_than_streams_allows(tmp_path, seed):
     """Or lists would wait behind each other until their first choices expired, and be charged again."""
     dice = random.Random(seed)
     bodies = [{"prompt": ["Hi"] * dice.choice([1, 1, 2]), "n": dice.choice([1, 1, 4, 12])} for _ in range(60)]
-    assert run_against_a_counter(tmp_path, bodies, streams=20) <= 20
+    assert max(run_against_a_counter(tmp_path, bodies, streams=20)) <= 20
 
 
 def test_uploads_that_time_out_together_are_thinned_out(tmp_path):
-    assert run_against_a_counter(tmp_path, [{"prompt": ["Hi"], "n": 1}] * 40, streams=32, most_uploads=8) > 8
+    bodies = [{"prompt": ["Hi"], "n": 1}] * 40
+    assert max(run_against_a_counter(tmp_path, bodies, streams=32, most_uploads=8)) > 8
+
+
+def test_a_batch_regains_its_pace_after_uploads_that_stalled(tmp_path):
+    bodies = [{"prompt": ["Hi"], "n": 1}] * 500
+    assert max(run_against_a_counter(tmp_path, bodies, streams=16, stalls=(5, 150))[-150:]) > 8
 
 
 @pytest.mark.xfail(reason="journal/bugs/batch-over-a-slow-uplink-sends-nothing.md", strict=True)

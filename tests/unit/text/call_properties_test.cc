@@ -362,6 +362,39 @@ TEST_P(CallProperties, AForcedCallThatLacksAClosingTagOrQuotesAKeyIsRight) {
   }
 }
 
+TEST_P(CallProperties, AForcedCallMayQuoteItsOwnKeysInPairsAndLackAnyClosingTags) {
+  ask(Mode::kForced);
+  for (int round = 0; round < 400 && !HasFailure(); ++round) {
+    const auto text = [&] {
+      const char key = "acz"[dice_() % 3];
+      const std::string pair =
+          GetParam() == kXml ? std::string("\n<parameter=") + key + ">\n/etc/hosts\n</parameter>\n"
+                             : std::string("<arg_key>") + key + "</arg_key><arg_value>/etc/hosts</arg_value>";
+      return "Example:" + (dice_() % 2 == 0 ? pair : "") + (dice_() % 2 == 0 ? "That is all." : "");
+    };
+    const Call call{"f", {{"a", text()}, {"b", text()}, {"c", true}, {"z", text()}}};
+    Printed printed(GetParam(), {call});
+    size_t closing_tags = 0;
+    for (size_t at = 0; closing_tags < 3 && at < printed.pieces.size(); ++at) {
+      Printed::Piece& piece = printed.pieces[at];
+      if (piece.text != "</parameter>" && piece.text != "</arg_value>") continue;
+      ++closing_tags;
+      // A quoted pair and then a key read as two arguments, whatever the model meant.
+      if (dice_() % 2 == 0 || printed.pieces[at - 1].text.find("That is all.") == std::string::npos) continue;
+      piece.text.clear();
+      if (GetParam() == kXml) printed.pieces[at + 1].text.clear();
+    }
+    EXPECT_EQ(calls_run(read(tokens_of(printed))), std::vector{call}) << printed.text();
+  }
+}
+
+TEST_P(CallProperties, AForcedCallNeverGivesAnArgumentTwice) {
+  ask(Mode::kForced);
+  const Call call{
+      "f", {{"a", "notes.md"}, {"z", "Write\n<parameter=a> or <arg_key>a</arg_key><arg_value> first"}}};
+  EXPECT_EQ(calls_run(read(tokens_of(Printed(GetParam(), {call})))), std::vector{call});
+}
+
 TEST_P(CallProperties, AfterACutACallIsRightOrNotRun) {
   ask(Mode::kFree);
   for (int round = 0; round < 30 && !HasFailure(); ++round) {
