@@ -10,6 +10,8 @@ namespace {
 
 // While it waits for its group's time, or for its disk.
 constexpr Micros kRetry = 100 * kMillisecond;
+// Since the last roll call.
+constexpr Micros kUntilUnasked = 10 * kRollCallInterval;
 
 bool has(const Convictions& convictions, const Conviction& one) {
   return std::ranges::any_of(convictions.all, [&](const Conviction& it) { return it.is_same_as(one); });
@@ -54,6 +56,7 @@ void ConvictionBook::on_message(const Envelope& envelope) {
 
 void ConvictionBook::on_roll_call(Address from, const RollCall& call) {
   caller_ = from.node();
+  unasked_at_ = clock_.now() + kUntilUnasked;
   if (is_coordinator_) {
     if (!kept_.all.empty()) transport_.send(from, kept_);
   } else if (call.era != CacheEra::after(kept_.all).number) {
@@ -120,10 +123,24 @@ void ConvictionBook::tell_peers(const TokensChecked& checked) {
 }
 
 // A spare's group is that of its callers.
-bool ConvictionBook::most_have_saved() const {
+std::vector<const NodeConfig*> ConvictionBook::own_coordinators() const {
   const NodeConfig* member = config_.find(is_coordinator_ ? self_.node() : caller_);
-  if (!member) return !have_saved_.empty();
-  const std::vector<const NodeConfig*> all = config_.coordinators(member->group);
+  return member ? config_.coordinators(member->group) : std::vector<const NodeConfig*>();
+}
+
+// Nobody calls the roll of a spare that has been dismissed, though its rows may still be in use.
+Micros ConvictionBook::confess_unasked() {
+  if (is_coordinator_ || own_.all.empty() || most_have_saved()) return kNever;
+  if (clock_.now() < unasked_at_) return unasked_at_;
+  for (const NodeConfig* it : own_coordinators()) {
+    if (!have_saved_.contains(it->id())) transport_.send(Address::of(it->id()), own_);
+  }
+  return unasked_at_ = clock_.now() + kUntilUnasked;
+}
+
+bool ConvictionBook::most_have_saved() const {
+  const std::vector<const NodeConfig*> all = own_coordinators();
+  if (all.empty()) return !have_saved_.empty();
   const auto has_saved = [this](const NodeConfig* it) {
     return it->id() == self_.node() ? !kept_.is_unsaved : have_saved_.contains(it->id());
   };
@@ -142,8 +159,8 @@ Micros ConvictionBook::poll() {
   }
   const auto proved = std::ranges::find_if(own_.all, &Conviction::is_proved);
   if (proved != own_.all.end() && most_have_saved()) host_.stop(*proved);
-  if (!is_all_dated()) return clock_.now() + kRetry;
-  return kept_.is_unsaved ? save_at_ : kNever;
+  return std::min({confess_unasked(), is_all_dated() ? kNever : clock_.now() + kRetry,
+                   kept_.is_unsaved ? save_at_ : kNever});
 }
 
 }  // namespace moehub

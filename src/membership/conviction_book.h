@@ -47,6 +47,9 @@ class ConvictionBook final : public Actor {
   bool date();
   void tell_hubs(const auto& message);
   void tell_peers(const TokensChecked& checked);
+  std::vector<const NodeConfig*> own_coordinators() const;
+  // Returns when to call it again.
+  Micros confess_unasked();
   bool most_have_saved() const;
 
   const ClusterConfig& config_;
@@ -61,6 +64,7 @@ class ConvictionBook final : public Actor {
   const bool is_coordinator_;
   Convictions kept_;
   Micros save_at_ = 0;
+  Micros unasked_at_ = 0;
   bool has_news_ = false;  // for its own lanes
   Convictions own_{.wants_answer = true};
   std::set<NodeId> have_saved_;  // all of `own_`

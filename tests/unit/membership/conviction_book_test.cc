@@ -148,6 +148,14 @@ TEST_F(ConvictionBookTest, WorkersTellCoordinatorsThatHaveAllForgotten) {
   send("c2", "w1", RollCall{.era = era});
 }
 
+TEST_F(ConvictionBookTest, ANodeWhoseRollIsNoLongerCalledStillTellsItsCoordinators) {
+  send("c0", "w0", RollCall{});
+  send("w0", "w0", Confession{"layer 1"});
+  network_.run_for(5 * kSecond);
+  EXPECT_NE(era_at("c1").number, 0);
+  EXPECT_TRUE(nodes_.at("w0").is_stopped);
+}
+
 // An outage is better than wrong tokens (journal/audits.md).
 TEST_F(ConvictionBookTest, EveryWorkerThatIsProvedWrongStops) {
   std::set<uint64_t> eras{0};
