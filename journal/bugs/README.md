@@ -42,6 +42,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [The only source of the weights is called safe to stop](only-source-of-the-weights-is-called-safe-to-stop.md) |
 | 3 | Open | [`moehub streams` shows no tokens for a parked stream after a restart](parked-stream-is-listed-without-its-tokens.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
+| 3 | Open | [The refitted planner may underrate long contexts](planner-may-underrate-long-contexts.md) |
 | 3 | Open | [A port that begins to drop large packets is found only after up to 11 s](port-that-drops-large-packets-is-found-late.md) |
 | 3 | Open | [A refusal overstates the missing memory](refusal-overstates-the-missing-memory.md) |
 | 3 | Open | [Many short prompts take a long one's crew](short-prompts-take-a-long-ones-crew.md) |

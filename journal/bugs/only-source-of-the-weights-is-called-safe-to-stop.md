@@ -9,3 +9,5 @@ Rank 3, open.
 **Cause.** `is_safe_to_stop` knows loaded parts and the majority, but not who has the files that a fetch still needs.
 
 **A fix,** not yet tried. Have a fetcher report the nodes that alone have a file which it lacks.
+
+**Test.** `test_the_only_source_of_a_fetch_is_not_safe_to_stop` is expected to fail.

@@ -9,3 +9,5 @@ Rank 3, open.
 **Cause.** `find_shortfall` adds up the whole size of each copy that found no place, and ignores the room that is left.
 
 **A fix,** not yet tried. Name the least `memory` of a worker that would fit, and what decides it.
+
+**Test.** `test_a_shortfall_is_no_more_than_what_would_fit` is expected to fail.

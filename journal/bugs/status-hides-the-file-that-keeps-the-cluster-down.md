@@ -9,3 +9,5 @@ Rank 3, open.
 **Cause.** `WorkerAgent::state` reports a failure only while its part is assigned, and the proposer takes a failed part away at once.
 
 **A fix,** not yet tried. Report the failure for as long as the worker remembers it, in a new field of `WorkerState`, and show it while that part is short of copies.
+
+**Test.** `test_the_status_names_a_file_that_no_node_has` is expected to fail.

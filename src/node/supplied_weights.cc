@@ -39,7 +39,13 @@ Result<> SuppliedWeights::prepare_part(const Layout& layout, PartId part,
   std::set<std::string> unneeded;
   for (PartId other = 0; other < layout.part_count(); ++other)
     (other == part || held.contains(other) ? needed : unneeded).merge(groups_of(config(), layout, other));
-  for (const std::string& group : needed) unneeded.erase(group);
+  for (const std::string& group : needed) {
+    unneeded.erase(group);
+    in_use_.claim(weight_file_name(group));
+  }
+  for (const std::string& group : unneeded) in_use_.release(weight_file_name(group));
+  std::erase_if(unneeded,
+                [this](const auto& group) { return in_use_.is_claimed_by_another(weight_file_name(group)); });
   return prepare(groups_of(config(), layout, part), unneeded);
 }
 

@@ -7,6 +7,7 @@
 #include "model/model_folder.h"
 #include "plan/layout.h"
 #include "supply/fetcher.h"
+#include "supply/files_in_use.h"
 
 namespace moehub {
 
@@ -20,7 +21,7 @@ class SuppliedWeights final : public TensorSource {
       : model_(model), folder_(std::move(folder)), fetch_(std::move(fetch)) {}
 
   // Before a load, these fetch all the files that it would miss, at once.
-  // The files of parts that the node does not hold may give way to them.
+  // The files of parts that no worker in this folder holds may give way to them.
   Result<> prepare_part(const Layout& layout, PartId part, const std::set<PartId>& held) const;
   Result<> prepare_hubs(const Layout& layout) const;
 
@@ -37,6 +38,7 @@ class SuppliedWeights final : public TensorSource {
   const ModelFolder model_;
   const std::string folder_;
   const Fetch fetch_;
+  const FilesInUse in_use_{folder_};
   mutable std::mutex mutex_;
   mutable Result<> last_mending_;  // of this load, whose other threads then need not try
 };

@@ -1,8 +1,10 @@
 """Changes to a running cluster, made with the operator's commands while clients stream."""
 
+import bisect
 import contextlib
 import itertools
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -240,6 +242,16 @@ def test_plan_prints_a_placement_or_the_shortfall():
     assert "per-layer" in moehub("plan").stdout
     refused = moehub("plan", "--preset", "full", "--workers", 7, "--worker-memory", "32GiB", check=False)
     assert refused.returncode == 1 and "is short of" in refused.stderr
+
+
+@pytest.mark.xfail(reason="journal/bugs/refusal-overstates-the-missing-memory.md", strict=True)
+def test_a_shortfall_is_no_more_than_what_would_fit():
+    def plan(mebibytes):
+        cut = ["--layout", "spans", "--set", "spans=1", "--workers", 2, "--worker-memory", f"{mebibytes}MiB"]
+        return moehub("plan", "--preset", "medium", *cut, check=False)
+
+    least = bisect.bisect_left(range(1 << 16), True, lo=1, key=lambda size: plan(size).returncode == 0)
+    assert int(re.search(r"short of (\d+) bytes", plan(least - 1).stderr)[1]) <= 2 << 20
 
 
 @pytest.fixture

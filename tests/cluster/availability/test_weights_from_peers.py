@@ -276,6 +276,33 @@ def test_files_of_other_parts_give_way_on_a_full_disk_unless_no_other_node_has_t
     assert {*last_copies, "head.safetensors"} <= contents_of(f"/proc/{worker.pid}/root{disk}").keys()
 
 
+@pytest.mark.xfail(reason="journal/bugs/status-hides-the-file-that-keeps-the-cluster-down.md", strict=True)
+def test_the_status_names_a_file_that_no_node_has(start_cluster):
+    cluster = start_cluster(workers=3, layout="spans", set="spans=3")
+    cluster.wait_calm()
+    lost = Path(cluster.model, "layer-003-experts-000.safetensors")
+    lost.unlink()
+    for worker in cluster.workers:
+        worker.kill()
+    for worker in cluster.workers:
+        worker.restart()
+
+    def has_settled():
+        has_tried = all(lost.name in log_of(cluster, worker.name) for worker in cluster.workers)
+        return has_tried and all(entry(cluster, worker.name)["state"] == "up" for worker in cluster.workers)
+
+    wait_until(has_settled, "each worker to fail, and take other parts")
+    assert lost.name in moehub("status", "--dir", cluster.dir, check=False).stdout
+
+
+@pytest.mark.xfail(reason="journal/bugs/only-source-of-the-weights-is-called-safe-to-stop.md", strict=True)
+def test_the_only_source_of_a_fetch_is_not_safe_to_stop(start_cluster, tmp_path):
+    replacement = Replacement(start_cluster, tmp_path, sources=["c0"])
+    replacement.return_as_far_as_halfway()
+    wait_until(lambda: entry(replacement.cluster, "w0").get("fetched_bytes"), "the status to show the fetch")
+    assert not entry(replacement.cluster, "c0")["safe_to_stop"]
+
+
 def test_a_stream_that_waits_for_a_part_does_not_hold_its_fetch_back(start_cluster, tmp_path):
     """At the pace that spares streams, this fetch would take ten minutes."""
     cluster = start_cluster(

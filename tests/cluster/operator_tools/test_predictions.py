@@ -17,8 +17,12 @@ def token_ms(*options, load=-1):
     return 1000 / plan_one_stage(*options)["predictions"][load]["tokens_per_second"]
 
 
-def test_longer_contexts_are_slower():
-    short, long = (token_ms("--preset", "scale", "--set", f"planned_context={n}") for n in (800, 32000))
+REFITTED = pytest.mark.xfail(reason="journal/bugs/planner-may-underrate-long-contexts.md", strict=True)
+
+
+@pytest.mark.parametrize("context", [800, pytest.param(3000, marks=REFITTED)])
+def test_longer_contexts_are_slower(context):
+    short, long = (token_ms("--preset", "scale", "--set", f"planned_context={n}") for n in (context, 32000))
     assert long > 1.5 * short
 
 

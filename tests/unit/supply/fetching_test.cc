@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "supply/files_in_use.h"
 #include "supply_cluster.h"
 
 namespace moehub {
@@ -277,6 +278,21 @@ TEST_F(FetchingFromTwo, DeletesNothingIfThatWouldNotMakeRoom) {
   cluster_.config.settings.min_free_disk_mib = 1'000'000'000;
   EXPECT_THAT(cluster_.fetch("w0", {.files = {kHead}, .unneeded = {kLayer}}), HasSubstr("disk is too small"));
   EXPECT_TRUE(files_in(folder_) == before);
+}
+
+TEST(FilesInUse, AClaimShowsToOthersUntilItIsReleasedOrItsHolderEnds) {
+  const FilesInUse mine(master_folder());
+  {
+    const FilesInUse neighbours(master_folder());
+    mine.claim(kHead);
+    neighbours.claim(kHead);
+    neighbours.claim(kLayer);
+    neighbours.release(kHead);
+    EXPECT_FALSE(mine.is_claimed_by_another(kHead));
+    EXPECT_TRUE(neighbours.is_claimed_by_another(kHead));
+    EXPECT_TRUE(mine.is_claimed_by_another(kLayer));
+  }
+  EXPECT_FALSE(mine.is_claimed_by_another(kLayer));
 }
 
 TEST_F(FetchingFromTwo, TakesTheRoomOfEveryFileAtOnce) {
