@@ -11,6 +11,6 @@ A part's only holder took no samples at all.
 
 **Fix.** `src/engine/audit/kinds.h` lists twelve kinds, and each has turns of its own. A long row travels in pieces. An only holder repeats its own samples. A guilty coordinator's hubs stop at once. [The design](../audits.md#every-kind-of-work) has the options and the cost.
 
-**What is left.** A fault that is the same each time is not found in a part's only holder. A row with over 64 MiB of one layer's cache is not sampled.
+**What is left.** [A steady fault in a part's only holder](steady-fault-in-an-only-holder-is-not-found.md) is not found. A row with over 64 MiB of one layer's cache is not sampled.
 
 **Tests.** `test_a_steady_fault_in_only_one_kind_of_work_is_found` spoils each kind alone, and `test_every_kind_of_work_is_tried` fails for a kind that it lacks. `Audit.*` repeat samples in every instruction set.

@@ -1,6 +1,6 @@
 # After a conviction each stream paused for as long as it had run
 
-Rank 2, fixed.
+Rank 2, partly fixed.
 
 **Found by** the models that wrote the audits, who listed it as a limit.
 
@@ -8,6 +8,6 @@ Rank 2, fixed.
 
 **Fix.** It is one replay, whose rows all come back to be drawn from, as a scored prompt's do. [The design](../audits.md#a-check-in-one-replay) has more.
 
-**What is left.** A stream with a grammar is still decoded again.
+**What is left.** A stream with a grammar is still decoded again, since each mask must be found before its draw. `OneWithAGrammarIsCheckedToo` expects that failure.
 
 **Tests.** `CheckedStreamTest.ItIsOneReplayAndMissesNoToken` allows 280 tokens fewer than 28 batches. The simulator compares each row that comes back with the reference's.

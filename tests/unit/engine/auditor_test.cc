@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/audit/sample_tray.h"
@@ -197,6 +198,14 @@ TEST_F(AuditorTest, APartsOnlyHolderRepeatsItsOwnSamples) {
   worker(1).errs = [count = 0]() mutable { return ++count % 3 == 0; };
   work_for(5 * kSecond);
   EXPECT_EQ(guilty(), std::set<NodeId>{1});
+}
+
+// journal/bugs/steady-fault-in-an-only-holder-is-not-found.md
+TEST_F(AuditorTest, ASteadyFaultInAPartsOnlyHolderIsFound) {
+  list_.roster.holders.pop_back();
+  worker(1).errs = [] { return true; };
+  work_for(60 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(guilty(), std::set<NodeId>{1}), "guilty");
 }
 
 TEST_F(AuditorTest, AHubCanHaveASampleTakenThatIsNotDueForLong) {

@@ -2,9 +2,12 @@
 
 #include "engine/audit/stream_checks.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/probe.h"
 #include "protocol/audits.h"
 #include "protocol/convictions.h"
+#include "support/value_or_call.h"
 #include "unit/engine/engine_cluster.h"
 
 namespace moehub {
@@ -165,6 +168,32 @@ TEST_F(CheckedStreamTest, ItIsOneReplayAndMissesNoToken) {
     EXPECT_EQ(await_token().finish, Finish::kDiverged) << wrong;
     order_.tokens[wrong] ^= 1;
   }
+}
+
+TEST_F(CheckedStreamTest, OneWithAGrammarIsCheckedToo) {
+  constexpr uint32_t kLong = 100;
+  const Tokenizer& tokenizer = *Tokenizer::synthetic();
+  const std::string schema = R"({"type": "array", "items": {"type": "boolean"}, "minItems": 100})";
+  const Demands demands{.text = Demands::Schema{"schema", jinja::from_json(schema)}};
+  Generation generation = cluster_.random_generation(kPrompt, 300);
+  generation.extras = {.grammar =
+                           *answer_grammar(demands, {}, tokenizer, {.eos_token = tokenizer.eos_token()})};
+  begin(generation, kLong);
+  uint32_t batches = 0;
+  cluster_.network.on_send = [&](Address, const Envelope& envelope) {
+    batches += envelope.kind == BatchDone::kKind;
+  };
+  convict(1);
+  start_again();
+  EXPECT_EQ(await_token().index, kLong);
+  // journal/bugs/check-takes-as-long-as-the-stream.md
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(batches, kLong / 10), "batches");
+
+  convict(2);
+  cluster_.network.run_for(kSecond);
+  order_.tokens[kLong / 2] ^= 1;
+  start_again();
+  EXPECT_EQ(await_token().finish, Finish::kDiverged);
 }
 
 TEST_F(CheckedStreamTest, AnyWrongWordOfItsLogprobsEndsIt) {
