@@ -9,3 +9,5 @@ Rank 3, open.
 **Cause.** The survey of a host runs a replaced process's program with `--version`, and the old package has removed a library that this program needs.
 
 **A fix,** not yet tried. Note each process's version before the package is installed, and install on the operator's own host last.
+
+**Test.** `test_a_deploy_reaches_a_host_whose_replaced_program_can_no_longer_start` is expected to fail.

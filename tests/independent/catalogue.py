@@ -306,7 +306,8 @@ TRIALS = {
         **TENANTS | {"faults": (*TENANTS["faults"], "lost_workers", "lost_keeper", "lost_host")},
         **UPGRADE,
     ),
-    "upgrade-split": Trial(f"--layout mixed --workers 5 --set spans=1 {THREADED}", **SPLIT | UPGRADE),
+    "upgrade-split": Trial(f"--layout spans --workers 6 --set spans=2 {THREADED}", **SPLIT | UPGRADE),
+    "upgrade-split-step": Trial(f"--layout mixed --workers 5 --set spans=1 {THREADED}", **SPLIT | UPGRADE),
     "upgrade-back": Trial(
         "--layout per-layer --preset tiny --workers 4 --rtt-ms 0.5 --gateway",
         **TENANTS | {"talkers": 1, "waiters": 2, "longest_prompt": 600, "longest_answer": 150},

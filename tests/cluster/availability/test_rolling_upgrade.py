@@ -121,6 +121,26 @@ def test_a_large_model_rolls_one_node_at_a_time_and_back(start_large, last_progr
 
 
 @REBUILDS
+@pytest.mark.parametrize("layout", ["mixed", "per-layer"])
+def test_streams_outlast_a_group_in_step_whose_workers_all_drain(start_large, last_program, layout):
+    cluster = start_large(layout)
+    bodies = [completion(seed, max_tokens=200) for seed in range(6)]
+    streams = [cluster.gateway.stream(body).read(1) for body in bodies]
+    for program in (MOEHUB, last_program):
+        for worker in cluster.workers:
+            worker.expected_alive = False
+            os.kill(worker.pid, signal.SIGTERM)
+        for worker in cluster.workers:
+            wait_until(lambda worker=worker: not worker.alive(), f"{worker} to end")
+            install(worker, program)
+        for stream in streams:
+            stream.read(len(stream.indexes) + 70)
+    assert [stream.read().tokens for stream in streams] == [
+        answer["token_ids"] for answer in cluster.reference(bodies)
+    ]
+
+
+@REBUILDS
 @EACH_LAYOUT
 def test_a_trial_of_this_release_rolls_all_the_way_back(start_cluster, last_program, layout, groups):
     cluster = start_cluster("--gateway", "--keys", program=last_program, layout=layout, groups=groups)

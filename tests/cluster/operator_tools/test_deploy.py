@@ -244,6 +244,15 @@ def test_a_queued_restart_ends_the_deploy_and_its_drain_and_a_skip_hides_no_fail
         assert operator.ask(first) == 200
 
 
+@needs_machines
+@pytest.mark.xfail(reason="journal/bugs/going-back-by-deploy-stops-after-a-kill.md", strict=True)
+def test_a_deploy_reaches_a_host_whose_replaced_program_can_no_longer_start(package, tmp_path):
+    with installed(package, tmp_path, 4, hosts=4, place="/srv/moehub/model") as (operator, machines):
+        replace = "cd /usr/bin && cp moehub new && chmod a-x moehub && mv new moehub"
+        machines[3].run("sh", "-c", replace)
+        assert "NOT UPDATED" not in operator.deploy("--yes", "--files-only", check=False).stdout
+
+
 def import_another_model(operator, folder):
     checkpoint = write_checkpoint(folder / "other-checkpoint", "granitemoe")
     moehub("import", checkpoint, "--out", folder / "other")
