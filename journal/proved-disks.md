@@ -61,6 +61,30 @@ That needs no note, and a start with the wrong cluster file marks nobody.
 A proved member becomes current a second after its start, and the worker that knows better may be slower than that.
 So a member whose standing rests on its page gives it up when it is accused, until it has heard every peer.
 
+## Registration
+
+A snapshot from a stop can take the page along. The folder then serves again, and the snapshot is put back. One worker that had missed that run [was enough to prove it](bugs/snapshot-that-a-page-proves-cuts-tokens.md).
+To be safe, whoever is asked for a proof must include somebody who knows of every start that has served.
+
+- The disk names its **witnesses**: the workers that its member has in reach while it is current. A proof needs all of them.
+- A start does nothing until one of them has its counter, or so many peers have saved it that every majority has one.
+- Failing that, it waits for 15 s. A witness vouches for only that long after the member was last current, and renews that every 2 s.
+- Until a start has compared a node's memory, the disk keeps the counter from before. Otherwise a snapshot that starts a few times would count past what the witness remembers.
+
+| Option | Result |
+|---|---|
+| No proofs, as in 0.13.1 | Not built again. Every restart beside an absent peer would stop cancels and erasures |
+| A majority of the workers for both the start and the proof | Not built. With two workers, the loss of either would hold a start up |
+| One witness for the start, all for the proof, and no lease | Built, as [a patch](proved-disks.no-lease.patch). A proof then outlasts any time down. But 2 of 2,000 seeds never served again: a group lost its workers and a peer just as a member restarted |
+| **The same, with a lease** | Chosen |
+
+No design is safe, never waits for good, and also proves a disk after a long stop. A witness that hears nothing cannot tell a member that is down from one that serves out of its reach.
+
+The lease runs on the witness's clock, which no snapshot of the coordinator holds. The member repeats the time of the witness's last reminder, so a message that was held up renews nothing.
+
+**Costs.** Beside an absent peer, these starts now count as reboots: one after more than about 12 s, one whose witness is lost at the same time, and the first after the upgrade.
+A start joins its group a commit and a round trip later, or 15 s later if it reaches neither a witness nor its peers. Each witness gets one more message from each member every 2 s, and writes its file twice for each start.
+
 ## The leap
 
 Seed 2009125 was a false suspicion. A wiped disk raised its counter to the 293 that its peers remembered, and caught up. After its next start, at 299, a worker
@@ -87,5 +111,5 @@ so they go on here too, but nothing older is ended or erased. `distrust_restarts
 
 A page cannot see what its folder or its group did while the coordinator was down, and a snapshot of a machine's memory takes the page along.
 The first design let such a page vouch alone, and [an old disk then ended streams and gave 404](bugs/stale-page-lets-an-old-disk-end-streams.md).
-So a proof also needs a worker that has run ever since the member was current, and `distrust_restarts` overrules it.
-If that worker was cut off or put back too, only another worker or a peer can tell. A machine that is resumed from a snapshot with its process running was never noticed either.
+So a proof also needs [its witnesses](#registration), and `distrust_restarts` overrules it.
+A machine that is resumed from a snapshot with its process running was never noticed. Nor is a snapshot that holds every witness's memory too.

@@ -188,7 +188,7 @@ Nor does a suspect disk save a [follow-up](#follow-ups), since it may have forgo
 An intact one may be a snapshot. So every follow-up takes the vote of a keyed attempt, and a member that is not current reports one only if it has an accepted ballot, or holds every source, with no key and made over `max_clock_skew_s` after its start.
 
 A disk is proved if its member has been current, and its host's [page](../docs/operating/restarts.md#restarts) has named its last commit at every start since.
-One of the group's first five workers must also have run ever since it heard that the member was current.
+Each of the disk's [witnesses](proved-disks.md#registration) must also have heard within 15 s that the member was current, and know of no later start.
 Such a member has forgotten no more than one that was frozen. Until it has heard every peer, a peer or a worker can still make the disk suspect.
 
 A disk is **suspect**, until its member is current, if:
@@ -222,6 +222,7 @@ Two clocks that are wrong one after the other must not pass for an agreement. So
 An agreement that jumps by a second or more is believed after 2.5 s. So is a member's first, unless every clock fits it and a majority were steady at one instant. A member that has just started takes the time that its peers remember, if they make a majority with it.
 A peer may have been suspended, so if the member's own clock is later, that needs a majority, or the peer's word that their monotonic clocks have kept pace.
 
+The time is also unknown [after a sleep](sleeping-nodes.md), and while it is further ahead of the confirmed time than the allowed skew.
 If the clocks within reach disagree and nobody remembers, the time is unknown until a majority's have been read. Nothing expires, new requests are refused, and a member vouches only for records that are unexpired by every clock.
 A deadline passes once a majority of the clocks, steady for 2.5 s, are 2 s past it.
 An ending is then dated by the latest clock, and its member also times the retention by its monotonic one, afresh after a restart.

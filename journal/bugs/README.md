@@ -72,7 +72,6 @@ Models found them, and the ranks are model-labelled.
 | 1 | Limit | [A forgotten group that returned showed streams whose erasure had been confirmed](forgotten-group-returns-with-erased-streams.md) |
 | 1 | Limit | [A disk that was put back while its witness was away lost delivered tokens](known-2-disk-put-back-unseen.md) |
 | 1 | Limit | [After three coordinators became one and then three again, the two old folders passed for an intact majority](removed-coordinators-return-as-intact-majority.md) |
-| 1 | Limit | [A stale page let an old disk end streams and give 404](stale-page-lets-an-old-disk-end-streams.md) |
 | 1 | Limit | [Twin attempts with one key counted twice after a late backup](twin-attempts-count-twice.md) |
 | 2 | Limit | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
 | 2 | Limit | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
@@ -286,8 +285,10 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](skew-within-the-limit-undoes-404-and-erase.md) |
 | 1 | Fixed | [A coordinator with a slow clock let a spoiled stream go on unchecked](slow-clock-lets-a-spoiled-stream-go-on.md) |
 | 1 | Fixed | [An unnoticed snapshot and an erasure leave usage short](snapshot-and-erasure-leave-usage-short.md) |
+| 1 | Fixed | [A snapshot that its page proved cut delivered tokens](snapshot-that-a-page-proves-cuts-tokens.md) |
 | 1 | Fixed | [A spare brace hid that a member was in the wrong object](spare-brace-hides-a-member-in-the-wrong-object.md) |
 | 1 | Fixed | [A keyed retry started a second stream while the group that had the first was up](stale-news-of-keys-starts-second-stream.md) |
+| 1 | Fixed | [A stale page let an old disk end streams and give 404](stale-page-lets-an-old-disk-end-streams.md) |
 | 1 | Fixed | [A `<` that the model drew for another purpose became a call](start-of-a-tag-becomes-a-call.md) |
 | 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](stopped-coordinators-wrong-clock-expires-every-stream.md) |
 | 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](store-false-expiry-moves-with-retention.md) |

@@ -1,6 +1,6 @@
 # A stale page let an old disk end streams and give 404
 
-Rank 1, fixed, with a limit. It was never released.
+Rank 1, fixed. It was never released.
 
 A host's [page](../proved-disks.md) sees nothing while its coordinator is down. So it vouched for a snapshot from a stop, if the folder had since run elsewhere.
 It also vouched for coordinators that the group had left out. Unless a worker objected within a second, those disks became current.
@@ -19,9 +19,6 @@ A member now tells the workers at once that it is current, since a crash may fol
 
 **Cost.** If all of the first five workers restart or die while a coordinator is down, its start counts as a reboot. A worker and a coordinator need up to 200 ms to meet. With `distrust_restarts`, every restart does, as in 0.13.1.
 
-**The limit.** The page is stale, such a worker was cut off throughout or is itself from a snapshot of memory, and no other worker or peer in reach knows better.
-Every node in reach then holds what it would after a plain crash. `distrust_restarts` refuses there too.
-So no design can both refuse here and let a crashed coordinator end streams while a peer is away. 0.13.1 refused in both cases, so by default this corner is weaker than it was.
-The default serves, since a crash beside an absent peer is common, and this corner needs a snapshot, an absent peer and a misled worker at once. A memory snapshot of a *running* coordinator misleads every release.
+**What this left.** A worker that was cut off throughout still vouched. That was [mended later](snapshot-that-a-page-proves-cuts-tokens.md).
 
 **Tests.** `Restarts.AStalePage*`, `test_a_snapshot_that_nobody_remembers_ends_no_stream`, and the cases of `test_returning_coordinators.py` with a late note or `distrust_restarts`.

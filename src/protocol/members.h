@@ -80,14 +80,21 @@ struct MemberStatus {
   bool disk_seems_intact = false;  // whether or not the receiver has said what it remembers
   bool restored = false;           // so it will tell of no record until it has merged its peers'
   Tenure tenure;
+  bool unregistered = false;                   // as in Registration, so it takes no part yet
+  std::optional<uint64_t> your_saved_counter;  // what the sender's disk has of `your_write_counter`
 };
 
-// From a worker, the highest that the receiver has told it. From a member, in answer, a higher one or 0.
+// A worker vouches that a member was current for this long. A start that nobody can note waits as long.
+constexpr Micros kWitnessLease = 15 * kSecond;
+
+// From a worker, the highest that the receiver has told it. From a member, its own.
 struct WriteCounter {
   static constexpr MessageKind kKind = 0x0370;
   uint64_t counter = 0;
-  bool current = false;   // the member is; from a worker, it has said so since that worker started
+  bool current = false;   // the member is; from a worker, it has said so within kWitnessLease
   bool left_out = false;  // from a worker: the group has been current without the receiver among its members
+  bool wants_answer = false;
+  std::optional<Micros> sent_at;  // on the worker's monotonic clock; a member repeats the last
 };
 
 }  // namespace moehub

@@ -7,6 +7,8 @@
 namespace moehub {
 namespace {
 
+constexpr Micros kTimeToMeetWitnesses = 3 * kSecond;
+
 bool has_every_body(const std::map<std::string, Bytes>& disk) {
   return std::ranges::all_of(disk, [&](const auto& stored) {
     if (!stored.first.starts_with(key_of(KeyKind::kEnded))) return true;
@@ -38,6 +40,13 @@ void TamperedLane::send_bytes(Address to, MessageKind kind, ByteView body) {
   if (!Envelope{self(), kind, body}.read(made)) return lane_.send_bytes(to, kind, body);
   for (TokenMade& token : made.tokens) tamper_(token);
   lane_.send(to, made);
+}
+
+std::vector<NodeId> SimNode::witnesses_on_disk() const {
+  const auto stored = disk.contents.find(key_of(KeyKind::kHeader));
+  StoredHeader header;
+  if (stored == disk.contents.end() || !decode_entry({stored->first, stored->second}, header)) return {};
+  return header.standing.provenance.value_or(Provenance()).witnesses;
 }
 
 Micros SimNode::time_suspended_since(Micros time) const {
@@ -234,7 +243,8 @@ std::vector<SimNode*> SimCluster::workers_of(GroupId group) const { return those
 void SimCluster::refresh_disk_states() {
   for (SimNode* node : coordinators) {
     for (SimNode* worker : workers) {
-      if (worker->process && worker->process->worker->witness().has_heard_current(node->id))
+      if (worker->process && worker->process->worker->witness().has_heard_current(
+                                 node->id, kWitnessLease - kTimeToMeetWitnesses))
         worker->process->heard_current.insert(node->id);
     }
     if (!node->process) continue;
@@ -264,11 +274,13 @@ bool SimCluster::has_proved_majority() {
   refresh_disk_states();
   const auto counts = [&](const SimNode* node) {
     if (!node->process || !node->is_proved || node->disk_damaged) return false;
-    const auto has_run_throughout = [&](const SimNode* worker) {
-      return worker->process && worker->process->heard_current.contains(node->id);
+    const auto has_run_throughout = [&](NodeId id) {
+      const SimNode& worker = this->node(id);
+      return worker.process && worker.process->heard_current.contains(node->id);
     };
+    const std::vector<NodeId> witnesses = node->witnesses_on_disk();
     return node->process->control->coordinator().streams().replica().health().current ||
-           std::ranges::any_of(workers, has_run_throughout);
+           (!witnesses.empty() && std::ranges::all_of(witnesses, has_run_throughout));
   };
   return std::cmp_greater(std::ranges::count_if(coordinators, counts), minority());
 }

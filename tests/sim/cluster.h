@@ -104,6 +104,8 @@ struct SimNode {
   Micros resumed_at = 0;
 
   Micros time_suspended_since(Micros time) const;
+  // The workers whose word would prove its disk.
+  std::vector<NodeId> witnesses_on_disk() const;
   bool is_home_coordinator() const { return is_coordinator && group == kHomeGroup; }
   bool is_neighbour() const { return is_coordinator && group != kHomeGroup; }
 };

@@ -63,6 +63,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                             &Faults::terminate,
                             &Faults::hang_disk,
                             &Faults::roll_back_behind_a_peers_back,
+                            &Faults::roll_back_with_the_page,
                             &Faults::add_worker,
                             &Faults::corrupt_entries,
                             &Faults::cut_the_log,
@@ -153,6 +154,11 @@ void Faults::heal() {
       cluster_.start(node);
     }
   }
+  // A start may have met no witness until now, and their leases run out.
+  for (SimNode* worker : cluster_.workers) {
+    if (worker->process) worker->process->heard_current.clear();
+  }
+  cluster_.refresh_disk_states();
 }
 
 SimNode& Faults::any_node() {
@@ -336,6 +342,38 @@ void Faults::roll_back_behind_a_peers_back() {
     cluster_.start(node);
     for (SimNode* peer : unaware) cluster_.start(*peer);
   });
+}
+
+// A snapshot of a machine whose coordinator is stopped. Some workers hear nothing of the run that it undoes.
+void Faults::roll_back_with_the_page() {
+  if (cluster_.minority() == 0) return crash();
+  const std::vector<SimNode*> order = shuffled_coordinators();
+  SimNode& node = *order.front();
+  const std::vector unaware(order.begin() + 1, order.begin() + 1 + cluster_.minority());
+  const std::vector aware(order.begin() + 1 + cluster_.minority(), order.end());
+  for (SimNode* peer : unaware) cluster_.crash(*peer);
+  cluster_.crash(node);
+  std::vector<SimNode*> hearing;
+  for (SimNode* worker : cluster_.workers) {
+    dice_.one_in(2) ? network_.cut(node.id, worker->id) : hearing.push_back(worker);
+  }
+  const Micros time = 2 * kSecond + cluster_.scenario.answer_time();
+  busy_until_ = std::max(busy_until_, network_.now() + time + 5 * kSecond);
+  after(time - cluster_.scenario.answer_time(), [this] { clients_.add_user(); });
+  after(time, [=, this, &node, old = node.disk.contents, page = *node.page] {
+    for (SimNode* peer : aware) crash_for_a_while(*peer);
+    for (SimNode* worker : hearing) crash_for_a_while(*worker);
+    // It is excused from what a reboot would be, and from no more.
+    cluster_.reboot(node);
+    if (replace_disk(node, old)) {
+      MOEHUB_PROBE("fault.stale_page");
+      *node.page = page;
+    }
+    network_.heal();
+    cluster_.start(node);
+    for (SimNode* peer : unaware) cluster_.start(*peer);
+  });
+  cluster_.start(node);
 }
 
 void Faults::corrupt_entries() {

@@ -59,6 +59,7 @@ class Faults {
   void slow_cores();
   void damage_disk();
   void roll_back_behind_a_peers_back();
+  void roll_back_with_the_page();
   void corrupt_entries();
   void cut_the_log();
   void fill_disk();

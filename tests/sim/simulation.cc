@@ -181,12 +181,17 @@ class Simulation {
   void demand_witnesses() {
     const auto is_unwitnessed = [&](const SimNode* member) {
       if (!member->process || !is_current(member)) return false;
-      return std::ranges::any_of(
-          cluster_.scenario.config.workers(kHomeGroup) | std::views::take(kPromisedWitnesses),
-          [&](const NodeConfig* worker) {
-            const auto& process = cluster_.node(worker->id()).process;
-            return process && !process->worker->witness().has_heard_current(member->id);
-          });
+      const std::vector<const NodeConfig*> workers = cluster_.scenario.config.workers(kHomeGroup);
+      std::vector<NodeId> running;
+      for (const NodeConfig* worker : workers | std::views::take(kPromisedWitnesses)) {
+        const auto& process = cluster_.node(worker->id()).process;
+        if (process && !process->worker->witness().has_heard_current(member->id)) return true;
+        if (process) running.push_back(worker->id());
+      }
+      const ReplicaHealth health = member->process->control->coordinator().streams().replica().health();
+      const bool needs_none = cluster_.coordinators.size() == 1 || !health.lost.empty();
+      if (needs_none) return false;
+      return !std::ranges::is_permutation(running, member->witnesses_on_disk());
     };
     if (!network_.run_until([&] { return std::ranges::none_of(cluster_.coordinators, is_unwitnessed); },
                             kWitnessLimit))

@@ -15,6 +15,7 @@ namespace {
 constexpr Micros kPeriod = 200 * kMillisecond;
 // A reminder goes with the answer to a roll call, so that the member wakes once for both.
 constexpr Micros kWaitForRollCall = kRollCallInterval * 5 / 4;
+constexpr Micros kRenewal = 2 * kSecond;
 constexpr Micros kWaitForDisk = 10 * kMillisecond;
 
 uint64_t checksum_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
@@ -31,6 +32,11 @@ void CounterWitness::take_on(std::vector<NodeId> members) {
 
 bool CounterWitness::is_member(NodeId node) const { return std::ranges::count(members_, node) > 0; }
 
+bool CounterWitness::has_heard_current(NodeId member, Micros within) const {
+  const auto found = current_after_.find(member);
+  return found != current_after_.end() && clock_.now() - sleep_.look().aged(found->second) < within;
+}
+
 void CounterWitness::on_message(const Envelope& envelope) {
   if (envelope.kind == RollCall::kKind && on_disk_ && is_member(envelope.from.node()))
     remind(envelope.from.node(), kWaitForRollCall);
@@ -39,8 +45,9 @@ void CounterWitness::on_message(const Envelope& envelope) {
     if (!on_disk_ || !is_member(from)) return;
     Known& teller = *std::ranges::find(memory_.known, from, &Known::member);
     teller.counter = std::max(teller.counter, told.counter);
+    if (told.wants_answer) remind_at_[from] = 0;
     if (!told.current) return;
-    heard_current_.insert(from);
+    current_after_[from] = std::min(told.sent_at.value_or(kNever), clock_.now());
     teller.left_out = false;
     for (Known& known : memory_.known) known.left_out |= !is_member(known.member);
   });
@@ -62,7 +69,8 @@ Micros CounterWitness::poll() {
 void CounterWitness::remind(NodeId member, Micros again_after) {
   const Known& known = *std::ranges::find(memory_.known, member, &Known::member);
   transport_.send(Address::of(member),
-                  WriteCounter{known.counter, has_heard_current(member), known.left_out});
+                  WriteCounter{known.counter, has_heard_current(member), known.left_out,
+                               /*wants_answer=*/!has_heard_current(member, kRenewal), clock_.now()});
   remind_at_[member] = clock_.now() + again_after;
 }
 

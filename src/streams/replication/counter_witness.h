@@ -2,9 +2,9 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
+#include "base/sleep_meter.h"
 #include "protocol/members.h"
 
 namespace moehub {
@@ -20,8 +20,8 @@ class WitnessDisk {
 };
 
 // A worker's memory of its coordinators. While the peers that could tell are away, it shows that a disk is an
-// old snapshot, or that the group has gone on without it. A host's page proves a disk only beside a witness
-// that has run throughout. Nothing else waits for one.
+// old snapshot, or that the group has gone on without it. A host's page proves a disk only beside witnesses
+// that have run throughout: see Registration.
 class CounterWitness final : public Actor {
  public:
   // Does nothing while there are no members.
@@ -33,7 +33,8 @@ class CounterWitness final : public Actor {
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;
-  bool has_heard_current(NodeId member) const { return heard_current_.contains(member); }
+  // Within that time, which a restart of this worker cuts short.
+  bool has_heard_current(NodeId member, Micros within = kWitnessLease) const;
 
  private:
   // These two are stored, so fields may only be appended.
@@ -59,8 +60,9 @@ class CounterWitness final : public Actor {
   const Clock& clock_;
   Transport& transport_;
   Memory memory_;
-  std::optional<Bytes> on_disk_;  // empty until it has been read
-  std::set<NodeId> heard_current_;
+  std::optional<Bytes> on_disk_;            // empty until it has been read
+  std::map<NodeId, Micros> current_after_;  // each was still running then
+  mutable SleepMeter sleep_{clock_};
   std::map<NodeId, Micros> remind_at_;
   Micros use_disk_at_ = 0;
 };

@@ -64,6 +64,8 @@ Result<> ReplicaGroup::start(std::optional<Standing> stored, const DiskEvidence&
   }
   dates_.load(standing_.disk == DiskState::kIntact ? standing_.provenance->date_bound_wall : kNever);
   counter_at_start_ = durable_counter_ = standing_.write_counters[self_];
+  time_.update(live_peers());
+  registration_.start();
   polled_at_ = clock_.now();
   for (Peer& peer : peers_) peer.alive_at = polled_at_;
   started_ = standing_changed_ = true;
@@ -105,11 +107,16 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   const bool knows_me = status.echo == peer.session;
   peer.owed_status |= !knows_me || !status.hears_you || status.session != peer.status.session;
   if (knows_me) {
-    if ((greeted_ & only(from)) == 0) compare_write_counter(status.your_write_counter);
+    if ((greeted_ & only(from)) == 0) compare_write_counter(node(from), status.your_write_counter);
     greeted_ |= only(from);
     peer.round_trip = std::clamp<Micros>(now - status.clock.read_after, 0, kLongestRoundTrip);
     standing_.write_counters[from] = std::max(standing_.write_counters[from], status.write_counter);
+    standing_changed_ |= status.unregistered && peer.saved_counter < status.write_counter;
     merge_lost_versions(from, status.lost_versions);
+    peer.has_saved_this_start =
+        registration_.is_of_this_start(status.your_saved_counter.value_or(status.your_write_counter));
+    if (meet_every_majority(select([&](Seat member) { return peers_[member].has_saved_this_start; })))
+      finish_registration();
   }
   time_.read(from, status.clock, knows_me);
   peer.heard_at = now;
@@ -117,7 +124,8 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   standing_changed_ |= standing_.provenance->longest_life.raise_to(peer.status.life);
   look_for_former_group();
   const bool waiting = awaits_former_group() || (peer.status.former && peer.status.former->awaited) ||
-                       is_guess(condition_.old_retention) || is_guess(peer.status.old_retention);
+                       is_guess(condition_.old_retention) || is_guess(peer.status.old_retention) ||
+                       !registration_.is_done() || peer.status.unregistered;
   const bool share_format = formats_.reads(peer.status.formats) && peer.status.formats.reads(formats_);
   const bool alive = knows_me && peer.status.hears_you && !waiting && share_format;
   if (alive && (alive_ & only(from)) == 0) {
@@ -195,8 +203,25 @@ std::string ReplicaGroup::why_disk_waits() const {
       former()->members.size());
 }
 
-void ReplicaGroup::compare_write_counter(uint64_t remembered) {
-  if (remembered <= counter_at_start_) return;
+bool ReplicaGroup::meet_every_majority(MemberSet some_peers) const {
+  return !is_majority(everyone() & ~some_peers);
+}
+
+void ReplicaGroup::finish_registration() {
+  if (registration_.is_done()) return;
+  registration_.finish();
+  heartbeat_at_ = 0;
+  for (Peer& peer : peers_) peer.alive_at = polled_at_;
+}
+
+void ReplicaGroup::review_witnesses() {
+  if (registration_.has_outwaited_witnesses()) finish_registration();
+  standing_changed_ |= registration_.review(current_, meet_every_majority(peers() & ~lost()));
+}
+
+void ReplicaGroup::compare_write_counter(NodeId node, uint64_t remembered) {
+  standing_changed_ |= !registration_.may_tell(node);
+  if (remembered <= registration_.meet(node)) return;
   // Stored with the suspicion, so that the next start is judged only by what happens from here on.
   standing_.write_counters[self_] = std::max(standing_.write_counters[self_], remembered);
   standing_changed_ = true;
@@ -217,19 +242,32 @@ void ReplicaGroup::doubt_disk(const char* why) {
 }
 
 void ReplicaGroup::on_witness(Address worker, const WriteCounter& kept) {
-  if (witnesses_.insert(worker.node()).second) {
-    compare_write_counter(kept.counter);
+  if (!registration_.has_heard(worker.node())) {
+    compare_write_counter(worker.node(), kept.counter);
     if (kept.left_out) doubt_disk("a worker remembers that the group went on without this stream store");
   }
-  has_unbroken_witness_ |= kept.current;
+  if (registration_.hear(worker.node(), kept)) finish_registration();
+  review_witnesses();
   // Its commits then store the former group's counter.
-  if (awaits_former_group()) return;
-  const WriteCounter told = news_for_witnesses();
-  if (told.counter > kept.counter || (told.current && !kept.current)) transport_.send(worker, told);
+  if (awaits_former_group() || !registration_.may_tell(worker.node())) return;
+  const WriteCounter told = news_for(worker.node());
+  if (told.counter > kept.counter || (told.current && (kept.wants_answer || !kept.current)))
+    transport_.send(worker, told);
 }
 
-WriteCounter ReplicaGroup::news_for_witnesses() const {
-  return {has_every_witness() ? 0 : durable_counter_, current_on_disk()};
+WriteCounter ReplicaGroup::news_for(NodeId witness) const {
+  // Peers hear the rest, and a worker writes each counter to its disk.
+  const uint64_t first = std::max(counter_at_start_, counter_when_current_) + 1;
+  return {.counter = has_every_witness() ? std::min(first, durable_counter_) : durable_counter_,
+          .current = current_on_disk(),
+          .wants_answer = !settled_,
+          .sent_at = registration_.last_sent_at(witness)};
+}
+
+void ReplicaGroup::tell_witnesses() {
+  for (const NodeId worker : registration_.workers()) {
+    if (registration_.may_tell(worker)) transport_.send(Address::of(worker), news_for(worker));
+  }
 }
 
 void ReplicaGroup::merge_lost_versions(Seat from, const std::vector<uint32_t>& versions) {
@@ -243,8 +281,13 @@ void ReplicaGroup::merge_lost_versions(Seat from, const std::vector<uint32_t>& v
 }
 
 void ReplicaGroup::on_link_down(Address peer) {
+  if (peer.lane() != kControlLane) return;
+  if (registration_.has_heard(peer.node())) {
+    registration_.on_link_down(peer.node());
+    review_witnesses();
+  }
   const auto member = member_of(peer.node());
-  if (!member || *member == self_ || peer.lane() != kControlLane) return;
+  if (!member || *member == self_) return;
   peers_[*member].heard_at = 0;
   alive_ &= ~only(*member);
 }
@@ -261,7 +304,10 @@ Micros ReplicaGroup::poll(const Condition& condition) {
   }
   if (time_.is_known()) dates_.on_time_known(wall());
   condition_ = condition;
-  if (to_all) update_longest_life();
+  if (to_all) {
+    update_longest_life();
+    review_witnesses();
+  }
   for (Seat member = 0; member < size(); ++member) {
     if (member != self_ && (to_all || peers_[member].owed_status)) send_status(member, now);
   }
@@ -303,17 +349,18 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
   const bool greeted = (greeted_ & only(to)) != 0;
   // Or after a restart the peers would seem to have known this disk before its damage.
   const bool is_nameless = awaits_former_group() && former()->members.empty();
+  const bool tells_counter = greeted && !is_nameless && registration_.may_tell(node(to));
   transport_.send(Address::of(node(to)),
                   MemberStatus{.members = standing_.members,
                                .boot = boot_,
                                .session = peer.session,
                                .echo = peer.status.session,
                                .hears_you = peer.heard_at != 0 && now - peer.heard_at <= kSilence,
-                               .write_counter = greeted && !is_nameless ? durable_counter_ : 0,
+                               .write_counter = tells_counter ? durable_counter_ : 0,
                                .your_write_counter = standing_.write_counters[to],
                                .disk_intact = greeted && standing_.disk == DiskState::kIntact,
                                .clock = time_.reading_for(to),
-                               .can_write = condition_.can_write,
+                               .can_write = condition_.can_write && registration_.is_done(),
                                .disk_low = condition_.disk_low,
                                .lost_versions = standing_.lost_versions,
                                .loss_accepted_by = loss_accepted_by_,
@@ -324,7 +371,9 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
                                .formats = formats_,
                                .disk_seems_intact = standing_.disk == DiskState::kIntact,
                                .restored = is_restored(),
-                               .tenure = tenure_});
+                               .tenure = tenure_,
+                               .unregistered = !registration_.is_done(),
+                               .your_saved_counter = peer.saved_counter});
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {
@@ -446,6 +495,7 @@ void ReplicaGroup::become_current(MemberSet read) {
   recovered_ |= std::exchange(standing_.disk, DiskState::kIntact) != DiskState::kIntact;
   heartbeat_at_ = 0;
   standing_.boots.clear();
+  review_witnesses();
   // No peer's disk can pass for a new one from now on, even if its counter has not been heard yet.
   for (Seat member = 0; member < size(); ++member) {
     if (member != self_)
@@ -472,7 +522,10 @@ const Standing& ReplicaGroup::begin_commit(HostPage& page) {
   committing_counter_ = ++standing_.write_counters[self_];
   standing_changed_ = false;
   standing_.provenance->date_bound_wall = dates_.begin_commit();
+  registration_.begin_commit();
   const Standing& stored = awaits_former_group() ? former_standing_ : standing_;
+  for (Seat member = 0; member < size() && !awaits_former_group(); ++member)
+    peers_[member].counter_in_commit = standing_.write_counters[member];
   // The last process may have died between a sync and its note.
   if (page.writing == durable_counter_) page.reported = page.writing;
   page.writing = own_write_counter(stored);
@@ -484,9 +537,13 @@ void ReplicaGroup::end_commit(HostPage& page) {
   const bool was_current = current_on_disk();
   durable_counter_ = committing_counter_;
   dates_.end_commit();
-  if (was_current || !current_on_disk()) return;
-  // At once, since the next start needs their word.
-  for (const NodeId worker : witnesses_) transport_.send(Address::of(worker), news_for_witnesses());
+  registration_.end_commit();
+  for (Peer& peer : peers_) {
+    peer.saved_counter = peer.counter_in_commit;
+    peer.owed_status |= !registration_.is_done() || peer.status.unregistered;
+  }
+  // At once, since this start or the next needs their word.
+  if (!registration_.is_done() || (!was_current && current_on_disk())) tell_witnesses();
 }
 
 }  // namespace moehub

@@ -4,11 +4,11 @@
 #include <cstdint>
 #include <optional>
 #include <random>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "streams/replication/registration.h"
 #include "streams/replication/standing.h"
 #include "streams/time/date_bound.h"
 #include "streams/time/group_clock.h"
@@ -104,8 +104,8 @@ class ReplicaGroup {
   // And what it merged has been committed, so that its disk can now stand in for a peer's.
   bool current_on_disk() const { return current_ && durable_counter_ > counter_when_current_; }
   void settle() { settled_ = true; }
-  // A page cannot see what the folder or the group did while this member was down. A worker would have.
-  bool is_proved() const { return standing_.provenance->proved && has_unbroken_witness_; }
+  // A page cannot see what the folder or the group did while this member was down. A witness would have.
+  bool is_proved() const { return standing_.provenance->proved && registration_.is_vouched_for(); }
   // `read` are the members that it has merged from, and itself.
   void become_current(MemberSet read);
   Trust trust_for(const RecordOrigin& origin) const;
@@ -160,16 +160,24 @@ class ReplicaGroup {
     Micros alive_at = 0;
     Micros round_trip = 0;
     bool owed_status = false;
+    uint64_t saved_counter = 0;  // of its write counter, on this member's disk
+    uint64_t counter_in_commit = 0;
+    bool has_saved_this_start = false;
   };
 
   static bool tells_of_no_record(MessageKind kind);
   void on_status(Seat from, MemberStatus status);
   void on_witness(Address worker, const WriteCounter& kept);
-  WriteCounter news_for_witnesses() const;
+  WriteCounter news_for(NodeId witness) const;
+  void tell_witnesses();
+  // Whether every majority with this member has one of those.
+  bool meet_every_majority(MemberSet some_peers) const;
+  void finish_registration();
+  void review_witnesses();
   const std::optional<FormerGroup>& former() const { return standing_.provenance->former; }
   void look_for_former_group();
   void stop_awaiting_former_group();
-  void compare_write_counter(uint64_t remembered);
+  void compare_write_counter(NodeId node, uint64_t remembered);
   void doubt_disk(const char* why);
   void merge_lost_versions(Seat from, const std::vector<uint32_t>& versions);
   void raise_format();
@@ -191,7 +199,7 @@ class ReplicaGroup {
   GroupClock time_;
   DateBound dates_;
   std::vector<uint64_t> loss_accepted_by_;  // as in MemberStatus; void once lost_versions change
-  std::set<NodeId> witnesses_;              // the workers that have said what they remember
+  Registration registration_{standing_, clock_, time_};
   Condition condition_;
   Tenure tenure_;
   MemberSet alive_ = 0;
@@ -199,8 +207,7 @@ class ReplicaGroup {
   bool started_ = false;
   bool settled_ = false;
   bool current_ = false;
-  bool has_unbroken_witness_ = false;  // a worker has run ever since it heard that this member was current
-  bool rests_on_proof_ = false;        // it became current without a peer that is not declared lost
+  bool rests_on_proof_ = false;  // it became current without a peer that is not declared lost
   bool standing_changed_ = false;
   bool guess_accepted_ = false;
   uint64_t counter_at_start_ = 0;

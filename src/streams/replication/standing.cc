@@ -91,6 +91,7 @@ Standing regrouped(Standing blank, const Standing& stored) {
   blank.disk = DiskState::kBehind;
   blank.provenance = stored.provenance;
   blank.provenance->proved = false;
+  blank.provenance->witnesses.clear();
   blank.provenance->former = FormerGroup{stored.members, stored.self, stored.disk == DiskState::kIntact};
   spdlog::warn("the stream store was written by a group with other coordinators, and is being taken over");
   return blank;

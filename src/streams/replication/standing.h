@@ -15,6 +15,12 @@ namespace moehub {
 
 enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
 
+// A peer or a witness whose memory has not been compared with this disk since an earlier start.
+struct UnmetNode {
+  NodeId node = 0;
+  uint64_t most_told = 0;  // the write counter at that start
+};
+
 struct Provenance {
   uint64_t place = 0;  // the store's, when it was written
   std::optional<FormerGroup> former;
@@ -27,6 +33,9 @@ struct Provenance {
   // all that the member ever reported.
   bool proved = false;
   Micros date_bound_wall = kNever;  // as in DateBound
+  // These two are as in Registration. A release that drops them only gives up a proof.
+  std::vector<NodeId> witnesses;
+  std::vector<UnmetNode> unmet;
 };
 
 struct Standing {

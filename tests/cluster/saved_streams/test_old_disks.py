@@ -205,6 +205,46 @@ def test_a_snapshot_that_nobody_remembers_ends_no_stream(group, behind_a_snapsho
     assert unaware.resume(32 * "0").status == 503
 
 
+def test_a_snapshot_with_its_page_cuts_no_token(group, tmp_path, spare_disk):  # noqa: F811
+    aware, node, unaware = group.coordinators
+    missed, *others = group.workers
+    image, old = tmp_path / "disk.img", tmp_path / "old.img"
+    disk = Disk(image, node.data_dir)
+
+    def copy(source, target):
+        disk.unmount()
+        subprocess.run(["cp", "--sparse=always", source, target], check=True)
+        disk.mount()
+
+    node.kill()
+    disk.replace()
+    try:
+        restart(node)
+        group.wait_calm()
+        stream = aware.stream(ENDLESS).read(40)
+        stream.close()
+        kill(unaware, node)
+        copy(image, old)
+        pages = {page: page.read_bytes() for page in PAGES.glob(f"{node.name}-*")}
+        missed.freeze()
+        restart(node)
+        later = aware.stream(completion(2)).read()
+        kill(aware, node, *others)
+        copy(old, image)
+        for page, contents in pages.items():
+            page.write_bytes(contents)
+        missed.wake()
+        for worker in others:
+            worker.wipe()
+            worker.restart()
+        restart(node, unaware)
+        assert unaware.cancel(stream.stream_id).status == 503
+        assert unaware.resume(later.stream_id).status == 503
+    finally:
+        group.stop()
+        disk.unmount()
+
+
 def test_a_snapshot_that_nobody_remembers_is_served_and_cuts_no_delivered_token(group, behind_a_snapshot):
     """Those in reach hold the same bytes as after a power cut before the cancel."""
     stream_id, length = behind_a_snapshot

@@ -177,7 +177,7 @@ TEST_F(Restarts, AStalePageEndsNothingWithoutAWorkerThatRanThroughout) {
   EXPECT_EQ(ending(c_), Finish::kNone);
 }
 
-TEST_F(Restarts, AWorkerThatComesLateOverrulesAStalePageAndAWorkerThatWasCutOff) {
+TEST_F(Restarts, AWorkerThatWasCutOffProvesNoStalePageWhileAnotherIsLate) {
   constexpr NodeId kLate = kWorker + 1;
   MemoryWitnessDisk late_disk;
   SimLane& lane = network_.lane(Address::of(kLate));
@@ -188,7 +188,7 @@ TEST_F(Restarts, AWorkerThatComesLateOverrulesAStalePageAndAWorkerThatWasCutOff)
   network_.heal();
   network_.isolate(kLate);
   wait();
-  EXPECT_TRUE(b_->health().current);
+  EXPECT_FALSE(b_->health().current);
   network_.heal();
   expect_the_cancel_to_wait_for_its_witness();
   network_.crash(kLate);

@@ -170,6 +170,11 @@ TEST(StoredValues, ProvedHeader) {
   expect_stored_as(Provenance{.proved = true, .date_bound_wall = 2}, "40014802");
 }
 
+TEST(StoredValues, WitnessedHeader) {
+  expect_stored_as(Provenance{.date_bound_wall = 2, .witnesses = {3}, .unmet = {{4, 5}}},
+                   "48025204030000005a0408041005");
+}
+
 TEST(StoredValues, OldRetention) {
   expect_stored_as(OldRetention{.retention = 2, .agreed = true, .guessed = false}, "080210011800");
 }
@@ -207,8 +212,8 @@ TEST(StoredValues, EveryFieldHasACase) {
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(11, 9, 2, 2));
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 12, 5, 3));
   EXPECT_THAT((field_counts<SavedPledge, DeleteTicket>()), ElementsAre(3, 5));
-  EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
-              ElementsAre(2, 7, 9, 4, 2));
+  EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife, UnmetNode>()),
+              ElementsAre(2, 7, 11, 4, 2, 2));
   EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(4, 3, 4, 4));
 }
 
