@@ -52,9 +52,11 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [The simulator misjudges two rare seeds with long faults](two-long-fault-seeds-misjudged.md) |
 | 1 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 1 | Partly fixed | [A stream from before a restore cost more than its length](restored-stream-costs-more-than-its-length.md) |
+| 1 | Partly fixed | [A steady fault in a part's only holder is not found](steady-fault-in-an-only-holder-is-not-found.md) |
 | 1 | Partly fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
 | 2 | Partly fixed | [Over a slow uplink a batch got no request through](batch-over-a-slow-uplink-sends-nothing.md) |
 | 2 | Partly fixed | [A busy host has its workers taken for dead](busy-host-has-its-workers-taken-for-dead.md) |
+| 2 | Partly fixed | [After a conviction each stream paused for as long as it had run](check-takes-as-long-as-the-stream.md) |
 | 2 | Partly fixed | [Every plain `DELETE` got 503 while any group lacked a majority](delete-needs-every-group.md) |
 | 2 | Partly fixed | [A keyed request got 503 because a new group had not started](keyed-request-waits-for-a-group-that-has-not-started.md) |
 | 2 | Partly fixed | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
@@ -131,6 +133,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A 404 while a coordinator was away read freed memory](denial-reads-a-freed-reader.md) |
 | 1 | Fixed | [`deploy` put a retired model in service if its path was used again](deploy-puts-a-retired-model-in-service.md) |
 | 1 | Fixed | [A disk stall expired an answer before it was ever readable](disk-stall-expires-an-answer-before-it-is-saved.md) |
+| 1 | Fixed | [A spare that was proved wrong after its dismissal told nobody](dismissed-spare-never-tells-of-its-conviction.md) |
 | 1 | Fixed | [A draining node aborted on a background request that it had not yet sent](drain-aborts-on-a-held-request.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](dropped-attempt-keeps-out-acknowledged-stream.md) |
 | 1 | Fixed | [Each reader of an echoed prompt kept its own uncounted copy, and one key took 16 GiB](echoed-prompt-copied-for-each-reader-exhausts-memory.md) |
@@ -351,7 +354,6 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [Changing the cluster's secret locked every gateway out](changing-the-secret-locks-out-gateways.md) |
 | 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](chat-fields-silently-dropped.md) |
 | 2 | Fixed | [Each change of driver began a stream's check again, so some never ended](check-begins-again-at-each-failover.md) |
-| 2 | Fixed | [After a conviction each stream paused for as long as it had run](check-takes-as-long-as-the-stream.md) |
 | 2 | Fixed | [Choices held room for answers while their siblings waited for some, until all got 429](choices-deadlock-on-answer-room.md) |
 | 2 | Fixed | [A chown or chmod made an intact store count as copied](chown-makes-intact-store-count-as-copied.md) |
 | 2 | Fixed | [A scored message that a call followed escaped `max_readers_mib`](closing-an-item-escapes-the-readers-memory-limit.md) |

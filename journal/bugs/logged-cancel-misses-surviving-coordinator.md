@@ -16,11 +16,12 @@ The stream ends at the logged length, or at its longest copy if that is greater.
 
 A stream may have run on after an earlier loss, and delivered tokens that a second loss took. 0.13.1 logged lengths to notice that, and still missed cases.
 Now a coordinator logs one line before it goes on without a majority of intact disks, and a restore leaves out every cancel from before such a line.
+At first that line named no group. A tester, a model, showed that another group's first start then undid every cancel in collected logs.
 Keeping those cancels whenever a disk remembers that loss was tried on paper. That disk may have been away while the stream ran on.
 
-**Still open.** If the emptied group starts before the restore, the stream goes on. So does one whose cancel 0.14.0 made, or whose line is lost. The line of a loss names no group, so with collected logs another group's later loss or first start has the same effect. Only a restore reads the logs.
+**Still open.** If the emptied group starts before the restore, the stream goes on. So does one whose cancel 0.14.0 made, or whose line is lost. Only a restore reads the logs.
 
 **Cost.** A line of about 150 bytes for each cancel. A restore now trusts that the logs have that one line, and that the clocks then were not behind the cancel's.
 If that fails too, after two losses of most disks within one stream's life, the stream ends short of tokens that no disk has any more.
 
-**Tests.** `CancelThatASurvivorMissed.*`, of which `ShouldStandWithoutARestore` is expected to fail. `test_a_cancel_that_only_a_log_has_stands` and `test_a_cancel_that_an_earlier_restore_undid_cuts_no_token`.
+**Tests.** `CancelThatASurvivorMissed.*`, of which `ShouldStandWithoutARestore` is expected to fail. `test_a_cancel_that_only_a_log_has_stands`, `test_another_groups_loss_leaves_a_logged_cancel_standing` and `test_a_cancel_that_an_earlier_restore_undid_cuts_no_token`.

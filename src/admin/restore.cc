@@ -28,7 +28,7 @@ constexpr const char* kTokenizerNotes = "tokenizers";
 ReplicaOptions options_of(const ClusterConfig& config, const NodeConfig& node) {
   std::vector<NodeId> members;
   for (const NodeConfig* member : config.coordinators(node.group)) members.push_back(member->id());
-  return replica_options(config.settings, std::move(members));
+  return replica_options(config.settings, node.group, std::move(members));
 }
 
 // Opening a store writes to it, and upgrades an older one, so only a copy is opened. That is kept beside the

@@ -25,7 +25,7 @@ StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& mod
                         .model_fingerprint = model_fingerprint,
                         .takeover = takeover,
                         .newest_format = newest_format};
-  const GroupId group = config.find(self)->group;
+  const GroupId group = options.group = config.find(self)->group;
   for (const NodeConfig* member : config.coordinators(group)) options.members.push_back(member->id());
   options.models = {{model_fingerprint, model}};
   options.positions_per_second = std::max<uint64_t>(1, positions_within(kSecond, config, model, group));

@@ -8,7 +8,7 @@
 
 namespace moehub {
 
-inline ReplicaOptions replica_options(const Settings& settings, std::vector<NodeId> members,
+inline ReplicaOptions replica_options(const Settings& settings, GroupId group, std::vector<NodeId> members,
                                       uint64_t takeover = 0, uint32_t newest_format = kNewestFormat) {
   return {.members = std::move(members),
           .retention = settings.retention,
@@ -21,7 +21,8 @@ inline ReplicaOptions replica_options(const Settings& settings, std::vector<Node
           .save_period = save_period_of(settings.smoothing),
           .takeover = takeover,
           .distrusts_restarts = settings.distrust_restarts != 0,
-          .newest_format = newest_format};
+          .newest_format = newest_format,
+          .group = group};
 }
 
 }  // namespace moehub

@@ -41,7 +41,7 @@ class Replica::Parts final : private RecordTable::Observer {
         table(group, store, clock, *this, options),
         ledger(group, table.ledger(), clock, options.open_timeout),
         usage(group, table, ledger, clock, options),
-        repair(group, table, ledger, clock),
+        repair(group, table, ledger, clock, options.group),
         exchange(group, table, ledger, repair, clock, options.save_period),
         leases(clock, [this](const HeldStream& stream) { return how_far_erased(stream) != Erased::kNo; }),
         eraser(group, table, leases, clock, options),

@@ -51,6 +51,7 @@ struct ReplicaOptions {
   bool distrusts_restarts = false;
   // Tests raise it to play a later release.
   uint32_t newest_format = kNewestFormat;
+  GroupId group = 0;
 
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   Micros erasure_margin() const { return max_clock_skew + longest_delay; }

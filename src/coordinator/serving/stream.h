@@ -21,7 +21,8 @@ using ServedModels = std::map<uint64_t, TokenLimits>;
 
 struct StreamOptions {
   Settings settings;
-  uint64_t model_fingerprint = 0;          // of this group's workers
+  uint64_t model_fingerprint = 0;  // of this group's workers
+  GroupId group = 0;
   std::vector<NodeId> members;             // the group's coordinators, in the same order on each
   uint64_t takeover = 0;                   // as in ReplicaOptions
   uint32_t newest_format = kNewestFormat;  // likewise

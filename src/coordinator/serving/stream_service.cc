@@ -44,9 +44,9 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       lane_clock_(clock),
       clock_(clock),
       transport_(transport),
-      replica_(
-          replica_options(options_.settings, options_.members, options_.takeover, options_.newest_format),
-          clock, transport, store, *this, seed),
+      replica_(replica_options(options_.settings, options_.group, options_.members, options_.takeover,
+                               options_.newest_format),
+               clock, transport, store, *this, seed),
       closure_(replica_, clock),
       admissions_{admission_for(options_), admission_for(options_)},
       scheduler_(options_, condition_, clock_, transport, admissions_),

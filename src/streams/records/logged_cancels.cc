@@ -22,17 +22,20 @@ void log_cancel(const Record& ended, Micros wall) {
                              static_cast<uint64_t>(wall)}});
 }
 
-void log_loss_of_most_disks(Micros wall) {
-  log_ledger_row({.key = key_of_loss(), .version = static_cast<uint64_t>(wall)});
+void log_loss_of_most_disks(GroupId group, Micros wall) {
+  log_ledger_row({.key = key_of_loss(), .version = static_cast<uint64_t>(wall), .counts = {group}});
 }
 
 std::vector<LedgerRow> without_undone_cancels(std::vector<LedgerRow> rows) {
-  uint64_t lost_wall = 0;
+  std::map<uint64_t, uint64_t> lost_walls;  // by group
   for (const LedgerRow& row : rows) {
-    if (row.key == key_of_loss()) lost_wall = std::max(lost_wall, row.version);
+    if (row.key != key_of_loss()) continue;
+    uint64_t& wall = lost_walls[count_at(row, 0)];
+    wall = std::max(wall, row.version);
   }
   std::erase_if(rows, [&](const LedgerRow& row) {
-    return row.key.kind == RowKind::kLoggedCancel && count_at(row, kEndedWall) <= lost_wall;
+    return row.key.kind == RowKind::kLoggedCancel &&
+           count_at(row, kEndedWall) <= lost_walls[row.key.id.group()];
   });
   return rows;
 }

@@ -15,9 +15,9 @@ namespace moehub {
 
 void log_cancel(const Record& ended, Micros wall);
 // Call before a member goes on without a majority of intact disks.
-void log_loss_of_most_disks(Micros wall);
-// Of all logged rows, less the cancels from before such a loss. Their streams may have run on since, and
-// delivered tokens that no disk has any more.
+void log_loss_of_most_disks(GroupId group, Micros wall);
+// Of all logged rows, less the cancels from before such a loss of their group. Their streams may have run on
+// since, and delivered tokens that no disk has any more.
 std::vector<LedgerRow> without_undone_cancels(std::vector<LedgerRow> rows);
 
 class LoggedCancels {

@@ -58,8 +58,9 @@ RecordCopies reply_of(uint64_t number, std::vector<RecordCopy> copies) {
 
 }  // namespace
 
-Repair::Repair(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock)
-    : group_(group), table_(table), ledger_(ledger), clock_(clock), sources_(group.size()) {}
+Repair::Repair(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock,
+               GroupId home)
+    : group_(group), table_(table), ledger_(ledger), clock_(clock), home_(home), sources_(group.size()) {}
 
 Repair::Source& Repair::source_of(Seat member) {
   Source& source = sources_[member];
@@ -380,7 +381,7 @@ void Repair::advance_standing() {
     spdlog::info("stream records are current");
     if (!group_.is_majority(read & group_.intact())) {
       table_.copy_marks().doubt();
-      log_loss_of_most_disks(group_.wall());
+      log_loss_of_most_disks(home_, group_.wall());
       if (unmerged != 0) table_.notes().doubt_earlier_streams();
     }
     group_.become_current(read);

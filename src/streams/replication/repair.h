@@ -16,7 +16,7 @@ namespace moehub {
 // a start is the first pass of the same work, and this class says when it is over.
 class Repair {
  public:
-  Repair(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock);
+  Repair(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock, GroupId home);
 
   // Fetches this record before any that are merely listed.
   void want(Seat from, const StreamId& id);
@@ -91,6 +91,7 @@ class Repair {
   RecordTable& table_;
   LedgerExchange& ledger_;
   const Clock& clock_;
+  const GroupId home_;
   Homecoming homecoming_{group_, table_};
   std::vector<Source> sources_;
   uint64_t numbers_ = 0;

@@ -60,6 +60,31 @@ def test_a_restore_leaves_out_another_groups_tenure(start_cluster, tmp_path):
     assert "counts again" not in logs_of(cluster, staying)
 
 
+def test_another_groups_loss_leaves_a_logged_cancel_standing(start_cluster, tmp_path):
+    cluster = start_cluster(groups=2, coordinators=1, rtt_ms=20)
+    own, other = cluster.coordinators
+
+    def begin_in_first_group():
+        stream = own.stream(completion(1, max_tokens=3000)).read(1)
+        stream.close()
+        return stream.stream_id.startswith("0000") and stream.stream_id
+
+    stream_id = wait_until(begin_in_first_group)
+    backup = back_up(own, tmp_path)
+    assert own.cancel(stream_id).status == 200
+    delivered = own.resume(stream_id).read().tokens
+    lose(other)
+    other.restart()
+    wait_until(other.healthy)
+    lose(own)
+    restore(cluster, own, backup, logs=logs_of(cluster, own, other))
+    own.restart()
+    wait_until(own.healthy)
+    again = own.resume(stream_id).read(len(delivered) + 1)
+    again.close()
+    assert again.tokens == delivered and again.error["code"] == "cancelled"
+
+
 class Erased:
     """After a backup of group 0, two of its three responses are erased."""
 
