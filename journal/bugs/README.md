@@ -41,6 +41,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [One string that 0.13.0 took is too large](one-string-outgrows-its-room.md) |
 | 3 | Open | [The only source of the weights is called safe to stop](only-source-of-the-weights-is-called-safe-to-stop.md) |
 | 3 | Open | [`moehub streams` shows no tokens for a parked stream after a restart](parked-stream-is-listed-without-its-tokens.md) |
+| 3 | Open | [A paused reader waits for longer than `stall_timeout_s` for its error](paused-reader-waits-past-its-stall-timeout.md) |
 | 3 | Open | [Some pauses are longer than required](pauses-are-longer-than-required.md) |
 | 3 | Open | [The refitted planner may underrate long contexts](planner-may-underrate-long-contexts.md) |
 | 3 | Open | [A port that begins to drop large packets is found only after up to 11 s](port-that-drops-large-packets-is-found-late.md) |
@@ -443,6 +444,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Fixed | [A coordinator forgot a former key holder that it had only heard of](key-holders-heard-by-gossip-are-forgotten.md) |
 | 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](key-revoke-hangs-beside-running-node.md) |
 | 2 | Fixed | [`moehub key set` took away the admin and monitor roles](key-set-strips-admin-and-monitor.md) |
+| 2 | Fixed | [A limited key that also called a slow coordinator got 503 at the sound ones](key-that-also-calls-a-slow-coordinator-gets-503.md) |
 | 2 | Fixed | [Two bodies with one key that differed in an integer past 64 bits shared a stream](key-with-another-long-integer-gets-first-schemas-answer.md) |
 | 2 | Fixed | [A keyed list could not be finished while `group remove` waited for it](keyed-list-cannot-finish-while-remove-waits-for-it.md) |
 | 2 | Fixed | [A keyed retry of a running list gets 404 once its shortest choice has expired](keyed-list-retry-gets-404-once-its-shortest-choice-expires.md) |

@@ -210,12 +210,14 @@ void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
   KeyUse use = use_of(account);
   std::vector<NodeId> counters = counters_of(use.owner);
   std::erase_if(counters, [this](NodeId node) { return silent_.contains(node); });
+  std::ranges::stable_partition(counters, [&](NodeId node) { return !asking.too_slow.contains(node); });
   const auto next =
       std::ranges::find_if(counters, [&](NodeId node) { return !asking.passed.contains(node); });
   asking.insisted = next == counters.end();
   asking.asked = counters.empty() ? 0 : asking.insisted ? counters.front() : *next;
   asking.asked_at = clock_.now();
-  if (const Micros from = asking.insisted ? may_insist_at_ : hand_over_until_; asking.asked_at < from) {
+  if (const Micros from = asking.insisted ? std::min(may_insist_at_, asking.insists_by) : hand_over_until_;
+      asking.asked_at < from) {
     asking.asked = 0;
     poll_by(from);
   }
@@ -284,7 +286,10 @@ void KeyLimits::on_decided(Account& account, Asking& asking, const UseCounted& c
   const Micros paid_until = asking.asked_at + counted.debt;
   account.paid_until =
       counted.verdict == UseVerdict::kPass ? std::max(account.paid_until, paid_until) : paid_until;
-  if (counted.verdict == UseVerdict::kPass && !asking.insisted) {
+  if (counted.verdict == UseVerdict::kPass) {
+    // Then it answers an earlier question.
+    if (asking.insisted) return;
+    asking.insists_by = std::min(asking.insists_by, clock_.now() + kWarmUp);
     asking.passed.insert(asking.asked);
     return ask(account, counted.want, asking);
   }
@@ -400,7 +405,10 @@ void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
       for (const NodeId node : asking.yet_to_consent.value_or(std::vector{asking.asked}))
         note_silence(node, true);
       // Its late answer may end its silence just before this is asked again.
-      if (!asking.yet_to_consent) asking.passed.insert(asking.asked);
+      if (!asking.yet_to_consent) {
+        asking.passed.insert(asking.asked);
+        asking.too_slow.insert(asking.asked);
+      }
     }
     if (!asking.yet_to_consent && (asking.asked == 0 || silent_.contains(asking.asked)))
       ask(account, number, asking);

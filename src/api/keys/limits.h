@@ -59,7 +59,9 @@ class KeyLimits final : public Actor {
     NodeId asked = 0;  // 0 while there is nobody to ask
     Micros asked_at = 0;
     bool insisted = false;
+    Micros insists_by = kNever;  // however often a slow counter comes and goes after its first pass
     std::set<NodeId> passed;
+    std::set<NodeId> too_slow;                          // of those
     std::optional<std::vector<NodeId>> yet_to_consent;  // once `asked` has granted it
   };
   // Its grant may be on its way.

@@ -486,5 +486,27 @@ TEST_P(KeyLimitsWithCutLinksTest, TheRateIsShared) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KeyLimitsWithCutLinksTest, testing::Range(0, 3 * 9 * 9));
 
+class KeyLimitsWithASlowNodeTest : public KeyLimitsWithCutLinksTest {};
+
+// Its lane takes the sound counters for silent, so they pass every want of the keys that call it.
+TEST_P(KeyLimitsWithASlowNodeTest, NoOtherNodeRefusesItsKeys) {
+  for (const NodeId other : {2, 3, 11, 12}) {
+    network_.set_delay(1, other, {900 * kMillisecond, 20 * kMillisecond});
+    network_.set_delay(other, 1, {900 * kMillisecond, 20 * kMillisecond});
+  }
+  int refused = 0;
+  for (int request = 0; request < 600; ++request) {
+    const size_t asker = draw(askers_.size());
+    callers_[asker] = std::make_shared<Caller>(KeyHolder{.max_streams = 1000}, 1 + draw(25));
+    begin_take(asker, {new_stream()}, 0,
+               [&, asker](const ApiResult<Slots>& slots) { refused += asker != 0 && !slots; });
+    network_.run_for(draw(140) * kMillisecond);
+  }
+  network_.run_for(10 * kSecond);
+  EXPECT_EQ(refused, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KeyLimitsWithASlowNodeTest, testing::Range(0, 8));
+
 }  // namespace
 }  // namespace moehub
