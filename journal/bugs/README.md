@@ -31,7 +31,6 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [Going back by `deploy` cannot go on after a kill](going-back-by-deploy-stops-after-a-kill.md) |
 | 3 | Open | [A brief hand-over between coordinators paused some streams for 3 s](hand-over-pauses-some-streams.md) |
 | 3 | Open | [Short stops of all workers in step add up](hiccups-of-all-workers-add-up.md) |
-| 3 | Open | [A keyed retry that changes no answer can get 409](keyed-retry-with-other-options-gets-409.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [On a busy host, a node's links can break a few seconds after its start](links-break-soon-after-a-start-on-a-busy-host.md) |
 | 3 | Open | [More threads than cores cost most of the rate](more-threads-than-cores.md) |
@@ -66,6 +65,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Partly fixed | [Two coordinators of three refuse some requests until the third returns](what-two-coordinators-cannot-know.md) |
 | 3 | Partly fixed | [Exact grammars outgrow their room](exact-grammars-outgrow-their-room.md) |
 | 3 | Partly fixed | [On a busy host, the first requests of a new cluster each computed their common prefix](first-requests-give-up-on-their-usher.md) |
+| 3 | Partly fixed | [A keyed retry that changes no answer can get 409](keyed-retry-with-other-options-gets-409.md) |
 | 3 | Partly fixed | [The planner refused a few tight clusters that would fit](known-26-planner-refuses-tight-clusters.md) |
 | 3 | Partly fixed | [A reader that was paused for want of a majority's word got no keep-alives](paused-reader-gets-no-keep-alives.md) |
 | 3 | Partly fixed | [A worker's restart dropped a shared prefix once its first stream had gone](restart-drops-prefix-whose-first-stream-is-gone.md) |
@@ -267,6 +267,7 @@ Models found them, and the ranks are model-labelled.
 | 1 | Fixed | [A restore took a read error for the end of the logs](restore-takes-a-read-error-for-the-end-of-the-logs.md) |
 | 1 | Fixed | [A restore took another cluster's backup](restore-takes-another-clusters-backup.md) |
 | 1 | Fixed | [A restore took another group's tenure from collected logs](restore-takes-another-groups-tenure.md) |
+| 1 | Fixed | [A restore under a slow clock skipped the other groups' erasures](restore-under-a-slow-clock-skips-erasures.md) |
 | 1 | Fixed | [A restore with no option brought a revoked key back](restore-undoes-a-revocation-unasked.md) |
 | 1 | Fixed | [A restore undid erasures that another group had on disk](restore-undoes-erasures-that-another-group-has.md) |
 | 1 | Fixed | [A backup's short copy outvoted delivered tokens](restored-copy-outvotes-delivered-tokens.md) |

@@ -4,7 +4,7 @@ Rank 1, fixed.
 
 **Found by** a tester of the operator's tools, a model, on real processes. A lost group was forgotten, and `group add` gave its number and names to new hosts. A key was revoked, and the old hosts booted. They answered that key, and saved streams that no erasure or usage reached.
 
-**Cause.** The other groups [refuse a name at a wrong address](../../src/net/door.cc), and did not say why. To the old hosts that looked as if the others were down, so their own majority vouched for their keys.
+**Cause.** The other groups refuse a name at a wrong address, and did not say why. To the old hosts that looked as if the others were down, so their own majority vouched for their keys.
 Had the successor had other names, the old hosts would have been let in, and would have taken the census's new generation for their own.
 
 **Fix.** A node that refuses a link because the name has answered elsewhere first sends `NameIsTaken`. A coordinator that is told so by another group, and has no news of that group, serves nothing and vouches for no key.

@@ -10,6 +10,9 @@ Rank 1, fixed.
 
 The report also proposed withdrawing a check that later answers contradict. That is not needed: a check was right when it was made, and lapses when the clock is set.
 
+**It came back** for a few hours with [the fix for sleeping nodes](../sleeping-nodes.md), and the test below caught it in a full run. A clock that is set forward now counts as a sleep until the peers have been read. For that round trip the coordinator served, and told a group time that included the jump.
+It now tells only a time that it knows, and marks its news meanwhile. The test also runs on slow links, where that moment is long.
+
 **Cost.** None.
 
 **Tests.** `GatewayTest.NeverTellsTheTimeOfAWrongClockThatItSharesWithACoordinator`, `GossiperTest.AWrongClockIsNotConfirmedByAnotherGroupsCoordinatorThatSharesIt` and `test_a_coordinator_does_not_vouch_for_a_jump_of_the_clock_that_it_shares`.

@@ -136,7 +136,7 @@ void Coordinator::assess() {
     condition = {.health = {false, replaced}, .broken = true, .hindrance = replaced};
   condition.may_lack_models = streams_.hosts().groups().lacks_a_group();
   streams_.set_condition(condition);
-  membership_.gossiper().set_group_time(streams_.replica().wall());
+  membership_.gossiper().set_group_time(streams_.replica().known_wall());
   correct_api_lanes_clocks(records, checked_offset);
 
   CoordinatorState state = streams_.state();

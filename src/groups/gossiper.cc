@@ -168,7 +168,7 @@ void Gossiper::on_message(const Envelope& envelope) {
     if (envelope.from.node() != transport_.self().node() && ask.key_naming != own_key_naming())
       note_other_placement(0);
     transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, group_time(),
-                                                  census_.facts(), age_of(whole_at_)});
+                                                  census_.facts(), age_of(whole_at_), doubts_group_time_});
   });
   envelope.handle<PastKeyHolders>([&](const PastKeyHolders& noted) {
     past_key_holders_.insert(noted.groups.begin(), noted.groups.end());
@@ -194,7 +194,7 @@ void Gossiper::answer(Address asker, Micros asked_at) {
   answer.asked_at = asked_at;
   answer.census_age = age_of(ledger_read_at_);
   answer.lacks_asker = is_forgotten() || std::ranges::count(strangers_, asker.node()) == 0;
-  if (own_.health.serving) answer.wall = group_time();
+  if (own_.health.serving && !doubts_group_time_) answer.wall = group_time();
   transport_.send(asker, answer);
 }
 

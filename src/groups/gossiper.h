@@ -72,7 +72,10 @@ class Gossiper final : public Actor {
     return other_placement_at_ && clock_.now() < *other_placement_at_ + settling_time_;
   }
   // Others check their clocks by this, since one that shares this machine's would agree with any jump of it.
-  void set_group_time(Micros wall) { group_time_offset_ = wall - clock_.now(); }
+  void set_group_time(std::optional<Micros> wall) {
+    doubts_group_time_ = !wall;
+    if (wall) group_time_offset_ = *wall - clock_.now();
+  }
   // From when another group last agreed with this machine's clock.
   const ClockCorrection& clock_check() const { return clock_check_; }
 
@@ -130,6 +133,7 @@ class Gossiper final : public Actor {
   uint32_t store_format_ = 0;  // sooner than the roll call tells it
   Micros max_clock_skew_ = 0;
   Micros group_time_offset_ = clock_.wall() - clock_.now();
+  bool doubts_group_time_ = false;
   ClockCorrection clock_check_;
   std::vector<NodeId> peers_;      // this group's other coordinators
   std::vector<NodeId> strangers_;  // every other group's

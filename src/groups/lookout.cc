@@ -181,7 +181,7 @@ void Lookout::check_clock(NodeId from, const NewsForGateway& news) {
   const Micros now = clock_.now();
   const Micros delay = now - news.asked_at;
   const auto sender = std::ranges::find(config_.nodes, from, &NodeConfig::id);
-  if (!news.health.serving || sender == config_.nodes.end()) return;
+  if (!news.health.serving || news.doubts_wall || sender == config_.nodes.end()) return;
   // News that was held up tells an old time, which is good enough only to confirm this machine's.
   const bool is_prompt = delay < kInformantSilence;
   const Micros own_offset = clock_.wall() - now;

@@ -199,7 +199,8 @@ struct NewsForGateway {
   Micros asked_at = 0;
   Micros wall = 0;  // its group's, if it serves
   std::vector<GroupFact> census;
-  Micros census_age = 0;  // since its table was whole, or kNever
+  Micros census_age = 0;     // since its table was whole, or kNever
+  bool doubts_wall = false;  // since it may have slept
 };
 
 // From a control lane to its API lanes, which tell the time to new streams.

@@ -5,7 +5,6 @@
 
 #include "streams/erasure/erasure_index.h"
 #include "streams/ledger/ledger_exchange.h"
-#include "streams/ledger/restored_streams.h"
 
 namespace moehub {
 namespace {
@@ -35,6 +34,15 @@ std::optional<Erasure> as_recalled(Erasure erasure, Micros behind, Micros restor
   return erasure;
 }
 
+// The restoring host's clock may have been slow. This member serves nothing while it waits, so the restore
+// counts as lasting until then.
+RestoredStreams ErasureRecall::restored_streams() const {
+  RestoredStreams streams = restored_streams_in(replica_.ledger().rows(), transport_.self().node());
+  if (streams.await_other_groups(replica_.wall()))
+    streams.restored_wall = std::max(streams.restored_wall, replica_.known_wall().value_or(0));
+  return streams;
+}
+
 void ErasureRecall::on_message(const Envelope& envelope) {
   envelope.handle<AskSharedErasures>(
       [&](const AskSharedErasures& question) { answer(envelope.from, question); });
@@ -61,12 +69,12 @@ void ErasureRecall::answer(Address asker, const AskSharedErasures& question) {
 void ErasureRecall::take(NodeId from, const SharedErasures& told) {
   const auto found = witnesses_.find(from);
   if (found == witnesses_.end() || found->second.cursor != told.question.from ||
-      replica_.erasures() == nullptr)
+      replica_.erasures() == nullptr || !replica_.known_wall())
     return;
   // The least difference between the two groups' times that this round trip proves.
   const Micros behind =
       std::max(told.question.asked_wall - told.wall, std::min<Micros>(0, replica_.wall() - told.wall));
-  const RestoredStreams streams = restored_streams_in(replica_.ledger().rows(), transport_.self().node());
+  const RestoredStreams streams = restored_streams();
   for (const Erasure& theirs : told.erasures) {
     if (const std::optional<Erasure> erasure = as_recalled(theirs, behind, streams.restored_wall))
       replica_.adopt(*erasure);
@@ -95,7 +103,7 @@ bool ErasureRecall::has_heard(const GroupNews& group) {
 
 void ErasureRecall::update(const GroupTable& table) {
   const NodeId self = transport_.self().node();
-  RestoredStreams streams = restored_streams_in(replica_.ledger().rows(), self);
+  RestoredStreams streams = restored_streams();
   if (clock_.now() < ask_at_ || replica_.wall() >= streams.last_expiry_wall) return;
   const bool awaits = streams.await_other_groups(replica_.wall());
   ask_at_ = clock_.now() + (awaits ? kAskAgain : kAskForMore);

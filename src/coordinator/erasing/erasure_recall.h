@@ -4,6 +4,7 @@
 
 #include "protocol/groups.h"
 #include "protocol/heirlooms.h"
+#include "streams/ledger/restored_streams.h"
 #include "streams/replica.h"
 
 namespace moehub {
@@ -32,6 +33,7 @@ class ErasureRecall {
     bool is_lost = false;
   };
 
+  RestoredStreams restored_streams() const;
   void answer(Address asker, const AskSharedErasures& question);
   void take(NodeId from, const SharedErasures& told);
   void ask(NodeId coordinator);

@@ -2,9 +2,11 @@
 
 import shutil
 import signal
+import subprocess
 
 import pytest
-from harness import completion, moehub, wait_until
+from harness import MOEHUB, completion, moehub, wait_until
+from saved_streams.test_old_disks import with_faked_clock
 
 from availability.test_closing_a_group import requests_counted, run
 from availability.test_forgotten_groups import forget_second_group
@@ -131,6 +133,17 @@ def test_a_restore_keeps_the_erasures_that_another_group_has(start_cluster, tmp_
     erased = Erased(start_cluster("--keys", groups=2, workers=4), tmp_path)
     erased.second[-1].kill()
     erased.restore_first_group()
+    erased.check_they_never_show()
+
+
+def test_a_restore_under_a_slow_clock_keeps_them_too(start_cluster, tmp_path):
+    erased = Erased(start_cluster("--keys", groups=2, workers=4), tmp_path)
+    lose(*erased.first)
+    options = ["--config", erased.cluster.dir / "cluster.toml", "--name", "c0", "--from", erased.backup]
+    argv = [MOEHUB, "restore", *options, "--accept-undone-erasures", "--accept-undone-revocations"]
+    subprocess.run(with_faked_clock(argv, "FAKETIME=-1h"), check=True)
+    for node in erased.first:
+        node.restart()
     erased.check_they_never_show()
 
 

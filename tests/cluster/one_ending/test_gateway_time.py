@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import Response, completion, wait_until
 from saved_streams.test_old_disks import restart_with_a_fast_clock, with_faked_clock
 
@@ -30,8 +31,9 @@ def test_a_gateway_with_a_wrong_clock_waits_for_a_majority_to_tell_it_the_time(s
     assert abs(Response(asking).read().chunks[0]["created"] - time.time()) < 3600
 
 
-def test_a_coordinator_does_not_vouch_for_a_jump_of_the_clock_that_it_shares(start_cluster, tmp_path):
-    cluster = start_cluster("--gateway", workers=2)
+@pytest.mark.parametrize("links", [{}, {"rtt_ms": 40}], ids=["quick", "slow"])
+def test_a_coordinator_does_not_vouch_for_a_jump_of_the_clock_that_it_shares(start_cluster, tmp_path, links):
+    cluster = start_cluster("--gateway", workers=2, **links)
     offset = tmp_path / "offset"
 
     def set_clock(text):

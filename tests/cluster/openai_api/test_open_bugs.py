@@ -24,7 +24,6 @@ def test_a_retry_may_stop_asking_for_its_usage(shared_cluster):
     assert status_of_retry(shared_cluster.coordinators[0], "usage", first, {}) == 200
 
 
-@is_open("keyed-retry-with-other-options-gets-409")
 def test_a_lists_retry_may_have_another_priority(shared_cluster):
     assert status_of_retry(shared_cluster.coordinators[0], "list", {"n": 2}, {"n": 2, "priority": 1}) == 200
 
