@@ -6,7 +6,7 @@ Rank 2, fixed.
 
 **Cause.** Its streams had expired, so it put itself back into the census, although no other file listed it. The others then needed a group that they could not ask.
 
-**Fix.** A group that was taken for lost stays stopped until another group puts it back, which happens when a file lists it again. A group with empty folders still enters by itself, since it looks like a new one.
+**Fix.** A group that was taken for lost stays stopped until another group puts it back, which happens when a file lists it again. A group with empty folders still enters by itself, since it looks like a new one. [That is an open bug](former-group-that-boots-empty-stops-keyed-requests-and-erasures.md).
 
 **Cost.** If no node was ever given the file that lacks the group, none sees it listed again. Its folders must then be emptied.
 

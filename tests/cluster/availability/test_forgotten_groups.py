@@ -20,6 +20,12 @@ from availability.test_missed_pushes import (
     states_of_others,
 )
 
+ENTERS_UNLISTED = pytest.mark.xfail(
+    reason="former-group-that-boots-empty-stops-keyed-requests-and-erasures",
+    raises=AssertionError,
+    strict=True,
+)
+
 
 def forget_second_group(start_cluster, *settings):
     files = Files(start_cluster(groups=2, workers=4, coordinators=1, set=["key_groups=1", *settings]))
@@ -81,6 +87,48 @@ def test_one_without_streams_stays_out_until_it_is_listed(start_cluster):
     assert has_stopped(returning)
     files.give(staying, files.whole)
     wait_until(returning.healthy, "it to serve again")
+
+
+@ENTERS_UNLISTED
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_one_with_empty_folders_stays_out_until_it_is_listed(start_cluster, coordinators):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=coordinators, set="key_groups=1"))
+    staying, returning = files.first_group[0], files.others[0]
+    moehub("group", "forget", 1, "--accept-undone-erasures", "--config", lose_second_group(files))
+    for node in files.others:
+        node.wipe()
+    for node in files.others:
+        node.restart()
+    log = files.cluster.folder / f"{returning.name}-restarted.log"
+    wait_until(lambda: has_stopped(returning) or "counts again" in log.read_text(), "it to hear the census")
+    for key in range(20):
+        answer = send_keyed(staying, key)
+        assert answer.status == 200
+        assert staying.request("DELETE", f"/v1/streams/{answer.stream_id}").status == 200
+    assert has_stopped(returning)
+    for node in files.first_group:
+        files.give(node, files.whole)
+    wait_until(returning.healthy, "it to serve again")
+    later = respond_in(1, returning)
+    wait_until(lambda: staying.get(f"/v1/responses/{later}").status == 200, "the others to ask it again")
+
+
+@ENTERS_UNLISTED
+def test_a_removed_one_with_empty_folders_is_not_needed_by_the_others(start_cluster):
+    files = Files(start_cluster(groups=2, workers=4, coordinators=1, set="key_groups=1"))
+    (staying,), (returning,) = files.first_group, files.others
+    moehub("group", "switch", "--from", 1, "--to", 0, "--config", files.shared)
+    pushed = files.give(staying, files.shared.read_text())
+    moehub("group", "remove", 1, "--and-saved-streams", "--config", pushed)
+    files.give(staying, pushed.read_text())
+    wait_until(lambda: len(staying.status()["groups"]) == 1, "the removal to be read")
+    returning.kill()
+    moehub("erase", "ana", "--config", pushed)
+    returning.wipe()
+    returning.restart()
+    wait_until(lambda: returning.healthy() or has_stopped(returning), "it to hear the census")
+    erasure = moehub("erase", "bob", "--config", pushed, check=False)
+    assert erasure.returncode == 0, erasure.stderr
 
 
 def test_the_others_ask_it_for_no_stream_before_it_has_heard_that_it_was_forgotten(start_cluster):
