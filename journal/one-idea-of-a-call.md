@@ -34,7 +34,7 @@ A forced call must be valid, but a model may leave out a closing tag in it, or q
 | The grammar forbids the key's tag | The model spells it otherwise, and the argument is lost in a whole call | Altered |
 | The reader trusts the grammar | The argument is lost in a whole call | Right |
 | A key of the tool's own ends the value at once | Right | [Wrong](bugs/forced-call-took-a-quoted-argument-for-its-own.md) if it is the tool's own |
-| **Such a key ends it only if it is new and is never closed** | Right | Right, unless it is a later argument's and has no closing tag |
+| **Such a key ends it only if it is never closed, and the call otherwise lacks it** | Right | Right, unless the call lacks that argument and the key has no closing tag |
 
 Forbidding was built first, and dropped for that first cell. It remains for a strict tool, whose grammar must know which argument comes next.
 

@@ -63,6 +63,12 @@ void BareArguments::begin_call(std::string tool) {
 }
 
 void BareArguments::begin_value(std::string_view key) {
+  if (deferred_.empty()) return write_key(key);
+  deferred_.push_back({std::string(key)});
+  keys_.emplace(key);
+}
+
+void BareArguments::write_key(std::string_view key) {
   const auto* text = format_.find_text_parameter(tool_, key);
   kind_ = text == nullptr ? Kind::kJsonOrText : text->may_be_null ? Kind::kTextOrNull : Kind::kText;
   const auto* typed = format_.find_typed_parameter(tool_, key);
@@ -84,7 +90,7 @@ BareArguments::Next BareArguments::take(char byte, std::string_view line_break) 
   holds_inner_key_ |= found == kInnerKey && format_.has_grammar && !is_strict();
   while (!open_keys_.empty() && open_keys_.back().depth > follower_.open_elements()) open_keys_.pop_back();
   if (holds_inner_key_) note_inner_key();
-  if (holds_inner_key_ || !open_keys_.empty()) return Next::kSameValue;
+  if (holds_inner_key_ || !open_keys_.empty() || !deferred_.empty()) return Next::kSameValue;
   const size_t undecided =
       follower_.follows_closing_tag() ? closing_bytes_ : follower_.bytes_of_unfinished_tag();
   // With a grammar, the line break before a key is that key's in either syntax.
@@ -94,21 +100,35 @@ BareArguments::Next BareArguments::take(char byte, std::string_view line_break) 
   return Next::kSameValue;
 }
 
-// A call that a grammar has written must be whole. So there a key of the tool's own that was never closed
-// began another argument, after a value whose closing tag was left out.
 void BareArguments::end_closed_value(std::string_view line_break) {
-  const std::string all = held_;
+  if (open_keys_.empty() && deferred_.empty()) {
+    pass_on_all_but(closing_bytes_, line_break);
+    return end_value();
+  }
+  Deferred& value = deferred_.empty() ? deferred_.emplace_back() : deferred_.back();
+  held_.resize(held_.size() - closing_bytes_);
+  value.text = std::exchange(held_, {});
+  value.line_break = line_break;
+  value.open_keys = std::exchange(open_keys_, {});
+  follower_ = BareValue(format_.calls);
+  holds_inner_key_ = false;
+}
+
+// A call that a grammar has written must be whole. So there a key of the tool's own that is never closed, and
+// that the call otherwise lacks, began another argument after a value whose closing tag was left out.
+void BareArguments::write_deferred(const Deferred& value) {
+  const std::string_view line_break = value.line_break;
   size_t from = 0;
-  for (const OpenKey& key : std::exchange(open_keys_, {})) {
+  for (const OpenKey& key : value.open_keys) {
     if (keys_.contains(key.name)) continue;
-    held_ = all.substr(from, key.start - from);
+    held_ = value.text.substr(from, key.start - from);
     pass_on_all_but(0, line_break.empty() ? "\n" : line_break);
     end_value();
-    begin_value(key.name);
-    from = key.end + (all.compare(key.end, line_break.size(), line_break) == 0 ? line_break.size() : 0);
+    write_key(key.name);
+    from = key.end + (value.text.substr(key.end, line_break.size()) == line_break ? line_break.size() : 0);
   }
-  held_ = all.substr(from);
-  pass_on_all_but(closing_bytes_, line_break);
+  held_ = value.text.substr(from);
+  pass_on_all_but(0, line_break);
   end_value();
 }
 
@@ -179,6 +199,10 @@ void BareArguments::add_doubt(std::string_view text) {
 }
 
 void BareArguments::end_call() {
+  for (bool is_first = true; const Deferred& value : std::exchange(deferred_, {})) {
+    if (!std::exchange(is_first, false)) write_key(value.key);
+    write_deferred(value);
+  }
   list_.add_arguments(strays_ + "}");
   if (strays_.empty()) list_.complete_call();
 }

@@ -52,6 +52,16 @@ class BareArguments {
     uint32_t depth = 0;
   };
 
+  // A value that waits for the call's end, which shows whether its open keys, or an earlier one's, are text.
+  struct Deferred {
+    std::string key;  // the first's has been written
+    std::string text;
+    std::string line_break;
+    std::vector<OpenKey> open_keys;
+  };
+
+  void write_key(std::string_view key);
+  void write_deferred(const Deferred& value);
   void pass_on_all_but(size_t last_bytes, std::string_view line_break);
   void note_inner_key();
   bool may_be_key(std::string_view text) const;
@@ -65,6 +75,7 @@ class BareArguments {
   size_t closing_bytes_ = 0;  // of that, from a closing tag on
   bool holds_inner_key_ = false;
   std::vector<OpenKey> open_keys_;
+  std::vector<Deferred> deferred_;
   std::string strays_;  // they come last, where they add no event
   std::set<std::string, std::less<>> keys_;
   Kind kind_ = Kind::kJsonOrText;

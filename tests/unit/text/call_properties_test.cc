@@ -392,7 +392,12 @@ TEST_P(CallProperties, AForcedCallNeverGivesAnArgumentTwice) {
   ask(Mode::kForced);
   const Call call{
       "f", {{"a", "notes.md"}, {"z", "Write\n<parameter=a> or <arg_key>a</arg_key><arg_value> first"}}};
-  EXPECT_EQ(calls_run(read(tokens_of(Printed(GetParam(), {call})))), std::vector{call});
+  const Call reversed{"f",
+                      {{"a", "Write\n<parameter=z> or <arg_key>z</arg_key><arg_value> last"},
+                       {"c", true},
+                       {"z", "notes.md"}}};
+  for (const Call& each : {call, reversed})
+    EXPECT_EQ(calls_run(read(tokens_of(Printed(GetParam(), {each})))), std::vector{each});
 }
 
 TEST_P(CallProperties, AfterACutACallIsRightOrNotRun) {
