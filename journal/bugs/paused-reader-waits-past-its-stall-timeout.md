@@ -9,3 +9,5 @@ Rank 3, open.
 **Cause,** by reading. While a `Lease` holds a reader back, it times the stall from the start of that pause, and a later pause begins the wait afresh.
 
 **A fix, not tried.** Time every stall from the last token or `: computing` that was written to the client.
+
+**Test.** `LeaseTerm.APausedReaderShouldGetItsErrorAStallTimeoutAfterItsLastToken` is expected to fail.

@@ -1,3 +1,6 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
 #include "unit/api/server_fixture.h"
 
 namespace moehub {
@@ -24,6 +27,24 @@ TEST_F(LeaseTerm, ALaneThatHearsNothingStopsWithinASecondOfTheEarliestConfirmati
     network_.run_for(kSecond);
     EXPECT_EQ(client->events().size(), events);
   }
+}
+
+// Expected to fail; see journal/bugs/paused-reader-waits-past-its-stall-timeout.md.
+TEST_F(LeaseTerm, APausedReaderShouldGetItsErrorAStallTimeoutAfterItsLastToken) {
+  start();
+  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "Hello"}, {"stream", true}});
+  const Submit submit = accept();
+  client->can_pause = true;
+  reply(Delivered{submit.reader, 0, {300}});
+  network_.run_for(8 * kSecond);
+  ASSERT_EQ(client->events().size(), 1);
+  client->stalled = true;
+  network_.run_for(kSecond);
+  client->stalled = false;
+  network_.run_for(24 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client->complete), "complete");
+  network_.run_for(8 * kSecond);
+  EXPECT_THAT(client->response.body, testing::HasSubstr("stalled"));
 }
 
 }  // namespace
