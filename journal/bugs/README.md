@@ -15,6 +15,7 @@ Models found them, and the ranks are model-labelled.
 | Rank | State | Bug |
 |---|---|---|
 | 1 | Open | [A backup from before a removal lacks the removed group's usage](backup-from-before-a-removal-lacks-its-usage.md) |
+| 1 | Open | [A snapshot with its page is proved after its folder has served under 0.14.0](snapshot-is-proved-after-a-run-of-0-14-0.md) |
 | 2 | Open | [After keys have moved, one absent group gives every new keyed request 503](absent-group-refuses-new-keys-after-a-change.md) |
 | 2 | Open | [A forgotten or removed group that boots with empty folders stops keyed requests and erasures everywhere](former-group-that-boots-empty-stops-keyed-requests-and-erasures.md) |
 | 2 | Open | [Mirrors in step stay empty for hundreds of rounds](mirrors-stay-empty-for-hundreds-of-rounds.md) |

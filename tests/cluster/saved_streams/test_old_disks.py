@@ -206,6 +206,19 @@ def test_a_snapshot_that_nobody_remembers_ends_no_stream(group, behind_a_snapsho
 
 
 def test_a_snapshot_with_its_page_cuts_no_token(group, tmp_path, spare_disk):  # noqa: F811
+    put_back_a_snapshot_with_its_page(group, tmp_path)
+
+
+# Not strict, since a slow host outlasts the witness's lease.
+@pytest.mark.xfail(reason="journal/bugs/snapshot-is-proved-after-a-run-of-0-14-0.md")
+@pytest.mark.rebuilds
+@pytest.mark.usefixtures("spare_disk")
+def test_nor_does_one_whose_folder_has_served_under_the_last_release(start_cluster, tmp_path, last_program):
+    group = start_cluster(workers=2, layout="spans", set=["spans=1", "workers.max_expert_share=1/1"])
+    put_back_a_snapshot_with_its_page(group, tmp_path, last_program)
+
+
+def put_back_a_snapshot_with_its_page(group, tmp_path, program_meanwhile=None):
     aware, node, unaware = group.coordinators
     missed, *others = group.workers
     image, old = tmp_path / "disk.img", tmp_path / "old.img"
@@ -221,13 +234,23 @@ def test_a_snapshot_with_its_page_cuts_no_token(group, tmp_path, spare_disk):  #
     try:
         restart(node)
         group.wait_calm()
+        if program_meanwhile:
+            kill(*others)
+            time.sleep(2)  # for the disk to name only the remaining witness
         stream = aware.stream(ENDLESS).read(40)
         stream.close()
         kill(unaware, node)
         copy(image, old)
         pages = {page: page.read_bytes() for page in PAGES.glob(f"{node.name}-*")}
         missed.freeze()
+        usual = node.argv
+        if program_meanwhile:
+            node.argv = [str(program_meanwhile), *usual[1:]]
+            for worker in others:
+                worker.restart()
         restart(node)
+        node.argv = usual
+        wait_until(aware.healthy)
         later = aware.stream(completion(2)).read()
         kill(aware, node, *others)
         copy(old, image)
