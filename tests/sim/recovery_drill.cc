@@ -22,7 +22,7 @@ struct Survivor final : RecordListener, Actor {
   // As a coordinator does, since a DELETE that the power cut ends leaves its bar on follow-ups.
   void on_message(const Envelope& envelope) override { settler.on_message(envelope, kHomeGroup); }
   Micros poll() override {
-    for (const StreamId& id : std::exchange(held_up_by_a_bar, {})) replica.open(id);
+    for (const StreamId& id : std::exchange(to_open_again, {})) replica.open(id);
     settler.tick({.home = kHomeGroup});
     return clock.now() + 100 * kMillisecond;
   }
@@ -30,12 +30,14 @@ struct Survivor final : RecordListener, Actor {
   void on_opened(const StreamId& /*id*/) override {}
   void on_open_failed(const StreamId& id, OpenFailure why) override {
     if (why == OpenFailure::kNoSuchStream) denied.insert(id);
+    // The others are still starting, and a client would get a 503.
+    if (why == OpenFailure::kNotInReach) to_open_again.push_back(id);
     const Bars* bars = replica.bars();
     if (why != OpenFailure::kUnavailable || bars == nullptr) return;
     const auto tickets = bars->standing_since(clock.now());
     // No other group is here to give a verdict, so clients delete only the home group's streams.
     for (const DeleteTicket& ticket : tickets) MOEHUB_CHECK(ticket.group == kHomeGroup);
-    if (!tickets.empty()) held_up_by_a_bar.push_back(id);
+    if (!tickets.empty()) to_open_again.push_back(id);
   }
   void on_changed(const StreamId& /*id*/) override {}
 
@@ -52,7 +54,7 @@ struct Survivor final : RecordListener, Actor {
   }
 
   std::set<StreamId> denied;
-  std::vector<StreamId> held_up_by_a_bar;
+  std::vector<StreamId> to_open_again;
   MemoryDisk disk;
   MemoryStore store;
   Replica replica;
