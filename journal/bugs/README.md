@@ -811,6 +811,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [Reads of unknown ids used up the room that `DELETE` needs](reads-of-unknown-ids-block-deletes.md) |
 | 3 | Fixed | [`reasoning_effort: max` was refused](reasoning-effort-max-is-refused.md) |
 | 3 | Fixed | [The simulator's recovery drill took a barred follow-up for a lost one](recovery-drill-leaves-a-deletes-bar-standing.md) |
+| 3 | Fixed | [The recovery drill took a 503 for a lost erasure](recovery-drill-takes-a-503-for-a-loss.md) |
 | 3 | Fixed | [A refused call to large experts was repeated only after 5 s](refused-call-waits-five-seconds.md) |
 | 3 | Fixed | [A refused `DELETE` bars follow-ups for 6 s](refused-delete-bars-follow-ups-for-6-s.md) |
 | 3 | Fixed | [Resumes that got a 400 kept more streams computing than `--max-streams` allows](refused-resumes-compute-past-max-streams.md) |

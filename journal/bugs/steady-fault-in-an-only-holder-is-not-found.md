@@ -14,4 +14,4 @@ It can also make the check after another machine's conviction end a right stream
 **Left to try.** A node that holds nothing can already [read what a sample needs](../audits.md#a-third-opinion). An only holder could ask for that now and then, always for one layer, so that the witness fetches no more than that layer's files.
 That was not built. It would fetch gigabytes of a large model just when the group is short of a worker and restoring its copy.
 
-**Test.** `AuditorTest.ASteadyFaultInAPartsOnlyHolderIsFound` expects the failure.
+**Test.** `AuditorTest.ASteadyFaultInAPartsOnlyHolderIsFound` expects the failure. One of 5,000 `--bad-core` seeds met it too: 2230501165, on 75cdb490. One of two workers stayed down, and the other flipped the same bit in every picked token.
