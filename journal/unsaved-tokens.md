@@ -23,7 +23,7 @@ Only the last was built. The others were weighed by reading.
 
 A member takes tokens for saved only when a majority has reported them to it. So when a member drops its copy, it notes three things in the charge's row, beside the saved count that it knows:
 
-- How many tokens it had handed to its disk.
+- How many tokens its disk had finished writing.
 - For each member, the longest length that it has reported to that one.
 - A bound on what its earlier boots took for saved.
 
@@ -93,3 +93,4 @@ None of that was timed.
 `SavedLengths` watches what is written to the simulated disks. `AnyFate` and the simulator demand that no more is charged than a majority of them held, unless a member has run on an unproved disk since the stream began.
 Without the fix, `AnyFate` fails 5 of its 200 seeds. With it, 6,000 pass.
 The simulator found one more excess, in about 1 of 10,000 seeds with long faults: a fetched copy counted as written before its first commit. `ACopyThatIsErasedBeforeItIsWrittenSavesNothing` shows it.
+A `--healthy` seed, 2730753050 on 02450ee9, found another. A note counted a write that was still under way, and a reading showed three tokens before a majority had them. Such a write is never reported once the record is dropped, so the note now leaves it out. `NorDoesAWriteThatIsStillUnderWay` shows it.

@@ -7,4 +7,5 @@ Rank 3, fixed.
 **Cause.** The drill starts three replicas from copies of the disks, and opens each stream once. 40 ms later one peer had not been heard, so the open of an erased stream ended with `kNotInReach`. A client gets 503 for that.
 The drill never asked again, and waited in vain for the denial. Prints showed that no record was opened, and that a second open was denied.
 
-**Fix.** The drill asks again, as a client would. It still demands the denial within the same time. A model that had not written the change reviewed it.
+**Fix.** The drill asks again for an erased stream, as a client would. It still demands the denial within the same time, and now also that the stream never opened.
+A first version asked again for any stream. A model that reviewed it saw that a late replica could then hide a majority's loss.

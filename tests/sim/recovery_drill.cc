@@ -27,11 +27,11 @@ struct Survivor final : RecordListener, Actor {
     return clock.now() + 100 * kMillisecond;
   }
 
-  void on_opened(const StreamId& /*id*/) override {}
+  void on_opened(const StreamId& id) override { opened.insert(id); }
   void on_open_failed(const StreamId& id, OpenFailure why) override {
     if (why == OpenFailure::kNoSuchStream) denied.insert(id);
     // The others are still starting, and a client would get a 503.
-    if (why == OpenFailure::kNotInReach) to_open_again.push_back(id);
+    if (why == OpenFailure::kNotInReach && erased.contains(id)) to_open_again.push_back(id);
     const Bars* bars = replica.bars();
     if (why != OpenFailure::kUnavailable || bars == nullptr) return;
     const auto tickets = bars->standing_since(clock.now());
@@ -46,13 +46,15 @@ struct Survivor final : RecordListener, Actor {
   // Empty if nothing is.
   std::string what_is_missing(const StreamId& id, const Told& told) const {
     const std::optional<RecordView> record = replica.view(id);
-    if (told.erased) return denied.contains(id) ? "" : "the erasure";
+    if (told.erased) return denied.contains(id) && !opened.contains(id) ? "" : "the erasure";
     if (!record) return "the acknowledged request";
     if (record->saved.size() < told.tokens) return fmt::format("delivered token {}", record->saved.size());
     if (told.ending != Finish::kNone && record->ending != told.ending) return "the ending";
     return {};
   }
 
+  std::set<StreamId> erased;
+  std::set<StreamId> opened;
   std::set<StreamId> denied;
   std::vector<StreamId> to_open_again;
   MemoryDisk disk;
@@ -83,7 +85,10 @@ void run_recovery_drill(SimCluster& cluster, const std::map<StreamId, Told>& tol
   }
 
   Survivor& asked = dice.pick(survivors);
-  for (const auto& [id, said] : told) asked.replica.open(id);
+  for (const auto& [id, said] : told) {
+    if (said.erased) asked.erased.insert(id);
+    asked.replica.open(id);
+  }
   for (const auto& entry : told) {
     const auto missing = [&] { return asked.what_is_missing(entry.first, entry.second); };
     if (network.run_until([&] { return missing().empty(); })) continue;

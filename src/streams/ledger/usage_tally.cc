@@ -145,7 +145,9 @@ void UsageTally::charge_dropped(const Record& record) {
   if (!longest) return;
   const AnswerLayout layout(record.origin.request.generation);
   const uint32_t counted = std::max(record.saved_earlier, record.saved_in_doubt);
-  CopyNote note{CopyNote::kDraft, layout.shown_tokens_in(record.written), layout.shown_tokens_in(counted)};
+  // A write that is under way may never finish, and will be reported to nobody.
+  const uint32_t on_disk = record.writing ? record.written_before : record.written;
+  CopyNote note{CopyNote::kDraft, layout.shown_tokens_in(on_disk), layout.shown_tokens_in(counted)};
   std::ranges::transform(record.told, note.told.begin(),
                          std::bind_front(&AnswerLayout::shown_tokens_in, layout));
   LedgerRow row = row_of(*longest);

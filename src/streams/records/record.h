@@ -147,9 +147,10 @@ struct Record {
   // The table's.
   Rewrite rewrite = Rewrite::kNothing;
   bool writing = false;
-  bool dropped = false;    // expired or erased while still in use
-  uint32_t written = 0;    // tokens handed to the store
-  uint64_t logged_at = 0;  // the oldest log position that holds tokens missing from the stored progress
+  bool dropped = false;         // expired or erased while still in use
+  uint32_t written = 0;         // tokens handed to the store
+  uint32_t written_before = 0;  // before the commit that it is `writing`
+  uint64_t logged_at = 0;       // the oldest log position that holds tokens missing from the stored progress
   uint64_t change = 0;
 
   // The exchange's.

@@ -168,7 +168,7 @@ void Committer::add_record(Record& record) {
     stored.saved = saved;
     add(entry_of(key_of(record.ended() ? KeyKind::kFinished : KeyKind::kUnfinished, record.id), stored));
   }
-  record.written = record.length();
+  record.written_before = std::exchange(record.written, record.length());
   record.writing = true;
   // Trust is judged now: what the member merges later, and is trusted for, is not in this commit.
   reports_.push_back(record.report(group_.trust_for(record.origin)));

@@ -97,6 +97,21 @@ TEST_F(UnendedUsage, ACopyThatIsErasedBeforeItIsWrittenSavesNothing) {
   EXPECT_EQ(read(b_), counts_of(1, 10));
 }
 
+TEST_F(UnendedUsage, NorDoesAWriteThatIsStillUnderWay) {
+  begin(a_, 10);
+  for (SimMember* peer : {&a_, &b_}) mute(*peer, c_);
+  ASSERT_EQ(open(b_), std::nullopt);
+  wait();
+  b_.disk.hung = true;
+  drive(a_, 70);
+  erase(a_);
+  wait(kSecond / 2);
+  b_.crash();
+  b_.disk.hung = false;
+  heal();
+  EXPECT_EQ(read(a_), counts_of(1, 10));
+}
+
 TEST_F(UnendedUsage, MembersThatGaveUpADiskHideNoTokenOfItWhenItReturns) {
   begin(a_, 10);
   ASSERT_EQ(open(b_), std::nullopt);
