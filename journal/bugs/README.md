@@ -821,6 +821,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Fixed | [A request that was sent back or moved lost its turn, and could queue for 10 s again](request-that-is-sent-again-queues-anew.md) |
 | 3 | Fixed | [A request that had left its key's line was still granted a slot](request-that-left-the-line-is-granted.md) |
 | 3 | Fixed | [A retry was refused while its first attempt was about to be saved](request-that-only-joins-ignores-a-claim.md) |
+| 3 | Fixed | [A request without a key went round an overloaded group for over a minute](request-without-a-key-goes-round-twice.md) |
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](response-drops-name-after-instructions.md) |
 | 3 | Fixed | [A response refused a message's `name` that its template never read](response-refuses-name-that-template-never-reads.md) |
 | 3 | Fixed | [In a full group, a ragged return of workers left both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |

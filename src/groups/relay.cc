@@ -159,7 +159,8 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
   boots_marks_[trip.round_.control] = late.boots_mark;
   trip.count_time_queued(clock_.now());
   const bool needs_search = trip.search_overdue_by(clock_.now()) > 0;
-  if (++trip.round_.times_late > kMostTimesLate || (needs_search && has_gone_round(trip)))
+  if (++trip.round_.times_late > kMostTimesLate ||
+      ((needs_search || !trip.rests_on_a_claim()) && has_gone_round(trip)))
     return on_refused(trip, {.message = "the request keeps reaching its coordinator too late"});
   if (!needs_search) return send_to_control(trip);
   leave_control(trip);
@@ -387,18 +388,19 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   give_up(trip, std::move(refused));
 }
 
-// A search that is begun again forgets who was tried, so a keyed request could go round for minutes.
+// A new search and another look both forget who was tried, so a request could go round for minutes.
 bool Relay::has_gone_round(const Trip& trip) const {
   const Trip::Round& round = trip.round_;
   const GroupNews* group = chooser_.find(trip.group());
-  if (group == nullptr || group->coordinators.empty() || !trip.rests_on_a_claim() || is_own(round.control))
+  if (group == nullptr || group->coordinators.empty() || trip.stage() != kSent || trip.ends_a_stream() ||
+      is_own(round.control))
     return false;
   const auto coordinators = std::ssize(group->coordinators);
   const Micros since = std::max(round.progress_at, round.met_rival_at);
   // One wait in a queue may be as long as that, and outlast the first search.
-  const bool has_searched_again = trip.search_.began_at - since >= kSearchLife;
+  const Micros last_try_at = trip.rests_on_a_claim() ? trip.search_.began_at : round.sent_at;
   return round.slow_failures >= coordinators ||
-         (has_searched_again && clock_.now() - since >= coordinators * kLongestHoldUp);
+         (last_try_at - since >= kSearchLife && clock_.now() - since >= coordinators * kLongestHoldUp);
 }
 
 bool Relay::has_had_its_wait(const Trip& trip) const {
@@ -407,7 +409,7 @@ bool Relay::has_had_its_wait(const Trip& trip) const {
 
 // A gateway's client has nowhere else to go. end_stalls() bounds the wait of a reader that is open.
 bool Relay::wait_for_another_look(Trip& trip) {
-  const bool may_go_back = std::exchange(trip.round_.left_a_slow_one, false);
+  const bool may_go_back = std::exchange(trip.round_.left_a_slow_one, false) && !has_gone_round(trip);
   if ((has_had_its_wait(trip) && !may_go_back) || !(table().gateway || awaits_census(trip))) return false;
   // Its lane can give it another id, but only while no copy may have been saved.
   if (trip.is_misplaced(chooser_) && !trip.may_be_saved() && !trip.round_.left_a_copy) return false;

@@ -791,6 +791,17 @@ TEST_F(RelayTest, ARequestThatCameTooLateIsSentAgainOnlyWhileItsReaderWaits) {
   EXPECT_EQ(asked_.size(), 2);
 }
 
+TEST_F(RelayTest, ARequestWithoutAKeyGoesRoundNoLongerThanOneWithAKey) {
+  for (Control& control : controls_) control.serves = true;
+  const Micros began = network_.now();
+  begin(Submit{kReader, kAway});
+  while (!refusal_ && !moved_to_) {
+    network_.run_for(kLongestHoldUp - kSecond);
+    answer(TooLate{.wall = lane_.wall()});
+  }
+  EXPECT_LT(network_.now() - began, 4 * kLongestHoldUp);
+}
+
 TEST_F(RelayTest, ARequestIsDatedOnlyByItsCoordinatorsTime) {
   const Micros true_wall = lane_.wall();
   network_.set_wall_skew(coordinator(0), 10 * kSecond);
