@@ -22,6 +22,7 @@ Models found them, and the ranks are model-labelled.
 | 2 | Open | [Questions about long contexts choke a coordinator's link](questions-about-long-contexts-choke-a-link.md) |
 | 2 | Open | [After an outage, replays leave most workers idle](replays-leave-most-workers-idle.md) |
 | 2 | Open | [Streams leave a whole cache on a slow worker, and replay](streams-leave-a-whole-cache-on-a-slow-worker.md) |
+| 2 | Open | [Some streams stall for good after a roll from 0.14.0](streams-stall-for-good-after-a-roll.md) |
 | 3 | Open | [Answers under way pause while no majority vouches for the keys](answers-pause-while-nobody-vouches-for-keys.md) |
 | 3 | Open | [A burst of short prompts gets about 48 rows a round from each worker](burst-of-short-prompts-gets-thin-slices.md) |
 | 3 | Open | [The coordinator that is nearest most workers can be marked as lagging](coordinator-nearest-most-workers-can-lag.md) |
@@ -51,6 +52,7 @@ Models found them, and the ranks are model-labelled.
 | 3 | Open | [The simulator did not catch the planted bug `overlook-a-rollback`](simulator-misses-an-overlooked-rollback.md) |
 | 3 | Open | [A slow node can still set the pace](slow-node-can-still-set-the-pace.md) |
 | 3 | Open | [The status hides the file that keeps the cluster down](status-hides-the-file-that-keeps-the-cluster-down.md) |
+| 3 | Open | [The tenants' trial may see no request held back](tenants-trial-may-see-no-request-held-back.md) |
 | 3 | Open | [The simulator misjudges two rare seeds with long faults](two-long-fault-seeds-misjudged.md) |
 | 1 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
 | 1 | Partly fixed | [A stream from before a restore cost more than its length](restored-stream-costs-more-than-its-length.md) |
