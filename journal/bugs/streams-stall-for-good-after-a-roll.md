@@ -9,6 +9,10 @@ They stood at 598, 262 and 494 tokens. No token was wrong or lost, every node wa
 
 The layout was `spans`, with three spans and six workers. During the roll two workers and two coordinators were killed.
 
-**Cause.** Not traced, and it is not known whether the roll is needed. All three were resumed after their workers had restarted, so a restore of cached blocks is a first guess. 0.15.0 gave those new names.
+**Cause,** in part. It comes from the new names that 0.15.0 gives cached blocks, so that rows which 0.13.1 never checked are not found again. On a busy host, 7 of 9 further runs stalled or seemed to, and so did 1 of 2 with an earlier build.
+With 0.14.0's names in `block_names.cc`, all 6 runs that finished in time were clean. One run with kills and no roll was clean too.
+Each stalled stream that was listed had a prompt of over one block, so it has a shared prefix. In the one case that showed it, only the first span's worker had the stream. Where it waits is not traced.
 
-**Test.** That test is an expected failure when this is its only violation. It does not show the bug in every run.
+**A fix, not tried.** Keep the names, and drop what earlier releases saved by the version of the workers' cache files. Going back to the old names alone would let unchecked rows serve again, so they stay for now.
+
+**Test.** That test is an expected failure when this is its only violation. It shows the bug in most runs on a busy host.
